@@ -16,3 +16,4 @@ homes fill the narrow path that they share. So a node probes one link about ever
 not measured again. A node that avoids several narrow paths probes them in random order.
 
 **Test.** `NarrowPathRecoveryTest.RequestsReturnToARelayWhosePathHasRecovered` failed without the fix.
+On real daemons, requests returned within 25 s of a relay's uplink recovering from 1 Mbit/s, in both runs. Without the fix they had not after 75 s.

@@ -14,8 +14,11 @@ dead routes, which was not measured at scale. It is not included.
 **Fix.** A session remembers the round trips of the three fastest routes that failed under it. While it is in use, it tries each that would be
 cheaper about every 20 s. That needs neither an estimate nor an expired failure, and leaves the backoff of all other routes as it is.
 
+With a fixed interval, a session returned to a relay that drops large packets 18 times in 20 minutes instead of 8, because a trial's probes are small.
+So the interval doubles each time the route fails within 20 s of its return.
+
 **Cost.** One circuit setup per 20 s and dead route, within the node's existing budget for trials.
 
 **Limit.** A session that opened during the outage has never used the route. It finds it as it finds any new one, which can take minutes.
 
-**Tests.** Both of `LongOutageRecoveryTest` failed without the fix.
+**Tests.** `LongOutageRecoveryTest.RequestsReturn*` failed without the fix. `ReturnsToARelayThatDropsLargePacketsBecomeRare` covers the doubling.

@@ -24,8 +24,10 @@ constexpr Duration kFlapInterval = 10s;
 // The transport already uses the standby meanwhile, so a short outage changes nothing.
 constexpr Duration kFailoverDelay = 500ms;
 constexpr Duration kMaxRecoveryWait = 60s;
-// The mean interval between the trials of a route that failed while in use.
-constexpr Duration kFailedRouteRetryInterval = 20s;
+// The mean interval between the trials of a route that failed while in use. It doubles if the
+// route fails just after its return, as one does that passes only the trial's small probes.
+constexpr Duration kMinFailedRouteRetryInterval = 20s;
+constexpr Duration kMaxFailedRouteRetryInterval = 10min;
 constexpr size_t kMaxFailedRouteCount = 3;
 // The first round trips after a recovery may include the outage.
 constexpr Duration kRemeasurementTime = 3s;
@@ -264,7 +266,9 @@ void InteractivePlanner::SetRoute(const Route& route) {
   former_route_ = std::exchange(route_, route);
   former_route_expiry_ = context_.GetNow() + kFormerRouteLifetime;
   switch_time_.reset();
-  failed_routes_.erase(route);
+  if (const auto failed = failed_routes_.find(route); failed != failed_routes_.end()) {
+    failed->second.return_time = context_.GetNow();
+  }
   if (displaced_route_ == route) {
     displaced_route_.reset();
   }
@@ -330,9 +334,13 @@ void InteractivePlanner::RememberFailedRoute(const TrackedCircuit& circuit) {
   if (circuit.base_rtt <= Duration::zero()) {
     return;
   }
-  failed_routes_[circuit.route] = {
-      circuit.base_rtt,
-      context_.GetNow() + context_.control.DrawInterval(kFailedRouteRetryInterval)};
+  const Instant now = context_.GetNow();
+  FailedRoute& failed = failed_routes_[circuit.route];
+  failed.rtt = circuit.base_rtt;
+  failed.retry_interval = now < failed.return_time + kMinFailedRouteRetryInterval
+                              ? std::min(2 * failed.retry_interval, kMaxFailedRouteRetryInterval)
+                              : kMinFailedRouteRetryInterval;
+  failed.retry_time = now + context_.control.DrawInterval(failed.retry_interval);
   if (failed_routes_.size() > kMaxFailedRouteCount) {
     failed_routes_.erase(std::ranges::max_element(
         failed_routes_, {}, [](const auto& entry) { return entry.second.rtt; }));
@@ -346,7 +354,7 @@ void InteractivePlanner::RetryFailedRoutes(const TrackedCircuit& current) {
     if (now < failed.retry_time || circuits_.SharesFailedRelay(route)) {
       continue;
     }
-    failed.retry_time = now + context_.control.DrawInterval(kFailedRouteRetryInterval);
+    failed.retry_time = now + context_.control.DrawInterval(failed.retry_interval);
     if (IsImprovement(route, ranker_.ComputeCost(route, failed.rtt, /*loss=*/0), current)) {
       circuits_.Open({.route = route,
                       .rtt = failed.rtt,

@@ -34,6 +34,9 @@ class InteractivePlanner {
     // As its circuit measured it.
     Duration rtt{};
     Instant retry_time;
+    Duration retry_interval{};
+    // When it was last adopted after a failure.
+    Instant return_time = kDistantPast;
   };
 
   bool IsConverging() const { return context_.GetNow() < convergence_end_; }
@@ -71,7 +74,7 @@ class InteractivePlanner {
   RelayClaim standby_claim_;
   // The route that a failure displaced. It returns without a hold-down.
   std::optional<Route> displaced_route_;
-  // The routes that failed while in use, until they are adopted again.
+  // The fastest routes that have failed while in use.
   std::map<Route, FailedRoute> failed_routes_;
   // The route before `route_`. Its circuit stays until the expiry.
   Route former_route_;

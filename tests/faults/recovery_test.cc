@@ -264,6 +264,24 @@ TEST(LongOutageRecoveryTest, RequestsReturnToAHomeRelayAfterAnOutageOfEitherHop)
   }
 }
 
+TEST(LongOutageRecoveryTest, ReturnsToARelayThatDropsLargePacketsBecomeRare) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  harness.AddWorkload(kClient, {kServer}, {.requests_per_second = 1, .bulk_stream_count = 0});
+  simulator.RunFor(15s);
+  harness.InjectFault(kRelay, Fault::kDropLarge, 1h);
+  int return_count = 0;
+  bool was_used = true;
+  while (simulator.GetNow() < 20min) {
+    simulator.RunFor(100ms);
+    const bool is_used =
+        harness.FindInteractiveRoute(kClient, kServer) == Route{simulator.GetId(kRelay)};
+    return_count += is_used && !was_used ? 1 : 0;
+    was_used = is_used;
+  }
+  EXPECT_LE(return_count, 13);
+}
+
 // The home reaches the server only at the address of "home-firewall", which no record lists for it.
 TEST(SeedRecoveryTest, HomeReturnsToAnOfficeBehindAPortForward) {
   constexpr NodeIndex kOtherOffice = 2;
