@@ -433,6 +433,10 @@ Result<> RunDaemon(const std::filesystem::path& config_path, const Config& confi
   if (!identity) {
     return MakeError(ErrorCode::kInvalidArgument, "state_dir: {}", identity.error().message);
   }
+  // An administrator may provide the identity in a file that this user cannot change.
+  if (const Result<> restricted = RestrictIdentityAccess(config.state_directory); !restricted) {
+    spdlog::warn("{}", restricted.error().message);
+  }
   Result<std::optional<Descriptor>> lock = TryLockFile(config.state_directory / "lock");
   if (!lock) {
     return tl::unexpected(lock.error());

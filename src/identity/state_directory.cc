@@ -67,6 +67,20 @@ Result<Identity> LoadIdentity(const std::filesystem::path& state_directory) {
       });
 }
 
+Result<> RestrictIdentityAccess(const std::filesystem::path& state_directory) {
+  using std::filesystem::perms;
+  const std::filesystem::path path = GetIdentityPath(state_directory);
+  std::error_code error;
+  const perms mode = std::filesystem::status(path, error).permissions();
+  if (!error && (mode & ~perms::owner_all) != perms::none) {
+    std::filesystem::permissions(path, mode & perms::owner_all, error);
+  }
+  if (error) {
+    return MakeError(ErrorCode::kIo, "cannot make {} private: {}", path.string(), error.message());
+  }
+  return {};
+}
+
 Result<> CheckIdentityAbsent(const std::filesystem::path& state_directory) {
   if (IsExistingPath(GetIdentityPath(state_directory))) {
     return MakeError(ErrorCode::kInvalidArgument, "{} already holds an identity",

@@ -13,6 +13,9 @@ namespace vantage {
 // Loads and validates the identity. The caller checks expiry with Certificate::CheckExpiry().
 Result<Identity> LoadIdentity(const std::filesystem::path& state_directory);
 
+// Removes other users' permissions from the identity file, which a copy may have added.
+Result<> RestrictIdentityAccess(const std::filesystem::path& state_directory);
+
 // Fails if the directory holds an identity, valid or not.
 Result<> CheckIdentityAbsent(const std::filesystem::path& state_directory);
 

@@ -1,0 +1,13 @@
+# A copied state directory left the private keys readable
+
+**Found by** the independent, model-run test of the operator's tools.
+
+**Symptom.** An office's state directory was carried on an exFAT drive. Every user in the group `vantage` could then read the office's
+key and its intermediate key.
+
+**Cause.** `identity.key` got mode 0600 only when it was written, and such a drive stores no modes.
+
+**Fix.** At its start, the daemon removes the group's and others' permissions. If it does not own the file, it can only log that.
+The CA's commands do not change the modes of a copied CA directory, which belongs on a machine of its own.
+
+**Test.** `test_daemon_makes_a_copied_identity_private`.
