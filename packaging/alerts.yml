@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+      - alert: VantageUnhealthy
+        expr: vantage_healthy == 0 and vantage_ready == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports a problem. Run `vantage doctor` there."
       - alert: VantageIsolated
         expr: vantage_known_offices > 0 and vantage_linked_offices == 0
         for: 2m

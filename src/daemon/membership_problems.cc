@@ -72,14 +72,14 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "--revoke-homes\" here on each file from --out that was published, and then \"vantage "
         "force-ready\"."};
   }
-  if (!health.is_ready && is_only_office && !health.has_intact_revocations) {
+  if (!health.is_ready && is_only_office && !health.is_new && !health.has_intact_revocations) {
     return MembershipProblem{
         "catch-up",
         "this office refuses streams: its saved revocations are missing, damaged or a copy, and it "
         "has not caught up with the mesh",
         "Make another office reachable. If there is none, run \"vantage ca publish "
-        "--revoke-homes\" on each file "
-        "in the CA's revoked/ directory and then \"vantage force-ready\". After a restore, first "
+        "--revoke-homes\" on each file in the CA's revoked/ directory, except those from --out "
+        "that were never published, and then \"vantage force-ready\". After a restore, first "
         "cancel every token that is older than the backup."};
   }
   if (!health.is_ready) {

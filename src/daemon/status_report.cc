@@ -191,13 +191,15 @@ json::object BuildStatusReport(const DaemonView& daemon, const TrafficSummary& s
   const TrafficSnapshot& traffic = summary.busiest;
   const WallTime expiry = daemon.identity.certificate.expires_at;
   const auto get_name = [&](NodeId id) { return router.GetMemberName(id); };
+  const std::string health = DescribeHealth(daemon, status.ready, summary.link_count);
   return {
       {"name", status.name},
       {"role", GetRoleName(daemon.identity.certificate.role)},
       {"version", VANTAGE_VERSION},
       {"certificate_expiry", FormatWallTime(expiry)},
       {"certificate_remaining_s", (expiry - daemon.runtime.GetWallTime()).count()},
-      {"health", DescribeHealth(daemon, status.ready, summary.link_count)},
+      {"health", health},
+      {"healthy", health == "ok"},
       {"ready", status.ready},
       {"config_problem", DescribeConfigProblem(daemon)},
       {"membership_problems", ToJsonArray(ListMembershipProblems(daemon), DescribeProblem)},

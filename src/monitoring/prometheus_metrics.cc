@@ -26,6 +26,7 @@ struct GaugeDefinition {
 
 constexpr auto kGauges = std::to_array<GaugeDefinition>({
     {"ready", "/ready", "1 once the node accepts streams"},
+    {"healthy", "/healthy", "1 while /healthz answers 200"},
     {"members", "/member_count", "Members of the mesh"},
     {"links", "/link_count", "Links that are up"},
     {"linked_offices", "/network/linked_office_count", "Other offices with a link that is up"},

@@ -8,6 +8,7 @@ import re
 import resource
 
 from cluster import REPOSITORY, TIMEOUT, connect, wait_until
+from members import revoke
 from servers import assert_echoes, echo, exchange, is_listening
 
 
@@ -46,6 +47,21 @@ def test_health_needs_a_reachable_member(office, home):
     assert fetch(address, "/healthz") == (503, "no member is reachable\n")
     office.start()
     wait_until(lambda: fetch(address, "/healthz") == (200, "ok\n"), "the home is healthy")
+
+
+def test_revoked_only_office_raises_an_alert(office):
+    address = office.add_listener("metrics")
+    office.start()
+    assert fetch_series(address)["vantage_healthy"] == 1
+    revoke(office, "london")
+    wait_until(lambda: fetch_series(address)["vantage_healthy"] == 0, "the metric shows it")
+
+
+def test_new_office_without_its_seed_reports_no_damage(cluster, office):
+    montreal = cluster.add_node("montreal", "office")
+    montreal.start(waits_until_ready=False)
+    montreal.wait_for_log("refuses streams")
+    assert "damaged" not in montreal.get_status()["health"]
 
 
 def test_server_is_read_only_and_survives_bad_clients(office):
