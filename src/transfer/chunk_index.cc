@@ -49,8 +49,8 @@ void ChunkIndex::IndexCandidates(const Segment& segment, uint64_t offset, uint64
     index_basis_until(offset + segment.GetSize());
     index_basis_until(basis_->GetOffset() + kSearchFactor * GetMissingSize(segment));
   }
-  if (offset == 0 && destination_.IsTree()) {
-    IndexFilesOfSimilarSize(segment, file_size);
+  if ((offset == 0 || !basis_) && destination_.IsTree()) {
+    IndexFilesOfSimilarSize(segment, offset, file_size);
   }
 }
 
@@ -142,15 +142,19 @@ uint64_t ChunkIndex::GetMissingSize(const Segment& segment) {
 }
 
 // A renamed file has the size of its old copy, or a similar one if it was also edited.
-void ChunkIndex::IndexFilesOfSimilarSize(const Segment& segment, uint64_t file_size) {
+void ChunkIndex::IndexFilesOfSimilarSize(const Segment& segment, uint64_t offset,
+                                         uint64_t file_size) {
   // An edited file of one chunk shares no chunk with its old copy.
-  uint64_t remaining_inexact_count = basis_ || segment.chunks.size() == 1 ? 0 : kSearchFactor;
-  while (GetMissingSize(segment) == segment.GetSize()) {
+  uint64_t remaining_inexact_count =
+      basis_ || offset != 0 || segment.chunks.size() == 1 ? 0 : kSearchFactor;
+  // Unrelated files can share some chunks, such as headers and padding.
+  const auto is_mostly_missing = [&] { return GetMissingSize(segment) > segment.GetSize() / 2; };
+  while (basis_ ? is_mostly_missing() : GetMissingSize(segment) != 0) {
     if (!std::exchange(has_listed_files_, true)) {
       ListFiles();
     }
     std::optional<std::string> path = TakeNearestFile(file_size, /*tolerance=*/0);
-    if (!path && remaining_inexact_count != 0) {
+    if (!path && remaining_inexact_count != 0 && is_mostly_missing()) {
       --remaining_inexact_count;
       path = TakeNearestFile(file_size, /*tolerance=*/file_size / 2);
     }

@@ -45,7 +45,7 @@ class ChunkIndex {
 
   std::optional<Segment> IndexSegment(const std::string& path, ChunkReader& reader);
   uint64_t GetMissingSize(const Segment& segment);
-  void IndexFilesOfSimilarSize(const Segment& segment, uint64_t file_size);
+  void IndexFilesOfSimilarSize(const Segment& segment, uint64_t offset, uint64_t file_size);
   void ListFiles();
   // Removes and returns the unindexed file whose size is nearest to `size`, within `tolerance`.
   std::optional<std::string> TakeNearestFile(uint64_t size, uint64_t tolerance);

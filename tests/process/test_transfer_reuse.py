@@ -44,6 +44,18 @@ def test_renamed_and_swapped_files_are_not_sent(transfer):
     transfer.assert_copied()
 
 
+@pytest.mark.parametrize("header_size", [600_000, 6_000_000])
+def test_renamed_files_with_a_common_header_are_not_sent(transfer, header_size):
+    generator = random.Random(1)
+    header = generator.randbytes(header_size)
+    for index in range(3):
+        content = header + generator.randbytes(1_000_000 + index)
+        for path in (transfer.source / f"new-{index}", transfer.destination / f"old-{index}"):
+            write_random_file(path, 0).write_bytes(content)
+    assert transfer.run(options=["--delete"])["transferred_bytes"] == 0
+    transfer.assert_copied()
+
+
 def test_member_that_may_only_write_gets_no_hashes_or_names(home, office, share, tmp_path):
     office.config["share"][0]["allow"] = ["group:finance"]
     office.reload()

@@ -1,0 +1,14 @@
+# Renamed files with a common chunk were sent again
+
+**Found by** the independent, model-run test of clients and connectors.
+
+**Symptom.** After a directory of ten padded files was renamed, a get transferred 81 of 96 MB.
+
+**Cause.** The search for a renamed file ended once any chunk of its first segment was known, and the first file supplied the padding.
+
+**Fix.** It continues while most of that segment is missing. For a new name, files of exactly its size are searched while any chunk of
+any segment is. The same case now transfers no data.
+
+**Cost.** More of the destination's files may be hashed, each at most once more.
+
+**Test.** `test_renamed_files_with_a_common_header_are_not_sent`.
