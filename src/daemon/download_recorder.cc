@@ -44,12 +44,12 @@ void DownloadRecorder::HandleRequest(const boost::json::object& request,
   } else if (!share_server_.IsServing()) {
     reply(boost::json::object());
   } else if (AdmitRequest(reply)) {
-    const auto may_overlap = std::make_shared<bool>();
+    const auto located = std::make_shared<std::optional<transfer::DownloadRecord>>();
     overlap_worker_.Submit(
-        [this, record, may_overlap] { *may_overlap = share_server_.MayOverlapUploads(*record); },
-        [this, record, may_overlap, reply] {
-          if (*may_overlap) {
-            StartRecording(*record, reply);
+        [this, record, located] { *located = share_server_.LocateInShares(*record); },
+        [this, located, reply] {
+          if (const auto& download = *located) {
+            StartRecording(*download, reply);
           } else {
             FinishRequest({}, reply);
           }

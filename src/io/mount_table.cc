@@ -17,6 +17,8 @@ struct Mount {
   std::string device;
   fs::path root;
   fs::path mount_point;
+
+  fs::path GetDeviceRoot() const { return root == "/" ? device : device + root.native(); }
 };
 
 // The kernel writes a backslash and white space as a backslash and three octal digits.
@@ -131,6 +133,27 @@ std::vector<fs::path> ListSubtreeAliases(const fs::path& path) {
     }
   }
   return roots;
+}
+
+fs::path GetDevicePath(const fs::path& path) {
+  std::optional<Mount> nearest;
+  for (const Mount& mount : ReadMounts()) {
+    if (HasPrefix(path, mount.mount_point) &&
+        (!nearest || HasPrefix(mount.mount_point, nearest->mount_point))) {
+      nearest = mount;
+    }
+  }
+  return nearest ? ReplacePrefix(path, nearest->mount_point, nearest->GetDeviceRoot()) : "";
+}
+
+std::vector<fs::path> ResolveDevicePath(const fs::path& device_path) {
+  std::vector<fs::path> paths;
+  for (const Mount& mount : ReadMounts()) {
+    if (const fs::path root = mount.GetDeviceRoot(); HasPrefix(device_path, root)) {
+      paths.push_back(ReplacePrefix(device_path, root, mount.mount_point));
+    }
+  }
+  return paths;
 }
 
 }  // namespace vantage

@@ -15,4 +15,10 @@ std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& 
 // other mount, which may be stalled, so it also lists those that a later mount hides.
 std::vector<std::filesystem::path> ListSubtreeAliases(const std::filesystem::path& path);
 
+// Returns "DEVICE/PATH", which names the canonical `path` in every mount namespace. It is empty if
+// no mount is known.
+std::filesystem::path GetDevicePath(const std::filesystem::path& path);
+// The inverse, in this namespace. It accesses no mount, so it also lists the hidden paths.
+std::vector<std::filesystem::path> ResolveDevicePath(const std::filesystem::path& device_path);
+
 }  // namespace vantage

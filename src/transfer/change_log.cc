@@ -89,14 +89,19 @@ bool MayHaveEntry(const Directory& tree, const std::string& path) {
          (errno != ENOENT && errno != ENAMETOOLONG && errno != EINVAL && errno != EILSEQ);
 }
 
+bool IsCompletedDeletion(const Directory& tree, const Change& change) {
+  return change.type == ChangeType::kDeletion && !MayHaveEntry(tree, change.path);
+}
+
 // Returns the normalized paths that lead from `tree` to `subdirectory`, through any mount.
-std::vector<std::string> ListRelativePaths(const Directory& tree, const Directory& subdirectory) {
+std::vector<std::string> ListRelativePaths(const Directory& tree, const Directory& subdirectory,
+                                           std::string (*normalize_path)(const std::string& path)) {
   const std::vector<std::filesystem::path> aliases = subdirectory.ListAliases();
   std::vector<std::string> relative_paths;
   for (const std::filesystem::path& tree_alias : tree.ListAliases()) {
-    const std::string prefix = NormalizeOverlapPath(tree_alias);
+    const std::string prefix = normalize_path(tree_alias);
     for (const std::filesystem::path& alias : aliases) {
-      if (const std::string path = NormalizeOverlapPath(alias); path.starts_with(prefix)) {
+      if (const std::string path = normalize_path(alias); path.starts_with(prefix)) {
         relative_paths.push_back(path.substr(prefix.size()));
       }
     }
@@ -164,8 +169,7 @@ Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const D
                                                   const ChangePredicate& is_replaced) {
   const auto visit_remaining_paths = [&](const auto& visit) {
     return VisitLoggedPaths(staging, [&](Change change) -> Result<> {
-      change.is_completed_deletion =
-          change.type == ChangeType::kDeletion && !MayHaveEntry(tree, change.path);
+      change.is_completed_deletion = IsCompletedDeletion(tree, change);
       ASSIGN_OR_RETURN(const bool is_dropped, is_replaced(change));
       const bool requires_entry =
           change.type == ChangeType::kWrite || change.type == ChangeType::kAttributes;
@@ -191,9 +195,34 @@ Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const D
   return remaining_path;
 }
 
+Result<> PruneSubdirectoryChanges(const Directory& tree, const Directory& staging,
+                                  const Directory& subdirectory,
+                                  const ChangePredicate& is_replaced) {
+  const std::vector<std::string> prefixes = ListRelativePaths(
+      tree, subdirectory,
+      [](const std::string& path) { return path.ends_with('/') ? path : path + '/'; });
+  const auto is_dropped = [&](Change change) -> Result<bool> {
+    const auto prefix = std::ranges::find_if(prefixes, [&](const std::string& candidate) {
+      return (change.path + '/').starts_with(candidate);
+    });
+    if (prefix == prefixes.end() || change.type == ChangeType::kUnchanged) {
+      return false;
+    }
+    change.is_completed_deletion = IsCompletedDeletion(tree, change);
+    return change.path.erase(0, prefix->size()).empty() ? true : is_replaced(change);
+  };
+  return ReplaceLog(staging, [&](ChangeLogWriter& writer) {
+    return VisitLoggedPaths(staging, [&](const Change& change) -> Result<> {
+      ASSIGN_OR_RETURN(const bool omits_change, is_dropped(change));
+      return omits_change ? Result<>() : writer.AddPath(change.origin, change.path, change.type);
+    });
+  });
+}
+
 Result<bool> MayHaveChanged(const Directory& tree, const Directory& staging,
                             const Directory& subdirectory) {
-  const std::vector<std::string> relative_paths = ListRelativePaths(tree, subdirectory);
+  const std::vector<std::string> relative_paths =
+      ListRelativePaths(tree, subdirectory, NormalizeOverlapPath);
   bool is_changed = relative_paths.empty();
   RETURN_IF_ERROR(VisitLoggedPaths(staging, [&](const Change& change) {
     const std::string path = NormalizeOverlapPath(change.path);

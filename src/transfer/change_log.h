@@ -70,6 +70,12 @@ Result<> LogAllEntries(const Directory& tree, const Directory& staging);
 Result<std::optional<std::string>> PruneChangeLog(const Directory& tree, const Directory& staging,
                                                   const ChangePredicate& is_replaced);
 
+// Drops the changes of `subdirectory` itself, and those below it for which `is_replaced` holds.
+// That function gets paths relative to `subdirectory`.
+Result<> PruneSubdirectoryChanges(const Directory& tree, const Directory& staging,
+                                  const Directory& subdirectory,
+                                  const ChangePredicate& is_replaced);
+
 // False if the log of `tree` has no change at or below its subdirectory `subdirectory`, and no
 // deletion above it.
 Result<bool> MayHaveChanged(const Directory& tree, const Directory& staging,

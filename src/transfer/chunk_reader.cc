@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <chrono>
-#include <csignal>
 #include <cstring>
 
 #include "base/units.h"
@@ -40,19 +39,6 @@ std::chrono::duration<double> GetChangeAge(const struct stat& status) {
 // scheduler tick of at most 10 ms, or 1 s on a file system that stores no nanoseconds.
 bool IsRecentlyChanged(const struct stat& status) {
   return GetChangeAge(status) < (status.st_ctim.tv_nsec == 0 ? 2000ms : 20ms);
-}
-
-enum class WriterPresence : uint8_t { kAbsent, kPresent, kUnknown };
-
-// The kernel grants a read lease only if no process has the file open or mapped for writing, and
-// only to the file's owner or to root.
-WriterPresence DetectWriters(const Descriptor& file) {
-  // A writer that arrives during the lease raises a signal. SIGURG, unlike SIGIO, is ignored.
-  if (fcntl(file.Get(), F_SETSIG, SIGURG) == 0 && fcntl(file.Get(), F_SETLEASE, F_RDLCK) == 0 &&
-      fcntl(file.Get(), F_SETLEASE, F_UNLCK) == 0) {
-    return WriterPresence::kAbsent;
-  }
-  return errno == EAGAIN ? WriterPresence::kPresent : WriterPresence::kUnknown;
 }
 
 // Completes the buffered writes that have already set the change time. SEEK_DATA takes the inode's

@@ -77,7 +77,7 @@ class Committer {
     ASSIGN_OR_RETURN(const struct stat status, root_.InspectChild(name));
     ASSIGN_OR_RETURN(const std::optional<ManifestRecord> record, manifest_.FindRecord(name));
     RETURN_IF_ERROR(VerifyEntry(TreeEntry::FromStatus(name, status), record.value()));
-    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(name, O_RDONLY));
+    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenOwnFile(name));
     RETURN_IF_ERROR(destination_.CheckIdentity());
     RETURN_IF_ERROR(destination_.GetStaging().Remove());
     RETURN_IF_ERROR(SyncAncestorNames(root_));
@@ -90,6 +90,10 @@ class Committer {
     RETURN_IF_ERROR(VerifyTree());
     if (options_.deletes_extra_entries) {
       RETURN_IF_ERROR(DeleteExtraEntries());
+      // Through a bind mount inside the tree, a deleted entry can have been a verified one too.
+      RETURN_IF_ERROR(summary_.extra_paths.total_count != 0
+                          ? VerifyTree(/*only_counts_entries=*/true)
+                          : Result<>());
     }
     RETURN_IF_ERROR(manifest_.VisitDirectories([this](const ManifestRecord& record) -> Result<> {
       ASSIGN_OR_RETURN(const Directory directory, root_.OpenDirectory(record.path));
@@ -98,9 +102,8 @@ class Committer {
     }));
     RETURN_IF_ERROR(destination_.RequiresFileSyncs() ? root_.Sync() : SyncFileSystem(root_));
     // Once the staging directory is gone, the next transfer may delete this file.
-    ASSIGN_OR_RETURN(const Descriptor file, last_synced_file_
-                                                ? root_.OpenFile(last_synced_file_->path, O_RDONLY)
-                                                : Descriptor());
+    ASSIGN_OR_RETURN(const Descriptor file,
+                     last_synced_file_ ? root_.OpenOwnFile(last_synced_file_->path) : Descriptor());
     RETURN_IF_ERROR(destination_.CheckIdentity());
     RETURN_IF_ERROR(ReleaseStaging(omitted_count));
     // Removing the staging directory has set the root's modification time.
@@ -121,6 +124,9 @@ class Committer {
       ASSIGN_OR_RETURN(is_whole, has_deleted_log_ && staging.WasDestinationIntact()
                                      ? true
                                      : IsTreeWhole(root_, ""));
+      if (is_whole) {
+        ReleaseEnclosingMarkers();
+      }
     }
     if (is_whole) {
       if (options_.commit_callback) {
@@ -135,6 +141,36 @@ class Committer {
 
   bool EqualsSource() const {
     return summary_.extra_paths.total_count == 0 && options_.excludes.IsEmpty();
+  }
+
+  // True if this transfer has undone another origin's `change` of the entry at `path`.
+  Result<bool> HasReplaced(const std::string& path, const Change& change) {
+    ASSIGN_OR_RETURN(const auto record, manifest_.FindRecord(path));
+    return record ||
+           (options_.deletes_extra_entries &&
+            !destination_.GetExcludes().IsBelowExcludedPath(path)) ||
+           (change.is_completed_deletion && EqualsSource());
+  }
+
+  // An unfinished transfer to a tree around this one may have written here. An error leaves that
+  // marker as it is.
+  void ReleaseEnclosingMarkers() {
+    static_cast<void>(VisitEnclosingTrees(root_, [this](const Directory& tree) -> Result<> {
+      if (&tree == &root_ || CheckTreeIsComplete(tree, root_)) {
+        return {};
+      }
+      std::string remaining_path = ".";
+      static_cast<void>(PruneEnclosingLog(tree, root_, [&](const Change& change) -> Result<bool> {
+        ASSIGN_OR_RETURN(const bool is_replaced, HasReplaced(change.path, change));
+        remaining_path = is_replaced ? remaining_path : change.path;
+        return is_replaced;
+      }));
+      if (const Result<> status = CheckTreeIsComplete(tree, root_);
+          !status && !IsOverloaded(status)) {
+        summary_.unfinished_paths.AddItem(remaining_path);
+      }
+      return {};
+    }));
   }
 
   // True if this transfer has replaced or deleted everything that unfinished transfers wrote in the
@@ -169,7 +205,7 @@ class Committer {
       // At most a directory of excluded entries remains of what this transfer has deleted.
       const bool is_deleted = is_missing && options_.deletes_extra_entries;
       if (!*is_own(change)) {
-        return record || is_deleted || (change.is_completed_deletion && EqualsSource());
+        return HasReplaced(path, change);
       }
       has_missing_entry = has_missing_entry || is_missing;
       return !is_missing || is_deleted ||
@@ -188,7 +224,8 @@ class Committer {
 
   // Listing the tree, unlike looking up each path, also detects two names that the file system
   // treats as one.
-  Result<> VerifyTree() {
+  Result<> VerifyTree(bool only_counts_entries = false) {
+    uint64_t entry_count = 0;
     for (TreeWalker walker(root_, destination_.GetExcludes()); !walker.IsFinished();) {
       ASSIGN_OR_RETURN(const TreeEntry item, walker.ReadEntry());
       if (item.entry.name.empty()) {
@@ -196,26 +233,26 @@ class Committer {
       }
       ASSIGN_OR_RETURN(const std::optional<ManifestRecord> record, manifest_.FindRecord(item.path));
       if (record && record->state != RecordState::kFailed) {
-        RETURN_IF_ERROR(VerifyEntry(item, *record));
+        ++entry_count;
+        RETURN_IF_ERROR(only_counts_entries ? Result<>() : VerifyEntry(item, *record));
         continue;
       }
       walker.SkipChildren(item);
-      if (!record) {
+      if (!record && !only_counts_entries) {
         RETURN_IF_ERROR(HandleUnlistedEntry(item));
       }
     }
     ASSIGN_OR_RETURN(const uint64_t expected_count, manifest_.CountTransferredRecords());
-    if (verified_count_ != expected_count) {
+    if (entry_count != expected_count) {
       return MakeError(ErrorCode::kIo,
                        "{} changed during the transfer, or its file system alters names: "
                        "entry_count={}, expected_count={}",
-                       QuoteText(root_.GetDisplayPath()), verified_count_, expected_count);
+                       QuoteText(root_.GetDisplayPath()), entry_count, expected_count);
     }
     return {};
   }
 
   Result<> VerifyEntry(const TreeEntry& item, const ManifestRecord& record) {
-    ++verified_count_;
     if (item.entry.type != record.entry.type || item.entry.content != record.entry.content) {
       return MakeChangedFileError(root_.GetDisplayPath(item.path));
     }
@@ -232,7 +269,7 @@ class Committer {
       return {};
     }
     const std::string display_path = root_.GetDisplayPath(item.path);
-    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenFile(item.path, O_RDONLY));
+    ASSIGN_OR_RETURN(const Descriptor file, root_.OpenOwnFile(item.path));
     if (needs_attributes) {
       RETURN_IF_ERROR(ApplyAttributes(file.Get(), record.entry, display_path));
     }
@@ -270,11 +307,18 @@ class Committer {
     if (item.IsStaging()) {
       has_nested_staging_ |= item.path != StagingDirectory::GetDirectoryName("");
       DeleteIfAbandoned(root_, item.path, item.entry.modification_time);
+      if (options_.deletes_extra_entries) {
+        static_cast<void>(RemoveLoneFileStaging(root_, item.path));
+      }
       return {};
     }
     // The source may have this entry in the directory that failed.
     ASSIGN_OR_RETURN(const bool has_collision, manifest_.HasCollision(item.path));
-    if (has_collision) {
+    // The source lists a name that is too long by its substitute.
+    ASSIGN_OR_RETURN(
+        const auto substitute,
+        manifest_.FindRecord(JoinPath(GetParentPath(item.path), ShortenName(item.entry.name))));
+    if (has_collision || substitute) {
       return {};
     }
     summary_.extra_paths.AddItem(item.path + (item.entry.type == EntryType::kDirectory ? "/" : ""));
@@ -343,7 +387,6 @@ class Committer {
   const Directory& root_;
   Manifest& manifest_;
   Summary& summary_;
-  uint64_t verified_count_ = 0;
   bool has_nested_staging_ = false;
   bool has_deleted_log_ = false;
   std::optional<ManifestRecord> last_synced_file_;

@@ -77,20 +77,13 @@ tl::unexpected<Error> MakeSupersededError(std::string_view display_path) {
                    QuoteText(display_path));
 }
 
-Result<bool> IsOwner(const DestinationOptions& options, const Directory& base,
-                     const std::string& path, bool is_tree) {
-  ASSIGN_OR_RETURN(const bool is_owner,
-                   IsStagingOwner(base, GetStagingPath(path, is_tree), options.upload_id));
+Result<bool> IsOwner(std::string_view id, const Directory& base, const std::string& path,
+                     bool is_tree) {
+  ASSIGN_OR_RETURN(const bool is_owner, IsStagingOwner(base, GetStagingPath(path, is_tree), id));
   if (is_owner || is_tree) {
     return is_owner;
   }
-  return IsStagingOwner(base, GetFoldedStagingPath(path), options.upload_id);
-}
-
-Result<> CheckOwnership(const DestinationOptions& options, const Directory& base,
-                        const std::string& target_path, bool is_tree) {
-  ASSIGN_OR_RETURN(const bool is_owner, IsOwner(options, base, target_path, is_tree));
-  return is_owner ? Result<>() : MakeSupersededError(base.GetDisplayPath(target_path));
+  return IsStagingOwner(base, GetFoldedStagingPath(path), id);
 }
 
 // True if the file at `path` has the size and the attributes of the lone file `entry`.
@@ -187,8 +180,9 @@ Result<std::unique_ptr<Destination>> Destination::Open(const DestinationOptions&
   const bool is_tree = root_entry.type == EntryType::kDirectory;
   ASSIGN_OR_RETURN(const std::string path, ResolveTargetPath(options, is_tree));
   // These two checks keep a refused transfer from creating directories. AcquireLock() repeats them.
-  ASSIGN_OR_RETURN(const bool may_own,
-                   options.is_resumed_upload ? IsOwner(options, base, path, is_tree) : true);
+  ASSIGN_OR_RETURN(const bool may_own, options.is_resumed_upload
+                                           ? IsOwner(options.upload_id, base, path, is_tree)
+                                           : true);
   // A lone file may have been renamed just before a crash. It is compared, but cannot be written.
   if (!may_own && !HasEqualAttributes(base, path, root_entry)) {
     return MakeSupersededError(base.GetDisplayPath(path));
@@ -217,7 +211,16 @@ Destination::Destination(const DestinationOptions& options, Directory directory,
       directory_(std::move(directory)),
       target_path_(std::move(target_path)),
       file_name_(is_tree ? "" : GetFileName(target_path_)),
-      requires_file_syncs_(!is_tree || !CanSyncFileSystem(directory_)) {}
+      requires_file_syncs_(!is_tree || !CanSyncFileSystem(directory_)),
+      owner_id_(options.upload_id.empty() && IsRemoteFileSystem(directory_.Get())
+                    ? options.command_id
+                    : options.upload_id) {}
+
+Destination::~Destination() {
+  if (staging_ && owner_id_ != options_.upload_id && CheckOwnership()) {
+    static_cast<void>(RevokeStagingOwner(staging_->GetDirectory(), ""));
+  }
+}
 
 // Each transfer locks its own staging directory before it tests the others, so of two that overlap,
 // at least one sees the other.
@@ -252,7 +255,7 @@ Result<> Destination::AcquireLock(bool takes_ownership) {
     return {};
   }
   if (options_.is_resumed_upload) {
-    RETURN_IF_ERROR(CheckOwnership(options_, directory_, file_name_, IsTree()));
+    RETURN_IF_ERROR(CheckOwnership());
   }
   ASSIGN_OR_RETURN(const bool has_partial_data, staging_->HasContent());
   ASSIGN_OR_RETURN(const bool has_old_data,
@@ -262,12 +265,18 @@ Result<> Destination::AcquireLock(bool takes_ownership) {
                               }));
   was_empty_ = !has_partial_data && !has_old_data;
   RETURN_IF_ERROR(has_overlap ? VisitOverlappingStaging(*this, RevokeStagingOwner) : Result<>());
-  const auto set_owner = [this] { return staging_->SetOwner(options_.upload_id); };
+  const auto set_owner = [this] { return staging_->SetOwner(owner_id_); };
   RETURN_IF_ERROR(set_owner().or_else([&](const Error& error) {
     return IsDiskFull(error) ? staging_->TrimStagedFiles().and_then(set_owner)
                              : tl::unexpected(error);
   }));
+  has_download_marker_ = owner_id_.empty() && staging_->CreateDownloadMarker();
   return IsTree() && was_empty_ ? staging_->MarkIncomplete() : Result<>();
+}
+
+bool Destination::MayMissRevocation() const {
+  return !mount_locks_.IsEmpty() ||
+         (IsTree() && directory_.InspectChild(".").map(IsPublicDirectory).value_or(true));
 }
 
 Result<> Destination::CheckIdentity() const {
@@ -293,8 +302,24 @@ Result<> Destination::CheckIdentity() const {
 
 Result<> Destination::CheckWriteAccess() const {
   RETURN_IF_ERROR(CheckIdentity());
-  return options_.upload_id.empty() ? Result<>()
-                                    : CheckOwnership(options_, directory_, file_name_, IsTree());
+  return owner_id_.empty() && !has_download_marker_ ? Result<>() : CheckOwnership();
+}
+
+Result<> Destination::CheckOwnership() const {
+  ASSIGN_OR_RETURN(const bool is_owner, has_download_marker_
+                                            ? staging_->HasDownloadMarker()
+                                            : IsOwner(owner_id_, directory_, file_name_, IsTree()));
+  if (is_owner) {
+    return {};
+  }
+  const std::string display_path = directory_.GetDisplayPath(file_name_);
+  if (!options_.upload_id.empty()) {
+    return MakeSupersededError(display_path);
+  }
+  return MakeError(ErrorCode::kIo,
+                   "the download to {} cannot continue: another transfer has written there through "
+                   "another mount; check the destination before repeating it",
+                   QuoteText(display_path));
 }
 
 Result<> Destination::BeginCommit() const {

@@ -54,6 +54,8 @@ class Destination {
                                                    const Entry& root_entry);
   Destination(const DestinationOptions& options, Directory directory, std::string target_path,
               bool is_tree);
+  // Ends a download's ownership.
+  ~Destination();
 
   const DestinationOptions& GetOptions() const { return options_; }
   // A tree's root, or the parent of a lone file. The receiver's paths are relative to it.
@@ -69,28 +71,34 @@ class Destination {
   // by itself, so that it does not wait for the writes of other programs.
   bool RequiresFileSyncs() const { return requires_file_syncs_; }
   StagingDirectory& GetStaging() const { return *staging_; }
-  // True if a bind mount also shows a subdirectory of the tree elsewhere.
-  bool HasMountedSubdirectories() const { return !mount_locks_.IsEmpty(); }
+  // True if a later transfer into the tree may not see or honour its staging directory.
+  bool MayMissRevocation() const;
 
   // Prepares a download's next attempt, for which it has kept the lock.
   void BeginRetry() { was_empty_ = false; }
   // Fails if the requested path no longer leads to this directory and its lock.
   Result<> CheckIdentity() const;
-  // Call it before each change becomes visible. Also fails if this upload is not the owner.
+  // Call it before each change becomes visible. Also fails if another transfer has revoked its
+  // ownership.
   Result<> CheckWriteAccess() const;
   // Call it before a lone file's rename, after which its upload must not write again.
   Result<> BeginCommit() const;
 
  private:
   Result<> AcquireLock(bool takes_ownership);
+  Result<> CheckOwnership() const;
 
   const DestinationOptions& options_;
   const Directory directory_;
   const std::string target_path_;
   const std::string file_name_;
   const bool requires_file_syncs_;
+  // The ID in the staging directory. A download has one only on a remote file system, where other
+  // machines cannot see its lock.
+  const std::string owner_id_;
   ExcludeList excludes_;
   bool was_empty_ = false;
+  bool has_download_marker_ = false;
   MountLocks mount_locks_;
   std::unique_ptr<StagingDirectory> staging_;
 };

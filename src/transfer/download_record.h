@@ -19,6 +19,11 @@ struct DownloadRecord {
   std::string path;
   // From ReadMonotonicClock().
   Instant start_time;
+  // GetDevicePath() of the destination. May be empty.
+  std::string device_path;
+  // Set by the daemon if it has translated `path` from another mount namespace, in which the locks
+  // above the destination are invisible.
+  bool is_translated = false;
 
   // Parses the request of the control command. A future `start_time` becomes the current time.
   static Result<DownloadRecord> Decode(const boost::json::object& request);

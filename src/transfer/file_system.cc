@@ -15,6 +15,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <csignal>
 #include <cstring>
 #include <fstream>
 #include <thread>
@@ -127,6 +128,27 @@ Result<Descriptor> Directory::OpenFile(const std::string& path, int flags) const
     return file;
   }
   return MakeOpenError(*this, path);
+}
+
+Result<Descriptor> Directory::OpenOwnFile(const std::string& path) const {
+  Result<Descriptor> file = OpenFile(path, O_RDONLY);
+  if (file) {
+    return file;
+  }
+  ASSIGN_OR_RETURN(const Directory parent, OpenDirectory(GetParentPath(path)));
+  const std::string name = GetFileName(path);
+  const auto set_mode = [&](mode_t mode) {
+    return fchmodat(parent.Get(), name.c_str(), mode & ALLPERMS, AT_SYMLINK_NOFOLLOW) == 0;
+  };
+  const Result<struct stat> status = parent.InspectChild(name);
+  if (status && S_ISREG(status->st_mode) && (status->st_mode & S_IRUSR) == 0 &&
+      set_mode(status->st_mode | S_IRUSR)) {
+    file = parent.OpenFile(name, O_RDONLY);
+    if (!set_mode(status->st_mode)) {
+      return MakeFileError("set the mode of", GetDisplayPath(path));
+    }
+  }
+  return file;
 }
 
 Result<Directory> Directory::OpenDirectory(const std::string& path) const {
@@ -309,6 +331,25 @@ bool IsNativeFileSystem(int descriptor) {
   }
 }
 
+bool IsRemoteFileSystem(int descriptor) {
+  constexpr std::array<uint32_t, 6> kTypes = {FUSE_SUPER_MAGIC, NFS_SUPER_MAGIC,  CIFS_SUPER_MAGIC,
+                                              SMB2_SUPER_MAGIC, CEPH_SUPER_MAGIC, V9FS_MAGIC};
+  struct statfs file_system;
+  struct stat status;
+  return fstatfs(descriptor, &file_system) == 0 &&
+         std::ranges::count(kTypes, static_cast<uint32_t>(file_system.f_type)) != 0 &&
+         fstat(descriptor, &status) == 0 && major(status.st_dev) == 0;
+}
+
+WriterPresence DetectWriters(const Descriptor& file) {
+  // A writer that arrives during the lease raises a signal. SIGURG, unlike SIGIO, is ignored.
+  if (fcntl(file.Get(), F_SETSIG, SIGURG) == 0 && fcntl(file.Get(), F_SETLEASE, F_RDLCK) == 0 &&
+      fcntl(file.Get(), F_SETLEASE, F_UNLCK) == 0) {
+    return WriterPresence::kAbsent;
+  }
+  return errno == EAGAIN ? WriterPresence::kPresent : WriterPresence::kUnknown;
+}
+
 FileTime ToFileTime(const timespec& time) {
   return {time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
 }
@@ -407,6 +448,16 @@ Result<> WriteFileRange(const Descriptor& file, uint64_t offset, ByteView bytes,
     }
     offset += size;
     bytes = bytes.subspan(size);
+  }
+  return {};
+}
+
+Result<> CopyFileContent(const Descriptor& input, const Descriptor& output, uint64_t size,
+                         std::string_view display_path) {
+  for (uint64_t offset = 0; offset < size; offset += kMaxChunkSize) {
+    Bytes content(std::min<uint64_t>(kMaxChunkSize, size - offset));
+    RETURN_IF_ERROR(ReadFileRange(input, offset, content, display_path));
+    RETURN_IF_ERROR(WriteFileRange(output, offset, content, display_path));
   }
   return {};
 }

@@ -41,6 +41,8 @@ class Directory {
 
   // An empty `path` is this directory. New files have mode 0600.
   Result<Descriptor> OpenFile(const std::string& path, int flags) const;
+  // Opens a regular file for reading, even if its mode denies that to this user as its owner.
+  Result<Descriptor> OpenOwnFile(const std::string& path) const;
   // Paths from the result are confined to it and follow no symlink.
   Result<Directory> OpenDirectory(const std::string& path) const;
   // As OpenDirectory(), but first creates and syncs the directories that are missing.
@@ -131,6 +133,15 @@ bool IsSameInode(const struct stat& left, const struct stat& right);
 // True on ext2 to ext4, XFS, Btrfs and F2FS. These have stable inode numbers, a change time that
 // follows the local clock and the first write to each clean mapped page, and a working syncfs().
 bool IsNativeFileSystem(int descriptor);
+// True on network file systems, and on FUSE without a block device. Other mounts or machines can
+// change their files without sharing this kernel's cached pages and locks of directories.
+bool IsRemoteFileSystem(int descriptor);
+
+enum class WriterPresence : uint8_t { kAbsent, kPresent, kUnknown };
+
+// The kernel grants a read lease only if no process has the file open or mapped for writing, and
+// only to the file's owner or to root.
+WriterPresence DetectWriters(const Descriptor& file);
 
 FileTime ToFileTime(const timespec& time);
 // The argument of futimens(). It sets the access time too, because libfuse 2 ignores a call that
@@ -167,6 +178,8 @@ Result<> ReadFileRange(const Descriptor& file, uint64_t offset, MutableByteView 
                        std::string_view display_path);
 Result<> WriteFileRange(const Descriptor& file, uint64_t offset, ByteView bytes,
                         std::string_view display_path);
+Result<> CopyFileContent(const Descriptor& input, const Descriptor& output, uint64_t size,
+                         std::string_view display_path);
 
 tl::unexpected<Error> MakeChangedFileError(std::string_view display_path);
 

@@ -38,11 +38,7 @@ Result<> CopyStagedFile(const Directory& staging, const std::string& staged_name
   ASSIGN_OR_RETURN(const Descriptor input, staging.OpenFile(staged_name, O_RDONLY));
   unlinkat(parent.Get(), name.c_str(), 0);
   ASSIGN_OR_RETURN(const Descriptor output, parent.OpenFile(name, O_WRONLY | O_CREAT | O_EXCL));
-  for (uint64_t offset = 0; offset < entry.size; offset += kMaxChunkSize) {
-    Bytes content(std::min<uint64_t>(kMaxChunkSize, entry.size - offset));
-    RETURN_IF_ERROR(ReadFileRange(input, offset, content, display_path));
-    RETURN_IF_ERROR(WriteFileRange(output, offset, content, display_path));
-  }
+  RETURN_IF_ERROR(CopyFileContent(input, output, entry.size, display_path));
   RETURN_IF_ERROR(ApplyAttributes(output.Get(), entry, display_path));
   return SyncFile(output.Get(), display_path);
 }
@@ -273,7 +269,10 @@ Result<> VerifyFile(const Directory& directory, const std::string& path, const F
   if (stamp == record.stamp) {
     return {};
   }
-  ASSIGN_OR_RETURN(ChunkReader reader, ChunkReader::Open(directory, path, /*cache=*/nullptr));
+  ASSIGN_OR_RETURN(Descriptor file, directory.OpenOwnFile(path));
+  ASSIGN_OR_RETURN(
+      ChunkReader reader,
+      ChunkReader::Open(std::move(file), directory.GetDisplayPath(path), /*cache=*/nullptr));
   while (!reader.IsFinished()) {
     RETURN_IF_ERROR(reader.ReadSegment());
   }

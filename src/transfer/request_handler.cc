@@ -220,9 +220,9 @@ class PutHandler {
       RETURN_IF_ERROR(destination_->GetStaging().DiscardContent());
       return MakeLockedError(share_.GetDisplayPath(request_.path));
     }
-    // A download through a bind mount may have been unable to revoke the ownership.
-    if (options_.is_resumed_upload && destination_->HasMountedSubdirectories() &&
-        attempt.MayHaveLaterDownload()) {
+    // A download may have been unable to revoke the ownership.
+    if (options_.is_resumed_upload &&
+        attempt.HasLaterDownload(/*includes_unknown=*/destination_->MayMissRevocation())) {
       RETURN_IF_ERROR(RevokeStagingOwner(destination_->GetStaging().GetDirectory(), ""));
       return destination_->CheckWriteAccess();
     }

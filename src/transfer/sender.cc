@@ -70,7 +70,7 @@ class Sender {
   }
 
   Result<ChunkReader> OpenReader(const std::string& path) {
-    ASSIGN_OR_RETURN(Descriptor file, source_.OpenFile(path));
+    ASSIGN_OR_RETURN(Descriptor file, source_.ReopenFile(path));
     return ChunkReader::Open(std::move(file), source_.GetDisplayPath(path), &cache_);
   }
 
@@ -217,6 +217,7 @@ Result<> SendChildEntries(MessageStream& messages, const Directory& directory) {
         child = TreeEntry::FromStatus(child.path, *status);
       }
     }
+    child.entry.name = ShortenName(child.entry.name);
     return child.IsStaging() ? Result<>()
                              : messages.Send(MessageType::kEntry, child.entry.Encode());
   });

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "io/mount_table.h"
 #include "io/system.h"
 #include "transfer/case_folding.h"
 #include "transfer/download_ticket.h"
@@ -100,6 +101,23 @@ void ShareServer::Reconfigure(const Config& config) {
 bool ShareServer::Stop(Duration timeout) {
   accept_thread_.request_stop();
   return !accept_thread_.joinable() || accept_thread_ended_.try_acquire_for(timeout);
+}
+
+std::optional<DownloadRecord> ShareServer::LocateInShares(DownloadRecord download) {
+  std::set<std::string> paths;
+  for (const std::filesystem::path& path : ResolveDevicePath(download.device_path)) {
+    paths.insert(NormalizeOverlapPath(path));
+  }
+  if (!paths.contains(download.path)) {
+    for (const std::string& path : paths) {
+      if (DownloadRecord translated{
+              .path = path, .start_time = download.start_time, .is_translated = true};
+          MayOverlapUploads(translated)) {
+        return translated;
+      }
+    }
+  }
+  return MayOverlapUploads(download) ? std::optional(std::move(download)) : std::nullopt;
 }
 
 bool ShareServer::MayOverlapUploads(const DownloadRecord& download) {

@@ -32,9 +32,9 @@ class ShareServer {
   bool Stop(Duration timeout);
   // False until it has had a share.
   bool IsServing() const { return accept_thread_.joinable(); }
-  // False if no writable share is at, above or below the download's path. May wait for the shares'
-  // file systems, and run on any thread.
-  bool MayOverlapUploads(const DownloadRecord& download);
+  // Returns `download` with its path in this mount namespace, or nothing if no writable share is
+  // at, above or below that. May wait for the shares' file systems, and run on any thread.
+  std::optional<DownloadRecord> LocateInShares(DownloadRecord download);
   // See UploadQueue::RecordDownload(). May wait for the state disk, and run on any thread.
   Result<> RecordDownload(const DownloadRecord& download);
   // See CreateSharedTicketFile(). May wait for the socket's file system, and run on any thread.
@@ -59,6 +59,7 @@ class ShareServer {
   };
 
   void AcceptTransfers(const std::stop_token& stop);
+  bool MayOverlapUploads(const DownloadRecord& download);
   void StartWorker(Worker& worker);
   // Fails unless `peer` may use some share and is within the limits. Requires `mutex_`.
   Result<> AdmitPeer(const client::Peer& peer) const;

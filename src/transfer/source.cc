@@ -46,6 +46,22 @@ Result<Descriptor> Source::OpenFile(const std::string& path) const {
   return file;
 }
 
+Result<Descriptor> Source::ReopenFile(const std::string& path) const {
+  ASSIGN_OR_RETURN(Descriptor file, OpenFile(path));
+  if (!IsRemoteFileSystem(file.Get())) {
+    return file;
+  }
+  // Such a file system revalidates its caches at most in open(), which a lone file has not called.
+  if (path.empty()) {
+    const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.Get());
+    if (Descriptor reopened(open(descriptor_path.c_str(), O_RDONLY | O_CLOEXEC));
+        reopened.IsOpen()) {
+      file = std::move(reopened);
+    }
+  }
+  return EvictCachedPages(file, GetDisplayPath(path)).map([&] { return std::move(file); });
+}
+
 Result<Sha256Digest> Source::VisitEntries(const Visitor& visit) const {
   Sha256Hasher directory_hasher;
   const auto hash_and_visit = [&](TreeEntry item) {
@@ -86,7 +102,8 @@ Result<Header> Source::ScanEntries(const Visitor& visit) const {
 
 Result<> Source::WalkTree(const Visitor& visit) const {
   RETURN_IF_ERROR(VisitEnclosingTrees(
-      root_, [this](const Directory& tree) { return CheckTreeIsComplete(tree, root_); }));
+      root_, [this](const Directory& tree) { return CheckTreeIsComplete(tree, root_); },
+      /*is_source=*/true));
   for (TreeWalker walker(root_, excludes_); !walker.IsFinished();) {
     ASSIGN_OR_RETURN(TreeEntry item, walker.ReadEntry());
     if (item.IsStaging()) {
@@ -104,12 +121,17 @@ Result<> Source::WalkTree(const Visitor& visit) const {
                  ? TreeEntry::FromUnsupportedEntry(item.path, status.error())
                  : TreeEntry::FromError(item.path, status.error());
     }
+    item.entry.name = ShortenName(item.entry.name);
     RETURN_IF_ERROR(visit(std::move(item)));
   }
   return {};
 }
 
 Result<> Source::CheckEntry(const TreeEntry& item) const {
+  if (item.entry.name.size() > NAME_MAX) {
+    return MakeError(ErrorCode::kIo, "the name of {} exceeds max_name_size={}",
+                     QuoteText(GetDisplayPath(item.path)), NAME_MAX);
+  }
   if (item.entry.type == EntryType::kSymlink) {
     return CheckSymlinkTarget(item.path, item.entry.content);
   }

@@ -23,6 +23,8 @@ class Source {
   }
   // Opens the file with this TreeEntry::path for reading.
   Result<Descriptor> OpenFile(const std::string& path) const;
+  // As OpenFile(), but reads also show what another machine has written since the last open.
+  Result<Descriptor> ReopenFile(const std::string& path) const;
 
   // Calls `visit` for each entry, starting with the root. Then fails if the entries differed from
   // those that Open() found. Returns a digest of the directories' stamps. A walk can miss an entry

@@ -31,8 +31,14 @@ StagedFile::StagedFile(const Directory& root, const StagingDirectory& staging,
 
 void StagedFile::FindPartialData() {
   const Result<struct stat> status = staging_.InspectChild(staged_name_);
-  // A finished file can be read-only. An earlier attempt's writes may have failed unnoticed.
-  const auto prepare_reuse = [this](const Descriptor& file) {
+  const auto prepare_reuse = [&](Descriptor file) {
+    // A hard link can be another tree's published file. A transfer through another mount would
+    // continue to write after this one has published the file.
+    if (status->st_nlink > 1 || IsRemoteFileSystem(file.Get()) ||
+        DetectWriters(file) == WriterPresence::kPresent) {
+      return ReplaceByCopy(std::move(file), status->st_size);
+    }
+    // A finished file can be read-only. An earlier attempt's writes may have failed unnoticed.
     rewrites_kept_chunks_ = !IsNativeFileSystem(file.Get());
     return ChangeMode(file.Get(), ALLPERMS, 0600, display_path_).and_then([&] {
       return EvictCachedPages(file, display_path_);
@@ -45,6 +51,25 @@ void StagedFile::FindPartialData() {
   } else if (status) {
     unlinkat(staging_.Get(), staged_name_.c_str(), 0);
   }
+}
+
+Result<> StagedFile::ReplaceByCopy(Descriptor file, uint64_t size) const {
+  constexpr const char* kCopyName = "copy";
+  unlinkat(staging_.Get(), kCopyName, 0);
+  CreateWithInheritance(kCopyName);
+  Result<> status =
+      staging_.OpenFile(kCopyName, O_WRONLY | O_CREAT).and_then([&](const Descriptor& copy) {
+        return CopyFileContent(file, copy, size, display_path_);
+      });
+  // NFS and FUSE would keep an open file under a hidden name.
+  file = Descriptor();
+  if (status && renameat(staging_.Get(), kCopyName, staging_.Get(), staged_name_.c_str()) != 0) {
+    status = MakeFileError("replace the partial copy of", display_path_);
+  }
+  if (!status) {
+    unlinkat(staging_.Get(), kCopyName, 0);
+  }
+  return status;
 }
 
 void StagedFile::AddSegment(const Segment& segment) {
@@ -109,7 +134,7 @@ Result<FileStamp> StagedFile::Finish(const Entry& entry) {
 }
 
 Result<> StagedFile::Sync() const {
-  ASSIGN_OR_RETURN(const Descriptor file, staging_.OpenFile(staged_name_, O_RDONLY));
+  ASSIGN_OR_RETURN(const Descriptor file, staging_.OpenOwnFile(staged_name_));
   return SyncFile(file.Get(), display_path_);
 }
 
@@ -119,8 +144,8 @@ Result<> StagedFile::OpenFile() {
   if (file_.IsOpen()) {
     return {};
   }
-  if (!exists_ && !creation_directory_.empty()) {
-    CreateWithInheritance();
+  if (!exists_) {
+    CreateWithInheritance(staged_name_);
   }
   ASSIGN_OR_RETURN(file_, staging_.OpenFile(staged_name_, exists_ ? O_RDWR : O_RDWR | O_CREAT));
   exists_ = true;
@@ -128,11 +153,14 @@ Result<> StagedFile::OpenFile() {
 }
 
 // If `creation_directory_` is not writable, the file inherits from the staging directory instead.
-void StagedFile::CreateWithInheritance() const {
+void StagedFile::CreateWithInheritance(const std::string& staged_name) const {
+  if (creation_directory_.empty()) {
+    return;
+  }
   const std::string name = std::string(kStagingPrefix) + staged_name_ + ".new";
   const Result<Directory> directory = root_.OpenDirectory(creation_directory_);
   if (directory && directory->OpenFile(name, O_WRONLY | O_CREAT | O_EXCL)) {
-    renameat(directory->Get(), name.c_str(), staging_.Get(), staged_name_.c_str());
+    renameat(directory->Get(), name.c_str(), staging_.Get(), staged_name.c_str());
   }
   if (directory) {
     unlinkat(directory->Get(), name.c_str(), 0);

@@ -38,7 +38,9 @@ class StagedFile {
 
  private:
   Result<> OpenFile();
-  void CreateWithInheritance() const;
+  void CreateWithInheritance(const std::string& staged_name) const;
+  // Gives the partial data in `file` a new inode.
+  Result<> ReplaceByCopy(Descriptor file, uint64_t size) const;
 
   const Directory& root_;
   const Directory& staging_;

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <random>
+#include <thread>
 
 #include "base/text.h"
 #include "crypto/hash.h"
@@ -21,8 +22,10 @@ constexpr const char* kCommittedName = "committed";
 constexpr const char* kOwnerName = "owner";
 // While it exists, the owner of a lone file counts only as long as the staged file exists.
 constexpr const char* kCommittingName = "committing";
+constexpr const char* kDownloadName = "download";
 // In the order in which they can be deleted.
-constexpr std::array kStateNames = {kOwnerName, kCommittingName, kChangeLogName, kIntactName};
+constexpr std::array kStateNames = {kOwnerName, kCommittingName, kDownloadName, kChangeLogName,
+                                    kIntactName};
 constexpr std::string_view kLockedMessage = "another transfer is writing";
 constexpr std::string_view kTemporarySuffix = ".new";
 // Exceeds the one sync for which a transfer that has yet to see a lock keeps a temporary name.
@@ -125,22 +128,35 @@ Result<> DeleteStagedContent(const Directory& staging) {
   if (unlinkat(staging.Get(), kOwnerName, 0) != 0 && errno != ENOENT) {
     return MakeFileError("delete", staging.GetDisplayPath(kOwnerName));
   }
-  return DeleteChildren(staging, "", ExcludeList({kIntactName, kChangeLogName, kCommittedName}));
+  return DeleteChildren(staging, "",
+                        ExcludeList({kIntactName, kChangeLogName, kCommittedName, kDownloadName}));
+}
+
+// As far as the two statuses tell.
+bool MayOwnerWrite(const struct stat& staging, const struct stat& directory) {
+  return staging.st_uid == directory.st_uid || (directory.st_mode & S_IWOTH) != 0 ||
+         (staging.st_gid == directory.st_gid && (directory.st_mode & S_IWGRP) != 0);
 }
 
 // Any user can create entries in a directory such as /tmp. What a third user has left there must
-// not block the transfers below it, so it counts only while it is locked.
-Result<bool> HasTreeStaging(const Directory& directory) {
+// not block the transfers below it, so it counts only while it is locked, or for a `source` that
+// this user can have written.
+Result<bool> HasTreeStaging(const Directory& directory, const Directory* source) {
   const std::string name = StagingDirectory::GetDirectoryName("");
   ASSIGN_OR_RETURN(const std::optional<struct stat> staging, directory.FindChild(name));
   if (!staging) {
     return false;
   }
   ASSIGN_OR_RETURN(const struct stat status, directory.InspectChild("."));
-  constexpr mode_t kPublicBits = S_ISVTX | S_IWOTH;
-  if ((status.st_mode & kPublicBits) != kPublicBits || staging->st_uid == status.st_uid ||
+  if (!IsPublicDirectory(status) || staging->st_uid == status.st_uid ||
       staging->st_uid == geteuid() || staging->st_uid == 0) {
     return true;
+  }
+  if (source != nullptr) {
+    ASSIGN_OR_RETURN(const struct stat source_status, source->InspectChild("."));
+    if (MayOwnerWrite(*staging, source_status)) {
+      return true;
+    }
   }
   return IsOverloaded(CheckStagingIsUnlocked(directory, name));
 }
@@ -169,6 +185,11 @@ Result<std::unique_ptr<StagingDirectory>> StagingDirectory::Open(
   RETURN_IF_ERROR(SetInitialMode(*directory, kStagingMode));
   ASSIGN_OR_RETURN(const bool is_intact,
                    destination_name.empty() ? HasMarker(*directory, kIntactName) : true);
+  // After `cp -al`, the log is also another tree's.
+  if (const Result<struct stat> log = directory->InspectChild(kChangeLogName);
+      is_intact && destination_name.empty() && log && log->st_nlink > 1) {
+    unlinkat(directory->Get(), kChangeLogName, 0);
+  }
   // Nothing that is logged in an intact tree has happened.
   RETURN_IF_ERROR(is_intact ? directory->OpenFile(kChangeLogName, O_WRONLY | O_CREAT | O_TRUNC)
                                   .map([](const Descriptor&) {})
@@ -239,7 +260,7 @@ Result<bool> StagingDirectory::IsLinked() const { return HasName(directory_, par
 
 Result<bool> StagingDirectory::HasContent() const {
   return HasChild(directory_, [](const TreeEntry& child) {
-    return child.path != kIntactName && child.path != kChangeLogName;
+    return child.path != kIntactName && child.path != kChangeLogName && child.path != kDownloadName;
   });
 }
 
@@ -289,8 +310,18 @@ Result<> StagingDirectory::SetOwner(std::string_view transfer_id) const {
   if (is_owner || transfer_id.empty()) {
     return {};
   }
-  ASSIGN_OR_RETURN(const Descriptor file, directory_.OpenFile(kOwnerName, O_WRONLY | O_CREAT));
+  // O_EXCL makes a network file system drop a cached name.
+  ASSIGN_OR_RETURN(const Descriptor file,
+                   directory_.OpenFile(kOwnerName, O_WRONLY | O_CREAT | O_EXCL));
   return WriteFileRange(file, 0, AsBytes(transfer_id), directory_.GetDisplayPath(kOwnerName));
+}
+
+Result<> StagingDirectory::CreateDownloadMarker() const {
+  return directory_.OpenFile(kDownloadName, O_WRONLY | O_CREAT).map([](const Descriptor&) {});
+}
+
+Result<bool> StagingDirectory::HasDownloadMarker() const {
+  return HasMarker(directory_, kDownloadName);
 }
 
 Result<> StagingDirectory::BindOwnerToStagedFile() const {
@@ -375,7 +406,14 @@ Result<bool> IsStagingOwner(const Directory& base, const std::string& staging_pa
   if (!status || static_cast<size_t>(status->st_size) != transfer_id.size()) {
     return false;
   }
-  ASSIGN_OR_RETURN(const Descriptor file, staging->OpenFile(kOwnerName, O_RDONLY));
+  const Descriptor file(
+      openat(staging->Get(), kOwnerName, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!file.IsOpen()) {
+    // On a network file system, `status` can come from a cache.
+    return errno == ENOENT || errno == ESTALE
+               ? Result<bool>(false)
+               : MakeFileError("open", staging->GetDisplayPath(kOwnerName));
+  }
   Bytes owner(transfer_id.size());
   RETURN_IF_ERROR(ReadFileRange(file, 0, owner, staging->GetDisplayPath(kOwnerName)));
   if (AsText(owner) != transfer_id) {
@@ -387,6 +425,9 @@ Result<bool> IsStagingOwner(const Directory& base, const std::string& staging_pa
 
 Result<> RevokeStagingOwner(const Directory& base, const std::string& staging_path) {
   ASSIGN_OR_RETURN(const std::optional<Directory> staging, base.FindDirectory(staging_path));
+  if (staging) {
+    unlinkat(staging->Get(), kDownloadName, 0);
+  }
   ASSIGN_OR_RETURN(const bool has_owner, staging ? HasMarker(*staging, kOwnerName) : false);
   if (!has_owner) {
     return {};
@@ -404,9 +445,11 @@ Result<> CheckStagingIsUnlocked(const Directory& base, const std::string& stagin
 }
 
 Result<> VisitEnclosingTrees(const Directory& directory,
-                             const std::function<Result<>(const Directory& tree)>& visit) {
+                             const std::function<Result<>(const Directory& tree)>& visit,
+                             bool is_source) {
   const auto visit_if_staged = [&](const Directory& tree) -> Result<> {
-    ASSIGN_OR_RETURN(const bool has_staging, HasTreeStaging(tree));
+    ASSIGN_OR_RETURN(const bool has_staging,
+                     HasTreeStaging(tree, is_source ? &directory : nullptr));
     return has_staging ? visit(tree) : Result<>();
   };
   RETURN_IF_ERROR(visit_if_staged(directory));
@@ -452,6 +495,22 @@ Result<std::optional<std::string>> FindUnfinishedEntry(const Directory& tree,
   return PruneChangeLog(tree, *staging, is_replaced);
 }
 
+Result<> PruneEnclosingLog(const Directory& tree, const Directory& subdirectory,
+                           const ChangePredicate& is_replaced) {
+  // Others hold the lock only to test it or to prune, but may be suspended.
+  constexpr Duration kRetryDelay = 10ms;
+  constexpr int kMaxAttemptCount = 5s / kRetryDelay;
+  ASSIGN_OR_RETURN(const Directory staging,
+                   tree.OpenDirectory(StagingDirectory::GetDirectoryName("")));
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+    if (LockStaging(staging, LOCK_EX, tree.GetDisplayPath())) {
+      return PruneSubdirectoryChanges(tree, staging, subdirectory, is_replaced);
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  return MakeLockedError(tree.GetDisplayPath());
+}
+
 // The rename ends the ownership and the markers in one step.
 Result<> RemoveStaging(const Directory& parent, const std::string& name) {
   RETURN_IF_ERROR(DeleteChildren(
@@ -465,6 +524,17 @@ Result<> RemoveStaging(const Directory& parent, const std::string& name) {
   // A full disk may have no room for another name.
   return errno == ENOSPC || errno == EDQUOT ? DeleteStagingState(parent, name)
                                             : MakeFileError("delete", parent.GetDisplayPath(name));
+}
+
+Result<> RemoveLoneFileStaging(const Directory& root, const std::string& path) {
+  const std::string name = GetFileName(path);
+  if (!IsStagingDirectoryName(name) || name == StagingDirectory::GetDirectoryName("")) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const Directory parent, root.OpenDirectory(GetParentPath(path)));
+  ASSIGN_OR_RETURN(const Directory staging, parent.OpenDirectory(name));
+  RETURN_IF_ERROR(LockStaging(staging, LOCK_EX, path));
+  return RemoveStaging(parent, name);
 }
 
 }  // namespace vantage::transfer

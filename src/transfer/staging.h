@@ -70,6 +70,10 @@ class StagingDirectory {
 
   // Revokes any other owner. An empty `transfer_id` leaves none.
   Result<> SetOwner(std::string_view transfer_id) const;
+  // A weaker ownership. RevokeStagingOwner() deletes this marker if it may, so that of a killed
+  // download blocks no other user.
+  Result<> CreateDownloadMarker() const;
+  Result<bool> HasDownloadMarker() const;
   // Durably makes the ownership end when the lone file's staged copy is renamed.
   Result<> BindOwnerToStagedFile() const;
   // Deletes the staged files whose names `is_unneeded` selects. Returns true if there were any.
@@ -115,9 +119,16 @@ Result<> RevokeStagingOwner(const Directory& base, const std::string& staging_pa
 // Fails with kOverloaded while a transfer holds the lock.
 Result<> CheckStagingIsUnlocked(const Directory& base, const std::string& staging_path);
 
+// True for a directory such as /tmp, in which other users may ignore a tree's staging directory.
+inline bool IsPublicDirectory(const struct stat& status) {
+  constexpr mode_t kPublicBits = S_ISVTX | S_IWOTH;
+  return (status.st_mode & kPublicBits) == kPublicBits;
+}
+
 // Calls `visit` for each of `directory` and its ancestors that has the staging directory of a tree.
 Result<> VisitEnclosingTrees(const Directory& directory,
-                             const std::function<Result<>(const Directory& tree)>& visit);
+                             const std::function<Result<>(const Directory& tree)>& visit,
+                             bool is_source = false);
 
 // Fails if a transfer to `tree` has written only part of `source`, which is `tree` itself or a
 // directory in it: with kOverloaded while that transfer is running.
@@ -127,7 +138,13 @@ Result<> CheckTreeIsComplete(const Directory& tree, const Directory& source);
 // does not hold. The caller holds the lock of `tree` or of a tree around it.
 Result<std::optional<std::string>> FindUnfinishedEntry(const Directory& tree,
                                                        const ChangePredicate& is_replaced);
+// Calls PruneSubdirectoryChanges() under the lock of `tree`. The caller holds that of
+// `subdirectory`.
+Result<> PruneEnclosingLog(const Directory& tree, const Directory& subdirectory,
+                           const ChangePredicate& is_replaced);
 // Deletes the staging directory `name`, which no running transfer uses. Does not sync.
 Result<> RemoveStaging(const Directory& parent, const std::string& name);
+// The same for the entry at `path`, if it is the unlocked staging directory of a lone file.
+Result<> RemoveLoneFileStaging(const Directory& root, const std::string& path);
 
 }  // namespace vantage::transfer

@@ -292,7 +292,8 @@ class TransferClient {
     std::error_code path_error;
     const std::filesystem::path absolute_path = std::filesystem::absolute(path, path_error);
     const std::string alias = ListPathAliases(absolute_path).front();
-    unsent_record_ = DownloadRecord{NormalizeOverlapPath(alias), first_attempt_time_};
+    unsent_record_ =
+        DownloadRecord{NormalizeOverlapPath(alias), first_attempt_time_, GetDevicePath(alias)};
     const PathSet paths = PathSet::FromDestination(absolute_path, local_.excludes);
     has_aliases_ = paths.roots.size() > 1;
     ticket_ =

@@ -147,6 +147,15 @@ Result<TreeEntry> TreeWalker::EnterDirectory(const std::string& path) {
   return TreeEntry::FromStatus(path, status);
 }
 
+std::string ShortenName(const std::string& name) {
+  if (name.size() <= NAME_MAX) {
+    return name;
+  }
+  const std::string suffix =
+      fmt::format("...{:016x}", ComputeFingerprint(ComputeSha256(AsBytes(name))));
+  return name.substr(0, NAME_MAX - suffix.size()) + suffix;
+}
+
 Result<> VisitChildren(const Directory& directory,
                        const std::function<Result<>(const TreeEntry& child)>& visit) {
   Result<> status;

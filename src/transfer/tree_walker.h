@@ -61,6 +61,10 @@ class TreeWalker {
   std::vector<Level> levels_;
 };
 
+// Returns `name`, or a distinct substitute if it exceeds NAME_MAX bytes, as it can on exFAT and
+// NTFS.
+std::string ShortenName(const std::string& name);
+
 // These two include the staging directories.
 Result<> VisitChildren(const Directory& directory,
                        const std::function<Result<>(const TreeEntry& child)>& visit);

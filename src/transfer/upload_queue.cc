@@ -109,9 +109,12 @@ bool UploadQueue::Attempt::HasEarlierDownload() const {
   return upload_->ticket && upload_->ticket->HasPredecessor();
 }
 
-bool UploadQueue::Attempt::MayHaveLaterDownload() const {
+bool UploadQueue::Attempt::HasLaterDownload(bool includes_unknown) const {
   const std::lock_guard lock(queue_.mutex_);
-  return queue_.history_.GetLatestDownloadTime(upload_->destination) > upload_->start_time;
+  const Instant time = queue_.history_.GetLatestDownloadTime(upload_->destination);
+  // Only the unknown downloads overlap an empty set.
+  return time > upload_->start_time &&
+         (includes_unknown || time > queue_.history_.GetLatestDownloadTime(PathSet()));
 }
 
 Instant UploadQueue::Attempt::GetOrderTime() const {
@@ -296,10 +299,16 @@ Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
     return EnsureHistoryIsWritable();
   }
   const std::lock_guard lock(mutex_);
+  const PathSet destination{.roots = {download.path}};
+  const auto is_writing = [&](const std::shared_ptr<Upload>& upload) {
+    return upload->is_running && upload->destination.Overlaps(destination);
+  };
+  if (download.is_translated && std::ranges::any_of(uploads_, is_writing)) {
+    return MakeError(ErrorCode::kOverloaded, "another transfer is writing a tree around it");
+  }
   history_.AddDownloadRecord(download.path, download.start_time);
   RETURN_IF_ERROR(history_.EnsureFileIsNotStale());
   // The history does not apply to a restored upload, so the saved queue must lose these now.
-  const PathSet destination{.roots = {download.path}};
   for (auto next = uploads_.begin(); next != uploads_.end();) {
     if (Upload& upload = **next++;
         upload.destination.Overlaps(destination) && upload.PrecedesDownload(download.start_time)) {

@@ -2,14 +2,19 @@
 
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
+from cluster import TIMEOUT, wait_until
 from disks import create_ext4_disk, mount_after_power_loss, mount_directory, requires_loop_devices
-from shares import (Transfer, add_share, crash_before_receipt, describe_tree, wait_for_unlock,
-                    write_random_file, write_texts)
+from known_bugs import check_promise, mark_known_bug
+from shares import (LARGE_SIZE, STAGING_PATTERN, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer,
+                    add_share, crash_before_receipt, describe_tree, overwrite_bytes,
+                    wait_for_unlock, write_random_file, write_texts)
 from test_transfer_markers import prepare_failing_entry
+from test_transfer_order import prepare_sources
 
 pytestmark = [requires_loop_devices,
               pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")]
@@ -135,3 +140,93 @@ def test_rounded_times_do_not_mark_an_unchanged_tree(exfat_transfer):
     prepare_failing_entry(exfat_transfer)
     exfat_transfer.run_failing()
     assert sorted(os.listdir(exfat_transfer.destination)) == ["bin", "data", "engine"]
+
+
+def test_file_that_changes_behind_a_caching_mount_is_an_error(home, share, tmp_path):
+    file = write_random_file(tmp_path / "backing/game", LARGE_SIZE)
+    command = ["bindfs", "-o", "attr_timeout=600,kernel_cache", file.parent]
+    with mount_directory(command, tmp_path / "view") as view:
+        upload = Transfer("put", home, share, view)
+        with upload.start_paused(1_000_000, "--quiet") as process:
+            for offset in (0, LARGE_SIZE - 7):
+                overwrite_bytes(file, offset, b"changed")
+            assert "changed during the transfer" in process.finish(expected_code=1)[1]
+        upload.run()
+    assert upload.destination.read_bytes() == file.read_bytes()
+
+
+@pytest.fixture
+def view(office, share, tmp_path):
+    """A second mount of the share, whose tree "build" is a new version of "game"."""
+    write_texts(prepare_sources(office, tmp_path), {"note": "later"})
+    write_texts(share, {"game/asset": "old", "note": "later"})
+    write_random_file(share / "build/asset", LARGE_SIZE)
+    command = ["bindfs", "-o", "attr_timeout=600,entry_timeout=600", share]
+    with mount_directory(command, tmp_path / "view") as directory:
+        yield directory
+
+
+@pytest.mark.parametrize("is_first_through_view, is_same_user", [
+    (True, True), (False, True), pytest.param(False, False, marks=mark_known_bug(
+        "another user cannot cancel a get on a local file system"))])
+def test_get_does_not_undo_a_later_transfer_through_another_mount(
+        office, share, view, is_first_through_view, is_same_user):
+    directories = (view, share) if is_first_through_view else (share, view)
+    first = Transfer("get", office, share, directories[0])
+    second = Transfer("get", office, share, directories[1], WITHOUT_CAPABILITIES)
+    with first.start_paused(12_000_000, "--quiet", "--delete", paths=["build", "game"]) as command:
+        if not is_same_user:
+            os.chown(share / "game" / TREE_STAGING_NAME, 1500, 1500)
+        second.run("note", "game/")
+        command.remove_limit()
+        exit_code = command.process.wait(TIMEOUT)
+    check_promise((share / "game/note").exists(), "the earlier get deleted the later one's file")
+    assert (exit_code, (share / "game/asset").read_text()) == (1, "old")
+    first.run("build", "game", options=["--delete"])
+    assert os.listdir(share / "game") == ["asset"]
+
+
+@pytest.mark.parametrize("first_mount, second_mount", [
+    ("view", "share"), ("share", "view"), ("view", "other")])
+def test_get_does_not_damage_a_later_file_through_another_mount(office, share, view, tmp_path,
+                                                                first_mount, second_mount):
+    with mount_directory(["bindfs", share], tmp_path / "other") as other:
+        directories = {"share": share, "view": view, "other": other}
+        first, second = (Transfer("get", office, share, directories[name])
+                         for name in (first_mount, second_mount))
+        with first.start_paused(12_000_000, "-q", paths=["build/asset", "game/asset"]) as command:
+            wait_until(lambda: any(path.stat().st_size > 100_000
+                                   for path in share.glob(f"game/{STAGING_PATTERN}/*")),
+                       "the first get has staged data")
+            command.process.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, command.process.pid, os.WSTOPPED)
+            second.run("note", "game/asset")
+            command.process.send_signal(signal.SIGCONT)
+            command.finish(expected_code=1)
+    assert (share / "game/asset").read_bytes()[:100] == b"later"
+
+
+@mark_known_bug("the lock of a directory is local to each mount")
+def test_put_waits_for_a_get_through_another_mount(office, home, share, view, tmp_path):
+    with Transfer("get", office, share, view).start_paused(12_000_000, paths=["build", "game"]):
+        result = home.run("put", "--retry-timeout=0", tmp_path / "local/note",
+                          "london:builds/game/", expected_code=None)
+    check_promise(result.returncode != 0, "the put passed the running get")
+    assert "another transfer is writing" in result.stderr
+
+
+def test_refused_get_leaves_no_ownership_on_bindfs(office, share, view):
+    os.mkfifo(share / "game/note")
+    assert "cannot replace" in Transfer("get", office, share, view).run_failing("note", "game/")
+    assert sorted(os.listdir(share / "game")) == ["asset", "note"]
+
+
+def test_name_that_is_too_long_fails_only_its_entry(exfat_transfer, home):
+    # The transfer runs in the opposite direction, from exFAT.
+    name, source = "\u65e5" * 90, exfat_transfer.destination
+    write_texts(source, {name: "long", "asset": "asset"})
+    operation, *paths = exfat_transfer.get_arguments()
+    result = home.run({"get": "put", "put": "get"}[operation], *paths[::-1], expected_code=1)
+    assert "exceeds max_name_size=255" in result.stderr
+    assert (exfat_transfer.source / "asset").exists()
+    assert "asset" in home.run("ls", "london:builds/game").stdout

@@ -145,3 +145,18 @@ def test_time_of_another_users_file_does_not_mark_the_tree(unprivileged_transfer
     os.utime(transfer.source / "bin/tool", (1, 1))
     transfer.run_failing()
     assert not (transfer.destination / TREE_STAGING_NAME).exists()
+
+
+def test_transfer_to_a_subdirectory_of_a_marked_tree_repairs_only_it(home, share, tmp_path):
+    upload, download = (Transfer(name, home, share, tmp_path / name) for name in ("put", "get"))
+    prepare_failing_entry(upload)
+    write_texts(upload.source, dict.fromkeys(["bin/tool", "bin/extra", "bin2/a"], "new"))
+    upload.run_failing()
+    (upload.source / "bin/extra").unlink()
+    assert 'deleted "extra"' in home.run(*upload.get_arguments("game/bin", "game/bin")).stderr
+    assert "is incomplete" in download.run_failing("game/bin")
+    assert "warning" not in home.run(*upload.get_arguments("game/bin", "game/bin"),
+                                     "--delete").stderr
+    assert download.run("game/bin")["file_count"] == 1
+    for path in ("game", "game/bin2"):
+        assert "is incomplete" in download.run_failing(path)

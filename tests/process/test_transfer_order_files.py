@@ -416,3 +416,14 @@ def test_hidden_mount_in_a_private_directory_cancels_no_put(office, home, tmp_pa
             start_refused_put(office, home, sources / "first", "game") as process:
         office.run("get", "london:builds/game/file", private / "game/file")
         check_promise("another transfer has written" not in resume_command(process)[1], "it failed")
+
+
+@requires_loop_devices
+def test_deletion_of_a_listed_file_through_an_inner_mount_is_an_error(transfer):
+    for root in (transfer.source, transfer.destination):
+        (write_texts(root, {"assets/map": "map"}) / "cache").mkdir()
+    with create_bind_mount(transfer.destination / "assets", transfer.destination / "cache"):
+        assert "changed during the transfer" in transfer.run_failing(options=["--delete"])
+    assert (transfer.destination / TREE_STAGING_NAME).exists()
+    transfer.run()
+    transfer.assert_copied()

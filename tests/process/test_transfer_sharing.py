@@ -1,0 +1,132 @@
+"""Trees that other users, containers or hard links reach too."""
+
+import os
+import shutil
+import stat
+import subprocess
+
+import pytest
+from cluster import TIMEOUT
+from disks import requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
+from shares import (LARGE_SIZE, STAGING_PATTERN, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer,
+                    describe_tree, requires_root, wait_for_unlock, write_random_file, write_texts)
+from test_transfer_order import prepare_sources
+from test_transfer_order_files import create_bind_mount, make_private
+
+
+def test_transfer_to_a_linked_copy_does_not_write_the_originals_file(transfer):
+    write_texts(transfer.destination, {"asset": "old"})
+    write_random_file(transfer.source / "asset", LARGE_SIZE)
+    write_texts(transfer.source_directory, {"beta/asset": "beta"})
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
+        transfer.wait_for_partial_file()
+        subprocess.check_call(["cp", "-al", "game", "beta"], cwd=transfer.destination_directory)
+        command.finish()
+    transfer.run("beta", "beta")
+    transfer.assert_copied()
+
+
+@mark_known_bug("a new link count sets the change time, like a write")
+def test_removal_of_another_hard_link_does_not_fail_a_transfer(home, share, tmp_path):
+    download = Transfer("get", home, share, tmp_path / "local")
+    os.link(write_random_file(download.source / "asset", LARGE_SIZE), share / "link")
+    with download.start_paused(1_000_000, "--quiet") as command:
+        (share / "link").unlink()
+        command.remove_limit()
+        stderr = command.process.communicate(timeout=TIMEOUT)[1]
+    check_promise("changed during the transfer" not in stderr, stderr)
+    download.assert_copied()
+
+
+def test_delete_removes_the_partial_data_of_a_lone_file(transfer):
+    write_random_file(transfer.source / "asset", LARGE_SIZE)
+    with transfer.start_paused(LARGE_SIZE // 2, paths=["game/asset", "game/"]):
+        transfer.wait_for_partial_file()
+    wait_for_unlock(transfer.destination)
+    (transfer.source / "asset").unlink()
+    transfer.run()
+    assert list(transfer.destination.glob(STAGING_PATTERN))
+    transfer.run(options=["--delete"])
+    transfer.assert_copied()
+
+
+@requires_root
+def test_lone_file_needs_no_read_permission_for_its_owner(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    os.chown(write_random_file(transfer.source, 100), 1500, 1500)
+    transfer.source.chmod(0o044)
+    for _ in range(2):
+        transfer.run()
+        transfer.assert_copied()
+
+
+@requires_root
+def test_third_users_marker_in_a_public_directory_covers_what_it_can_write(transfer):
+    write_texts(transfer.source, {"theirs/a": "", "ours/a": ""})
+    write_texts(transfer.source / TREE_STAGING_NAME, {"changes": "theirs/a\0ours/a\0"})
+    transfer.source.chmod(stat.S_ISVTX | 0o777)
+    for name in ("theirs", TREE_STAGING_NAME):
+        os.chown(transfer.source / name, 1500, 1500)
+    for path in ("game", "game/theirs"):
+        assert "is incomplete" in transfer.run_failing(path)
+    transfer.run("game/ours")
+
+
+@pytest.fixture
+def create_container_transfer(office, share, tmp_path):
+    """Its mount namespace has the share's "game/data" as a volume, and no other path to that."""
+    write_texts(share, {"note": "later", "game/data/asset": "old"})
+    write_random_file(prepare_sources(office, tmp_path) / "game/data/asset", LARGE_SIZE)
+    wrapper = ["unshare", "--mount", "sh", "-c",
+               'mount --bind "$0/game/data" "$1" && mount -t tmpfs none "$0" && shift && exec "$@"',
+               share, tmp_path / "volume"]
+    return lambda operation: Transfer(operation, office, share, tmp_path / "volume", wrapper)
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("operation", ["put", pytest.param("get", marks=mark_known_bug(
+    "the daemon does not know which gets are running"))])
+def test_get_in_a_container_waits_for_a_transfer_around_its_volume(
+        create_container_transfer, office, share, tmp_path, operation):
+    shutil.copytree(tmp_path / "local/game", share / "build")
+    outer, download = Transfer(operation, office, share, share), create_container_transfer("get")
+    with outer.start_paused(LARGE_SIZE // 2, "--quiet", paths=["build", "game"]) as command:
+        with download.start_paused(0, "--retry-timeout=0", paths=["note", "note"]) as later:
+            later.remove_limit()
+            stderr = later.process.communicate(timeout=TIMEOUT)[1]
+        check_promise(later.process.returncode != 0, "the get passed the running transfer")
+        assert "another transfer is writing" in stderr
+        command.finish()
+    download.run("note", "note")
+    assert describe_tree(share / "game/data/note") == describe_tree(share / "note")
+
+
+@requires_loop_devices
+def test_get_in_a_container_cancels_an_interrupted_put(create_container_transfer, office, home,
+                                                       share, tmp_path):
+    upload = Transfer("put", home, share, tmp_path / "local")
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        office.stop()
+        office.start()
+        create_container_transfer("get").run("note", "asset")
+        assert "another transfer has written" in command.finish(expected_code=1)[1]
+    assert (share / "game/data/asset").read_text() == "later"
+
+
+@requires_loop_devices
+@mark_known_bug("a tree's marker is only in its root")
+@pytest.mark.parametrize("is_container", [True, False])
+def test_mounted_part_of_an_incomplete_tree_is_no_source(create_container_transfer, office, share,
+                                                         tmp_path, is_container):
+    write_texts(share / "game" / TREE_STAGING_NAME, {"changes": "data/asset\0"})
+    make_private(share)
+    upload = (create_container_transfer("put") if is_container else
+              Transfer("put", office, share, tmp_path / "volume", WITHOUT_CAPABILITIES))
+    with create_bind_mount(share / "game/data", tmp_path / "volume"), \
+            upload.start_paused(0, paths=[".", "copy"]) as command:
+        command.remove_limit()
+        stderr = command.process.communicate(timeout=TIMEOUT)[1]
+    check_promise(command.process.returncode != 0, "the partial directory was sent")
+    assert "is incomplete" in stderr
