@@ -145,6 +145,8 @@ def send_through_both_filters(open_flow, datagram_count, kernel_burst_bytes, **a
     """Returns the datagrams that pass the emulator, and those that pass the kernel's TBF."""
     emulated = open_flow(a={"up_mbit": 0.5, "buffer_ms": 2000, **access})
     kernel = open_flow()
+    # The datagrams fill the filter exactly, so an IPv6 multicast report would displace one.
+    kernel.network.run_command("a", ["sysctl", "--ignore", "net.ipv6.conf.wan0.disable_ipv6=1"])
     command = f"tc qdisc add dev wan0 root tbf rate 500kbit burst {kernel_burst_bytes} limit 125000"
     kernel.network.run_command("a", command.split())
     emulated.send_datagrams(datagram_count)
@@ -162,9 +164,8 @@ def test_rate_and_buffer_agree_with_the_kernel_token_bucket_filter(open_flow):
 def test_token_bucket_depth_agrees_with_the_kernel_token_bucket_filter(open_flow):
     actual, expected = send_through_both_filters(open_flow, 300, kernel_burst_bytes=100000,
                                                  burst_kb=100)
-    # The bucket passes 80 packets at once, and the buffer holds 100 more. Both fit exactly, so
-    # any other packet of the host displaces one.
-    assert 175 <= len(expected) < 300
+    # The bucket passes 80 packets at once, and the buffer holds 100 more.
+    assert 180 <= len(expected) < 300
     assert len(actual) == pytest.approx(len(expected), rel=0.1)
     assert estimate_rate_mbit(actual[80:]) == pytest.approx(estimate_rate_mbit(expected[80:]),
                                                             rel=0.03)
