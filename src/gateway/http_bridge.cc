@@ -60,7 +60,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     if (std::exchange(is_finished_, false)) {
       next_request_handler_(socket_.Release(), std::move(request_input_));
       Destroy();
-    } else if (readiness == Readiness::kFailed && !has_sent_end_) {
+    } else if (readiness == Readiness::kFailed && !has_sent_response_) {
       Destroy();
     } else {
       is_readable_ = readiness == Readiness::kReadable;
@@ -100,7 +100,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     }
     if (CanReadSocket()) {
       socket_.Wait(Readiness::kReadable);
-    } else if (!has_sent_end_) {
+    } else if (!has_sent_response_) {
       socket_.Wait(Readiness::kFailed);
     }
     return true;
@@ -216,7 +216,8 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
       StartTunnel();
     } else if (!(exchange_.IsRequestComplete() || has_received_end_) || !request_output_.empty()) {
       // A server may respond first, and still read the request.
-      if (exchange_.GetNextState() == NextState::kClosed && !std::exchange(has_sent_end_, true)) {
+      if (!std::exchange(has_sent_response_, true) &&
+          exchange_.GetNextState() == NextState::kClosed) {
         shutdown(socket_.Get(), SHUT_WR);
       }
     } else if (exchange_.GetNextState() == NextState::kClosed) {
@@ -260,9 +261,9 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
   // Set once bytes of the request have been discarded.
   std::optional<Error> upload_error_;
   bool is_readable_ = true;
-  // The socket's ends of file.
   bool has_received_end_ = false;
-  bool has_sent_end_ = false;
+  // Set by an early response. What the client has sent is then read even if its socket has failed.
+  bool has_sent_response_ = false;
   bool has_failed_ = false;
   // True while the socket only has to become writable for `next_request_handler_`.
   bool is_finished_ = false;

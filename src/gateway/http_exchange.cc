@@ -189,6 +189,15 @@ void AppendFields(const http::fields& fields, std::string_view connection, std::
   output += connection.empty() ? "\r\n" : fmt::format("Connection: {}\r\n\r\n", connection);
 }
 
+// A stream opens without a round trip, so each request has its own, and the server need not keep
+// the connection alive. But one that responds early would then close it without reading the body.
+std::string_view SelectConnectionOption(const MessageParser<true>& request) {
+  if (HasTunnelUpgrade(request.get())) {
+    return "Upgrade";
+  }
+  return request.keep_alive() && !request.is_done() ? "keep-alive" : "close";
+}
+
 }  // namespace
 
 Result<HttpUrl> ParseHttpUrl(std::string_view target) {
@@ -234,6 +243,7 @@ Result<> HttpExchange::ConvertRequest(std::string& input, std::string& output) {
       return status;
     }
   }
+  is_awaiting_continue_ &= input.empty();
   return parsers_->request.MoveBody(input, output);
 }
 
@@ -274,15 +284,14 @@ bool HttpExchange::HasSucceeded() const {
   return IsResponseComplete() && parsers_->response->get().result_int() / 100 == 2;
 }
 
-// A stream opens without a round trip, so each request has its own, and the server need not keep
-// the connection alive.
 Result<> HttpExchange::ConvertRequestHeader(std::string& output) {
   const auto& request = parsers_->request.get();
   return ParseHttpUrl(request.target()).map([&](const HttpUrl& url) {
     output += fmt::format(
         "{} {}{} HTTP/1.{}\r\nHost: {}\r\n", std::string_view(request.method_string()),
         url.path.starts_with('/') ? "" : "/", url.path, request.version() % 10, url.authority);
-    AppendFields(request, HasTunnelUpgrade(request) ? "Upgrade" : "close", output);
+    AppendFields(request, SelectConnectionOption(parsers_->request), output);
+    is_awaiting_continue_ = request.count(http::field::expect) != 0;
     ResetResponseParser();
   });
 }
@@ -307,13 +316,11 @@ Result<> HttpExchange::ConvertResponseHeader(std::string& output) {
     // response to their next request.
     if (response.result() == http::status::continue_ && request.get().version() >= 11) {
       append_header("");
+      is_awaiting_continue_ = false;
     }
     ResetResponseParser();
     return {};
-  } else if (request.keep_alive() && request.is_done() && !parsers_->response->need_eof() &&
-             !HasAmbiguousBody(response.result_int())) {
-    // After an early response a client may omit the rest of its body, and its next request would be
-    // taken for that rest. So the connection persists only if the request is complete.
+  } else if (ShouldKeepConnection()) {
     next_state_ = NextState::kNextRequest;
     append_header("keep-alive");
   } else {
@@ -321,6 +328,17 @@ Result<> HttpExchange::ConvertResponseHeader(std::string& output) {
   }
   has_response_started_ = true;
   return {};
+}
+
+bool HttpExchange::ShouldKeepConnection() const {
+  const MessageParser<false>& response = *parsers_->response;
+  const unsigned status = response.get().result_int();
+  // After an early response, "close" tells the client to stop its upload (RFC 9112, section 9.5).
+  // That is needed only if it may omit the rest anyway: its next request would be taken for that.
+  const bool continues_upload =
+      status / 100 == 2 && response.keep_alive() && !is_awaiting_continue_;
+  return parsers_->request.keep_alive() && (IsRequestComplete() || continues_upload) &&
+         !response.need_eof() && !HasAmbiguousBody(status);
 }
 
 void HttpExchange::ResetResponseParser() {

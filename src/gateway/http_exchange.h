@@ -56,9 +56,13 @@ class HttpExchange {
 
   Result<> ConvertRequestHeader(std::string& output);
   Result<> ConvertResponseHeader(std::string& output);
+  // Requires the header of the final response.
+  bool ShouldKeepConnection() const;
   void ResetResponseParser();
 
   std::unique_ptr<Parsers> parsers_;
+  // The client has sent an Expect field, and may never send its body.
+  bool is_awaiting_continue_ = false;
   bool has_response_started_ = false;
   NextState next_state_ = NextState::kClosed;
 };

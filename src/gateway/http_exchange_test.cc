@@ -59,7 +59,7 @@ TEST_P(HttpExchangeTest, ConvertsToOriginFormWithoutHopByHopFields) {
                           "Proxy-Authorization: secret\r\nConnection: x-hop, content-length\r\n"
                           "X-Hop: 1\r\nContent-Length: 9000000000\r\n\r\nbody"),
             "POST /?q HTTP/1.1\r\nHost: a.b.vantage:8\r\nContent-Length: 9000000000\r\n"
-            "Connection: close\r\n\r\nbody");
+            "Connection: keep-alive\r\n\r\nbody");
   EXPECT_FALSE(exchange->IsRequestComplete());
 }
 
@@ -71,7 +71,8 @@ TEST_P(HttpExchangeTest, LeavesTheNextRequestInTheInput) {
            {"Transfer-Encoding: chunked", "3;x=y\r\nabc\r\n1\r\nd\r\n0\r\nDigest: e\r\n\r\n"}}) {
     const std::string request =
         fmt::format("PUT http://a.b.vantage/ HTTP/1.1\r\n{}\r\n\r\n{}{}", field, body, kGet);
-    EXPECT_THAT(StartExchange(request).value(), EndsWith("close\r\n\r\n" + body));
+    EXPECT_THAT(StartExchange(request).value(),
+                EndsWith(body.empty() ? "close\r\n\r\n" : "keep-alive\r\n\r\n" + body));
     EXPECT_TRUE(exchange->IsRequestComplete());
     EXPECT_EQ(request_input, kGet);
   }
@@ -154,6 +155,24 @@ TEST_P(HttpExchangeTest, ResponseBeforeTheRequestBodyEndsTheConnection) {
   EXPECT_THAT(SendResponse("HTTP/1.1 401 No\r\nContent-Length: 0\r\n\r\n").value(),
               HasSubstr("Connection: close"));
   EXPECT_EQ(exchange->GetNextState(), NextState::kClosed);
+}
+
+TEST_P(HttpExchangeTest, EarlySuccessKeepsTheConnectionOnlyIfTheBodyMustFollow) {
+  for (const auto& [request_end, response_start, expected] :
+       std::vector<std::tuple<std::string, std::string, NextState>>{
+           {"\r\n", "HTTP/1.1 202 OK", NextState::kNextRequest},
+           {"\r\n", "HTTP/1.1 413 No", NextState::kClosed},
+           {"\r\n", "HTTP/1.1 202 OK\r\nConnection: close", NextState::kClosed},
+           {"Connection: close\r\n\r\n", "HTTP/1.1 202 OK", NextState::kClosed},
+           {"Expect: 100-continue\r\n\r\n", "HTTP/1.1 202 OK", NextState::kClosed},
+           {"Expect: 100-continue\r\n\r\na", "HTTP/1.1 202 OK", NextState::kNextRequest},
+           {"Expect: 100-continue\r\n\r\n", "HTTP/1.1 100 Go\r\n\r\nHTTP/1.1 202 OK",
+            NextState::kNextRequest}}) {
+    ASSERT_TRUE(
+        StartExchange("PUT http://a.b.vantage/ HTTP/1.1\r\nContent-Length: 99\r\n" + request_end));
+    ASSERT_TRUE(SendResponse(response_start + "\r\nContent-Length: 0\r\n\r\n"));
+    EXPECT_EQ(exchange->GetNextState(), expected) << request_end << response_start;
+  }
 }
 
 TEST_P(HttpExchangeTest, TunnelsNoUpgradeThatCarriesFurtherRequests) {

@@ -93,6 +93,7 @@ def test_chunks_pass_in_both_directions_as_they_arrive(start_proxy):
         for chunk in (b"2\r\nab\r\n", b"3\r\nc", b"de\r\n", b"0\r\nDigest: f\r\n\r\n"):
             connection.sendall(chunk)
             assert receive_exactly(connection, len(chunk)) == chunk
+        connection.shutdown(socket.SHUT_WR)
         assert receive_until_end(connection) == (b"", "eof")
 
 
@@ -111,6 +112,25 @@ def test_large_upload_arrives_whole(start_proxy, is_response_early):
     assert client.getresponse().status == 200
     client.close()
     assert uploads.get(timeout=TIMEOUT) == body
+
+
+@pytest.mark.parametrize("size", [500_000, 20_000_000])
+def test_early_success_stops_neither_curl_nor_a_persistent_server(start_proxy, tmp_path, size):
+    body, uploads = random.randbytes(size), queue.Queue()
+
+    def accept_and_store(connection):
+        header = receive_header(connection)
+        connection.sendall(OK_HEADER % 2 + b"ok")
+        uploads.put(b"" if b"Connection: close" in header else receive_until_end(connection)[0])
+
+    (tmp_path / "body").write_bytes(body)
+    proxy = start_proxy(first=accept_and_store, second=accept_and_store)
+    output = subprocess.check_output(
+        ["curl", "-sS", "--noproxy", "", "--proxy", format_address(proxy), "--header", "Expect:",
+         "--data-binary", f"@{tmp_path}/body", "http://{first,second}.london.vantage/"],
+        timeout=TIMEOUT)
+    assert output == b"okok"
+    assert [uploads.get(timeout=TIMEOUT) == body for _ in range(2)] == [True, True]
 
 
 def test_response_survives_an_unread_upload(start_proxy):
