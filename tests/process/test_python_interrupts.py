@@ -287,6 +287,25 @@ print(interrupt_count)
 """, echo_office)) > 100
 
 
+def test_many_ready_calls_do_not_displace_a_signal_of_the_event_loop(echo_office):
+    run_program("""
+import asyncio
+async def receive_signal():
+    has_signal = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, has_signal.set)
+    client = await vantage.AsyncClient.open(sys.argv[1])
+    streams = [await client.connect("echo.london") for _ in range(600)]
+    reads = asyncio.gather(*(stream.read() for stream in streams), return_exceptions=True)
+    await asyncio.sleep(0.5)
+    for stream in streams:
+        stream.reset()
+    signal.raise_signal(signal.SIGTERM)
+    await reads
+    await asyncio.wait_for(has_signal.wait(), 10)
+asyncio.run(receive_signal())
+""", echo_office)
+
+
 def test_forked_child_gets_errors_and_leaves_the_parent_unaffected(echo_office):
     assert run_program("""
 stream = client.connect("echo.london", b"ab")

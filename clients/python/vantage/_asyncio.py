@@ -5,12 +5,14 @@ Cancelling a call loses no data and leaves the object usable.
 
 import asyncio
 import contextlib
+import functools
 import json
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
 from vantage._connection import ChannelRequest, Connection, Deadline
 from vantage._errors import VantageError
+from vantage._loop_notifier import get_loop_notifier
 from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, ConcurrentReadError, TrafficClass
 from vantage._socket import PathArgument, connect_to_daemon
 from vantage._stream_base import StreamBase
@@ -25,12 +27,7 @@ async def _wait_for(connection: Connection, channel: Channel, operation: Callabl
     # operation would let a cancellation discard its result.
     await asyncio.sleep(0)
     loop, changed = asyncio.get_running_loop(), asyncio.Event()
-
-    def notify_task() -> None:
-        # The event loop may have been closed.
-        with contextlib.suppress(RuntimeError):
-            loop.call_soon_threadsafe(changed.set)
-
+    notify_task = functools.partial(get_loop_notifier().notify_event, changed)
     try:
         result = connection.try_operation(channel, operation, notify_task)
         while result is None:
