@@ -62,6 +62,11 @@ def test_service_manager_gets_readiness_and_watchdog_notifications(cluster, offi
         wait_until(lambda: manager.recv(100) == b"STOPPING=1", "the daemon reports its end")
 
 
+def test_sighup_that_the_parent_blocks_before_the_exec_reloads(office):
+    office.start(["env", "--block-signal=HUP", "bash", "-c", 'kill -HUP $$ && exec "$@"', "bash"])
+    office.wait_for_log("reloaded")
+
+
 @pytest.mark.parametrize("is_read_later", [False, True])
 def test_full_log_pipe_stops_neither_traffic_nor_the_exit(office, start_server, is_read_later):
     office.add_service("echo", start_server(echo))
