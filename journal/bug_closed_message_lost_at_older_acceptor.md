@@ -18,6 +18,7 @@ their limits, which was not traced: `OnlyTheFirstTransferOvershootsADeepBucket` 
 `NewStreamToALatePeerFailsOnTime`.
 
 0.2.0 either can refuse a stream or keeps it beyond its session, never both, so no opener can avoid both losses.
+Nor can its next process resend a stored copy: the listener may have accepted the first, and P3 forbids a second delivery.
 The delay catches the refusals of a restart or a closed port. For `SERVICE.any` it is 6 s, because there an
 office whose server's host is down refuses after 5 s, and every message would be lost with no fault at the sender.
 
@@ -29,5 +30,5 @@ sender's daemon dies within the delay, and a later refusal goes unnoticed, as wi
 
 **Tests.** `CloseReachesAnOlderAcceptorBeforeItsAccept`, `PromptRefusalOfAnOlderAcceptorIsReported` and
 `StoppingOpenerLeavesItsMessagesInTheBacklog` in `ClosedStreamTest`. `OlderAcceptorBothKeepsAndRefusesAMessage`
-is the expected failure for what remains. The suite has no 0.2.0 daemon. In a separate run
+and `OlderAcceptorKeepsTheAnycastMessageOfAnOpenerThatDies` are the expected failures for what remains. The suite has no 0.2.0 daemon. In a separate run
 with one at either end, ten of ten messages arrived after SIGTERM, and after SIGKILL at 1 s (7 s for `SERVICE.any`).

@@ -16,7 +16,8 @@ successful one clears what an earlier one has left.
 **Cost.** After a partial reply, what the caller writes next also ends with a reset. After a failure with no output,
 a script that ignores the exit code ends the connection cleanly; `exec` avoids that. At its exit, `nc` cannot tell
 `nc || exit` from `nc || echo fallback`, and a zero linger time truncates the latter. A process that outlives `nc` to watch the
-socket could, but would keep the connection open after the script has closed it. That was not built.
+socket could, but would keep the connection open after the script has closed it. It would not suffice either: `nc || true` must end
+cleanly, and does to the socket exactly what `nc || exit` does. They differ only in the shell's exit code, which goes to the shell's parent.
 
 **Tests.** `test_tcp_stdout_ends_cleanly_only_if_the_download_does` and
 `test_caller_can_still_end_a_tcp_stdout_cleanly_after_a_failure`.

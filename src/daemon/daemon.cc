@@ -394,7 +394,8 @@ class Daemon {
   FileStateStore state_store_;
   NodeSockets sockets_;
   std::vector<SocketAddress> local_addresses_;
-  bool is_node_config_stale_ = false;
+  // The first NodeConfig also names the configured services that have no listener.
+  bool is_node_config_stale_ = true;
   SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
   // Outlives `node_`, whose destruction fails the remaining streams.
   FailureLog closed_stream_failures_{loop_.GetRuntime()};

@@ -273,8 +273,10 @@ void Replica::HandleRecordChange(const MemberRecordPtr& previous, const MemberRe
   if (!previous && current->IsOffice()) {
     next_record_save_time_ = kDistantPast;
   }
-  const bool is_new_contact = !previous || previous->addresses != current->addresses;
-  if (is_new_contact && (context_.is_office || IsPublic(*current))) {
+  // The services tell the next process which listeners to await.
+  const bool needs_save = !previous || previous->addresses != current->addresses ||
+                          previous->services != current->services;
+  if (needs_save && (context_.is_office || IsPublic(*current))) {
     record_save_timer_.ArmNoLaterThan(
         std::max(context_.GetNow() + kRecordSaveDelay, next_record_save_time_));
   }

@@ -1,10 +1,12 @@
 #include "node/node.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "anycast/office_selector.h"
 #include "anycast/state_announcer.h"
+#include "node/awaited_listeners.h"
 #include "relay/relay_table.h"
 #include "routing/router.h"
 #include "stream/stream_dispatcher.h"
@@ -15,8 +17,6 @@ namespace {
 
 // Timers and stream callbacks can make each other due. After this many rounds input gets a turn.
 constexpr int kMaxRoundsPerPoll = 4;
-// A program that listens through a library can return only after its daemon has started.
-constexpr Duration kListenerWaitTime = 2500ms;
 
 }  // namespace
 
@@ -34,11 +34,11 @@ class Node::Components final : public CircuitHandler {
         handshakes(link_context, executor, setup_keys, members),
         links(link_context, scheduler, handshakes, members),
         relay(link_context, links, state_store, identity.certificate,
-              [this] { router.Reconfigure(BuildRouterConfig()); }),
+              [this] { ReconfigureRouter(); }),
         streams(runtime, {}, [this](NodeId peer) { return sessions.AcquireMultiplexer(peer); }),
         sessions(link_context, links, handshakes, members, streams, state_store),
         router(runtime, identity, members, setup_keys, state_store, links, streams,
-               BuildRouterConfig()) {
+               BuildRouterConfig(config.service_names)) {
     links.SetHandlers(router.GetNeighborObserver(), *this);
     sessions.SetRoutePolicy(router.GetRoutePolicy());
     router.GetPeerHealth().SetCheckCallback([this] { dispatcher.ScheduleDispatch(); });
@@ -49,14 +49,12 @@ class Node::Components final : public CircuitHandler {
     streams.SetDeferralCondition([this](NodeId peer) {
       return router.GetDirectory().GetCatchUpMonitor().IsAwaitingLease(peer);
     });
-    // A later release retries by itself. With another provider, the stream may be one to
-    // SERVICE.any, which a refusal moves there.
-    streams.SetListenerWaitCondition([this, deadline = runtime.GetNow() + kListenerWaitTime](
-                                         NodeId peer, std::string_view service) {
-      const MemberRecordPtr record = members.FindRecord(peer);
-      return link_context.runtime.GetNow() < deadline && record && record->IsRelease020() &&
-             !router.GetServiceCatalog().HasOtherProvider(std::string(service));
-    });
+    streams.SetListenerWaitCondition(
+        std::bind_front(&AwaitedListeners::ShouldHoldStream, &awaited_listeners));
+    streams.SetPostponementCondition(
+        std::bind_front(&AwaitedListeners::TryPostponeStream, &awaited_listeners));
+    router.GetPeerHealth().SetStoppingCondition(
+        std::bind_front(&AwaitedListeners::HasPostponedStream, &awaited_listeners));
     router.Start([this] { streams.HoldIncomingStreams(false); });
   }
 
@@ -69,14 +67,21 @@ class Node::Components final : public CircuitHandler {
     return router.CheckRequester(requester.GetId());
   }
 
-  RouterConfig BuildRouterConfig() const {
-    return {config.seeds,
-            config.local_addresses,
-            config.service_names,
-            config.relay_enabled && relay.IsWilling(),
-            config.tuning,
-            config.seed_digest,
-            config.has_unresolved_seed};
+  bool OffersRelay() const { return config.relay_enabled && relay.IsWilling(); }
+
+  RouterConfig BuildRouterConfig(std::vector<std::string> service_names) const {
+    return {config.seeds,  config.local_addresses, std::move(service_names),  OffersRelay(),
+            config.tuning, config.seed_digest,     config.has_unresolved_seed};
+  }
+
+  void ReconfigureRouter() {
+    router.Reconfigure(BuildRouterConfig(awaited_listeners.ListPublishedServices()));
+  }
+
+  // Unlike ReconfigureRouter(), this may run while the router starts.
+  void PublishServices() {
+    router.GetDirectory().GetOwnRecord().SetOffers(awaited_listeners.ListPublishedServices(),
+                                                   OffersRelay());
   }
 
   void ApplyConfig() {
@@ -137,6 +142,8 @@ class Node::Components final : public CircuitHandler {
   StreamHost streams;
   SessionTable sessions;
   Router router;
+  AwaitedListeners awaited_listeners{router.GetContext(), router.GetServiceCatalog(),
+                                     config.service_names, [this] { PublishServices(); }};
   OfficeSelector office_selector{router.GetContext(), router.GetDirectory(), router.GetPeerHealth(),
                                  router.GetServiceCatalog(),
                                  [this](NodeId office) { return EstimateOffice(office); }};
@@ -190,7 +197,8 @@ void Node::Reconfigure(const NodeConfig& config) {
   components_->config = config;
   components_->config.tuning = tuning;
   components_->ApplyConfig();
-  components_->router.Reconfigure(components_->BuildRouterConfig());
+  components_->awaited_listeners.SetOfferedServices(config.service_names);
+  components_->ReconfigureRouter();
 }
 
 void Node::RenewIdentity(const Identity& identity) {

@@ -129,5 +129,17 @@ TEST_F(OlderOpenerTest, BacklogOfAStoppingServerReturnsToItsOpener) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_returned), "is_returned");
 }
 
+// An expected failure. A crash before the read loses the message, and leaves no log at either end.
+TEST_F(OlderOpenerTest, MessageInFlightAtACrashIsDeliveredOrReported) {
+  pair_.accepts_streams = false;
+  ReceiveClosedMessage();
+  // The server crashes after its acknowledgment, while the listener's accept is on its way.
+  pair_.RunFor(30ms);
+  ASSERT_EQ(server_.GetStatistics().stream_count, 1U);
+  const bool is_lost_silently = !pair_.server.multiplexer->TakeAckSuppression() &&
+                                pair_.GetAccepted().read == 0 && failure_count_ == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost_silently), "is_lost_silently");
+}
+
 }  // namespace
 }  // namespace vantage

@@ -102,6 +102,10 @@ void StreamHost::SetListenerWaitCondition(std::function<bool(NodeId, std::string
   table_->SetListenerWaitCondition(std::move(condition));
 }
 
+void StreamHost::SetPostponementCondition(std::function<bool(NodeId, std::string_view)> condition) {
+  table_->SetPostponementCondition(std::move(condition));
+}
+
 void StreamHost::SetClosedFailureObserver(ClosedFailureObserver observer) {
   table_->SetClosedFailureObserver(std::move(observer));
 }

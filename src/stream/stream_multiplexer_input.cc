@@ -116,10 +116,9 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
 
 Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   internal_stream_count_ += IsInternalService(header.service) ? 1 : 0;
-  const Result<StreamListener*> listener = table_.FindListener(header.service);
-  const Result<Stream*> created = listener || table_.AdmitsWithoutListener(peer_, header.service)
-                                      ? CreateStream(header.service)
-                                      : tl::unexpected(listener.error());
+  const Result<Stream*> created = table_.CheckListener(peer_, header.service).and_then([&] {
+    return CreateStream(header.service);
+  });
   if (!created) {
     // The ID is already recorded as used, so a second copy of the open creates nothing.
     scheduler_.QueueAbort(header.stream_id, /*is_refusal=*/true, created.error());

@@ -56,9 +56,19 @@ Result<StreamListener*> StreamTable::FindListener(std::string_view service) cons
   return entry->second;
 }
 
-bool StreamTable::AdmitsWithoutListener(NodeId peer, std::string_view service) const {
-  return !IsInternalService(service) &&
-         (is_stopping_ || (awaits_listener_ && awaits_listener_(peer, service)));
+Result<> StreamTable::CheckListener(NodeId peer, std::string_view service) const {
+  const Result<StreamListener*> listener = FindListener(service);
+  if (!listener && !IsInternalService(service)) {
+    if (is_stopping_ || (awaits_listener_ && awaits_listener_(peer, service))) {
+      return {};
+    }
+    if (postpones_stream_ && postpones_stream_(peer, service)) {
+      return MakeError(ErrorCode::kPeerRestarted,
+                       "the node has just started, and service \"{}\" has no listener yet",
+                       service);
+    }
+  }
+  return listener.map([](StreamListener*) {});
 }
 
 void StreamTable::AnnounceIncoming(IncomingStream incoming) {

@@ -44,7 +44,11 @@ class StreamTable {
   void SetListenerWaitCondition(std::function<bool(NodeId, std::string_view)> condition) {
     awaits_listener_ = std::move(condition);
   }
-  bool AdmitsWithoutListener(NodeId peer, std::string_view service) const;
+  void SetPostponementCondition(std::function<bool(NodeId, std::string_view)> condition) {
+    postpones_stream_ = std::move(condition);
+  }
+  // Fails if a new stream of `peer` must be refused because `service` has no listener.
+  Result<> CheckListener(NodeId peer, std::string_view service) const;
   void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
   void SetDeferralCondition(std::function<bool(NodeId)> condition) {
     defers_requester_ = std::move(condition);
@@ -145,6 +149,7 @@ class StreamTable {
   bool is_deferral_check_due_ = false;
   Timer deferral_timer_{runtime_, [this] { is_deferral_check_due_ = true; }};
   std::function<bool(NodeId, std::string_view)> awaits_listener_;
+  std::function<bool(NodeId, std::string_view)> postpones_stream_;
   // The only copies that could not be delivered yet, each with its deadline.
   std::deque<std::pair<Instant, IncomingStream>> retained_;
   bool is_retention_check_due_ = false;
