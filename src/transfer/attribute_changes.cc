@@ -19,7 +19,7 @@ class AttributeComparator {
     }
     const bool is_file = entry.type == EntryType::kFile;
     const bool changes_mode =
-        ((status->st_mode ^ entry.mode) & (is_file ? ACCESSPERMS : S_IRWXU)) != 0 &&
+        ((status->st_mode ^ entry.mode) & ACCESSPERMS & GetAppliedModeBits(*status)) != 0 &&
         SupportsModes();
     const bool changes_time =
         !path.empty() &&

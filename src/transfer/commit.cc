@@ -415,7 +415,7 @@ Result<bool> FinishInterruptedCommit(const Directory& root, const Entry& root_en
       ToFileTime(status.st_mtim) == GetIntermediateTime(root_entry)) {
     RETURN_IF_ERROR(ApplyRootAttributes(root, root_entry));
   } else if (ToFileTime(status.st_mtim) != root_entry.modification_time ||
-             ((status.st_mode ^ root_entry.mode) & S_IRWXU) != 0) {
+             ((status.st_mode ^ root_entry.mode) & GetAppliedModeBits(status)) != 0) {
     return false;
   }
   RETURN_IF_ERROR(SyncAncestorNames(root));

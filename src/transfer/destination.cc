@@ -15,6 +15,7 @@
 namespace vantage::transfer {
 namespace {
 
+using TreeVisitor = std::function<Result<>(const Directory& tree)>;
 using StagingVisitor =
     std::function<Result<>(const Directory& base, const std::string& staging_path)>;
 
@@ -109,16 +110,9 @@ Result<> CheckPathIsUnlocked(const Directory& base, const std::string& path) {
   });
 }
 
-// Visits the staging directories of the other trees that contain a part of `root` through a bind
-// mount.
-Result<> VisitMountedStaging(const Directory& root, const ExcludeList& excludes,
-                             const StagingVisitor& visit) {
-  ASSIGN_OR_RETURN(const struct stat root_status, root.InspectChild("."));
-  const auto visit_other_tree = [&](const Directory& tree) -> Result<> {
-    ASSIGN_OR_RETURN(const struct stat status, tree.InspectChild("."));
-    return IsSameInode(status, root_status) ? Result<>()
-                                            : visit(tree, StagingDirectory::GetDirectoryName(""));
-  };
+// Visits the staged trees that contain a part of `root` through a bind mount.
+Result<> VisitTreesWithMounts(const Directory& root, const ExcludeList& excludes,
+                              const TreeVisitor& visit) {
   std::set<std::pair<dev_t, ino_t>> visited_inodes;
   for (const std::filesystem::path& path :
        ListSubdirectoryAliases(fmt::format("/proc/self/fd/{}", root.Get()), excludes)) {
@@ -128,7 +122,20 @@ Result<> VisitMountedStaging(const Directory& root, const ExcludeList& excludes,
         alias.and_then([](const Directory& directory) { return directory.InspectChild("."); });
     // The path may be inaccessible. VisitEnclosingTrees() covers all aliases of one directory.
     if (status && visited_inodes.emplace(status->st_dev, status->st_ino).second) {
-      RETURN_IF_ERROR(VisitEnclosingTrees(*alias, visit_other_tree));
+      RETURN_IF_ERROR(VisitEnclosingTrees(*alias, visit));
+    }
+  }
+  return {};
+}
+
+// Visits the staged trees that contain a symlink in `path`, and so may replace it.
+Result<> VisitTreesWithSymlinks(const Directory& base, const std::string& path,
+                                const TreeVisitor& visit) {
+  for (std::string prefix = path; GetParentPath(prefix) != prefix; prefix = GetParentPath(prefix)) {
+    if (const Result<struct stat> status = base.InspectChild(prefix);
+        status && S_ISLNK(status->st_mode)) {
+      const Result<Directory> parent = base.OpenDirectory(GetParentPath(prefix));
+      RETURN_IF_ERROR(parent ? VisitEnclosingTrees(*parent, visit) : Result<>());
     }
   }
   return {};
@@ -136,12 +143,20 @@ Result<> VisitMountedStaging(const Directory& root, const ExcludeList& excludes,
 
 // Visits the staging directory of every other file or tree that shares a path with `destination`.
 // It omits only excluded and unreadable directories, in which a transfer changes nothing.
-Result<> VisitOverlappingStaging(const Destination& destination, const StagingVisitor& visit) {
+Result<> VisitOverlappingStaging(const Destination& destination, const std::string& target_path,
+                                 const StagingVisitor& visit) {
   const Directory& root = destination.GetDirectory();
   const std::string tree_staging_name = StagingDirectory::GetDirectoryName("");
   RETURN_IF_ERROR(VisitEnclosingTrees(root, [&](const Directory& tree) {
     return destination.IsTree() && &tree == &root ? Result<>() : visit(tree, tree_staging_name);
   }));
+  ASSIGN_OR_RETURN(const struct stat root_status, root.InspectChild("."));
+  const auto visit_other_tree = [&](const Directory& tree) -> Result<> {
+    ASSIGN_OR_RETURN(const struct stat status, tree.InspectChild("."));
+    return IsSameInode(status, root_status) ? Result<>() : visit(tree, tree_staging_name);
+  };
+  RETURN_IF_ERROR(
+      VisitTreesWithSymlinks(destination.GetOptions().base, target_path, visit_other_tree));
   if (!destination.IsTree()) {
     return {};
   }
@@ -154,7 +169,7 @@ Result<> VisitOverlappingStaging(const Destination& destination, const StagingVi
       RETURN_IF_ERROR(visit(root, item.path));
     }
   }
-  return VisitMountedStaging(root, destination.GetExcludes(), visit);
+  return VisitTreesWithMounts(root, destination.GetExcludes(), visit_other_tree);
 }
 
 }  // namespace
@@ -244,10 +259,11 @@ Result<> Destination::AcquireLock(bool takes_ownership) {
   }
   RETURN_IF_ERROR(mount_locks_.CheckOtherLocks(directory_));
   bool has_overlap = false;
-  RETURN_IF_ERROR(VisitOverlappingStaging(*this, [&](const Directory& base, const auto& path) {
-    has_overlap = true;
-    return CheckStagingIsUnlocked(base, path);
-  }));
+  RETURN_IF_ERROR(
+      VisitOverlappingStaging(*this, target_path_, [&](const Directory& base, const auto& path) {
+        has_overlap = true;
+        return CheckStagingIsUnlocked(base, path);
+      }));
   if (!CheckIdentity()) {
     return MakeLockedError(directory_.GetDisplayPath(file_name_));
   }
@@ -264,7 +280,8 @@ Result<> Destination::AcquireLock(bool takes_ownership) {
                                 return status.has_value();
                               }));
   was_empty_ = !has_partial_data && !has_old_data;
-  RETURN_IF_ERROR(has_overlap ? VisitOverlappingStaging(*this, RevokeStagingOwner) : Result<>());
+  RETURN_IF_ERROR(has_overlap ? VisitOverlappingStaging(*this, target_path_, RevokeStagingOwner)
+                              : Result<>());
   const auto set_owner = [this] { return staging_->SetOwner(owner_id_); };
   RETURN_IF_ERROR(set_owner().or_else([&](const Error& error) {
     return IsDiskFull(error) ? staging_->TrimStagedFiles().and_then(set_owner)

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/btrfs.h>
+#include <linux/capability.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
 #include <sched.h>
@@ -87,6 +88,18 @@ Result<> VisitParents(const Directory& directory,
 
 bool IsAttributeUnsupported(int error_number) {
   return error_number == EPERM || error_number == EOPNOTSUPP || error_number == ENOSYS;
+}
+
+// Any chmod() clears the bit, unless this process is in the file's group or has CAP_FSETID.
+bool WouldClearSetgid(const struct stat& status) {
+  if ((status.st_mode & S_ISGID) == 0 || status.st_gid == getegid() ||
+      group_member(status.st_gid) != 0) {
+    return false;
+  }
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  syscall(SYS_capget, &header, capabilities.data());
+  return (capabilities[CAP_TO_INDEX(CAP_FSETID)].effective & CAP_TO_MASK(CAP_FSETID)) == 0;
 }
 
 // For ext2 to ext4 on which a file has been synced. False if it has no journal, uses fast commits,
@@ -370,22 +383,26 @@ Result<> ChangeMode(int descriptor, mode_t changed_bits, mode_t mode,
   return {};
 }
 
+mode_t GetAppliedModeBits(const struct stat& status) {
+  if (!S_ISDIR(status.st_mode)) {
+    return ALLPERMS;
+  }
+  return (status.st_mode & S_IRWXU) == S_IRWXU && WouldClearSetgid(status) ? 0 : S_IRWXU;
+}
+
 Result<> ApplyAttributes(int descriptor, const Entry& entry, std::string_view display_path) {
   ASSIGN_OR_RETURN(const struct stat status, InspectFile(descriptor, display_path));
   if (ToFileTime(status.st_mtim) != entry.modification_time &&
       futimens(descriptor, GetFileTimes(entry).data()) != 0 && !IsAttributeUnsupported(errno)) {
     return MakeFileError("set the time of", display_path);
   }
-  return ChangeMode(descriptor, S_ISDIR(status.st_mode) ? S_IRWXU : ALLPERMS, entry.mode,
-                    display_path);
+  return ChangeMode(descriptor, GetAppliedModeBits(status), entry.mode, display_path);
 }
 
 Result<> SetInitialMode(const Directory& directory, mode_t mode) {
   const std::string display_path = directory.GetDisplayPath();
   ASSIGN_OR_RETURN(const struct stat status, InspectFile(directory.Get(), display_path));
-  const bool would_clear_setgid = (status.st_mode & S_ISGID) != 0 && status.st_gid != getegid() &&
-                                  group_member(status.st_gid) == 0;
-  return ChangeMode(directory.Get(), would_clear_setgid ? S_IRWXU : ACCESSPERMS, mode,
+  return ChangeMode(directory.Get(), WouldClearSetgid(status) ? S_IRWXU : ACCESSPERMS, mode,
                     display_path);
 }
 

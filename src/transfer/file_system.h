@@ -151,8 +151,10 @@ std::array<timespec, 2> GetFileTimes(const Entry& entry);
 // the file. They make no call for an attribute that has its value, which preserves the change time.
 Result<> ChangeMode(int descriptor, mode_t changed_bits, mode_t mode,
                     std::string_view display_path);
-// Sets the time and the mode; of a directory's mode, only the owner's bits.
+// Sets the time, and the bits of the mode that GetAppliedModeBits() selects.
 Result<> ApplyAttributes(int descriptor, const Entry& entry, std::string_view display_path);
+// Of a directory, only the owner's. It keeps full access if a change would clear its setgid bit.
+mode_t GetAppliedModeBits(const struct stat& status);
 // Sets the permissions of a new directory, which a default ACL may have narrowed, unless that would
 // clear its setgid bit.
 Result<> SetInitialMode(const Directory& directory, mode_t mode);

@@ -21,12 +21,21 @@ constexpr Duration kBatchInterval = 250ms;
 // A full batch waits for the previous one, which holds the sender back to the disk's rate.
 constexpr size_t kMaxBatchSize = 8192;
 
+bool CreateSymlink(const Directory& parent, const std::string& name, const std::string& target) {
+  unlinkat(parent.Get(), name.c_str(), 0);
+  return symlinkat(target.c_str(), parent.Get(), name.c_str()) == 0;
+}
+
 Result<> StageSymlink(const Directory& staging, const std::string& staged_name, const Entry& link,
                       std::string_view display_path) {
-  unlinkat(staging.Get(), staged_name.c_str(), 0);
-  if (symlinkat(link.content.c_str(), staging.Get(), staged_name.c_str()) != 0 ||
-      utimensat(staging.Get(), staged_name.c_str(), GetFileTimes(link).data(),
-                AT_SYMLINK_NOFOLLOW) != 0) {
+  const auto set_time = [&] {
+    return utimensat(staging.Get(), staged_name.c_str(), GetFileTimes(link).data(),
+                     AT_SYMLINK_NOFOLLOW) == 0;
+  };
+  // SFTP would set the time of the target instead, which a symlink to itself exposes.
+  const bool supports_time = !IsRemoteFileSystem(staging.Get()) ||
+                             (CreateSymlink(staging, staged_name, staged_name) && set_time());
+  if (!CreateSymlink(staging, staged_name, link.content) || (supports_time && !set_time())) {
     return MakeFileError("create symlink", display_path);
   }
   return {};

@@ -11,6 +11,9 @@ from cluster import TIMEOUT
 from disks import create_ext4_disk, mount_after_power_loss, requires_loop_devices
 from shares import STAGING_PATTERN, Transfer, requires_root, write_random_file, write_texts
 
+requires_strace = pytest.mark.skipif(subprocess.getstatusoutput("strace true")[0] != 0,
+                                     reason="needs strace and ptrace")
+
 
 @pytest.fixture
 def upload(home, share, tmp_path):
@@ -36,6 +39,7 @@ def inject_fault(node, path, fault):
 
 
 @requires_root
+@requires_strace
 @pytest.mark.parametrize("call, call_number", [("utimensat", 1), ("fchmod", 1), ("utimensat", 2)])
 def test_read_only_tree_continues_after_a_crash_at_its_root(upload, office, call, call_number):
     upload.source.chmod(0o555)
@@ -49,6 +53,7 @@ def test_read_only_tree_continues_after_a_crash_at_its_root(upload, office, call
 
 
 @requires_loop_devices
+@requires_strace
 def test_retry_does_not_confirm_a_tree_whose_last_sync_failed(upload, office, share):
     # On ext4, only the last step of a commit calls fsync() on the root.
     with create_ext4_disk(share) as disk, \

@@ -13,6 +13,7 @@ from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, STAGING_PATTERN, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer,
                     add_share, crash_before_receipt, describe_tree, overwrite_bytes,
                     wait_for_unlock, write_random_file, write_texts)
+from test_transfer_commit import requires_strace
 from test_transfer_markers import prepare_failing_entry
 from test_transfer_order import prepare_sources
 
@@ -230,3 +231,14 @@ def test_name_that_is_too_long_fails_only_its_entry(exfat_transfer, home):
     assert "exceeds max_name_size=255" in result.stderr
     assert (exfat_transfer.source / "asset").exists()
     assert "asset" in home.run("ls", "london:builds/game").stdout
+
+
+@requires_strace
+def test_symlink_arrives_where_its_time_cannot_be_set(office, share, view):
+    (share / "game/link").symlink_to("asset")
+    # As on sshfs, which follows the symlink.
+    wrapper = ["strace", "--follow-forks", f"--output={os.devnull}",
+               f"--trace-path={view / 'copy' / TREE_STAGING_NAME}",
+               "--inject=utimensat:error=ENOENT"]
+    Transfer("get", office, share, view, wrapper).run("game", "copy")
+    assert os.readlink(share / "copy/link") == "asset"

@@ -1,4 +1,4 @@
-"""Trees that other users, containers or hard links reach too."""
+"""Trees that other users, containers or links reach too."""
 
 import os
 import shutil
@@ -11,7 +11,7 @@ from disks import requires_loop_devices
 from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, STAGING_PATTERN, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer,
                     describe_tree, requires_root, wait_for_unlock, write_random_file, write_texts)
-from test_transfer_order import prepare_sources
+from test_transfer_order import prepare_sources, resume_command, start_refused_put
 from test_transfer_order_files import create_bind_mount, make_private
 
 
@@ -130,3 +130,29 @@ def test_mounted_part_of_an_incomplete_tree_is_no_source(create_container_transf
         stderr = command.process.communicate(timeout=TIMEOUT)[1]
     check_promise(command.process.returncode != 0, "the partial directory was sent")
     assert "is incomplete" in stderr
+
+
+@pytest.fixture
+def symlink_upload(office, home, share, tmp_path):
+    """A put that replaces the symlink "game/shots", which leaves its tree."""
+    write_texts(share, {"storage/file": "old", "game/asset": "old"})
+    (share / "game/shots").symlink_to("../storage")
+    upload = Transfer("put", home, share, prepare_sources(office, tmp_path))
+    write_random_file(write_texts(upload.source, {"new/file": "first"}) / "asset", LARGE_SIZE)
+    (upload.source / "shots").symlink_to("new")
+    return upload
+
+
+def test_put_through_a_symlink_waits_for_the_tree_that_contains_it(symlink_upload, share):
+    with symlink_upload.start_paused(1_000_000, "--quiet") as command, \
+            symlink_upload.start_waiting("second/file", "game/shots/file"):
+        command.finish()
+    assert (share / "game/shots/file").read_text() == "second"
+
+
+@mark_known_bug("the history has only the path without symlinks")
+def test_refused_put_keeps_a_symlink_that_a_later_one_used(symlink_upload, office, home, share):
+    with start_refused_put(office, home, symlink_upload.source, "game") as process:
+        symlink_upload.run("second/file", "game/shots/file")
+        resume_command(process)
+    check_promise((share / "game/shots/file").read_text() == "second", "the path has reverted")

@@ -144,11 +144,12 @@ def test_existing_subdirectories_keep_their_permissions_and_setgid_applies(unpri
 
 
 @requires_root
-def test_new_tree_keeps_the_setgid_bit_of_a_foreign_group(unprivileged_transfer):
+@pytest.mark.parametrize("mode", [0o770, 0o570])
+def test_new_tree_keeps_the_setgid_bit_of_a_foreign_group(unprivileged_transfer, mode):
     transfer = unprivileged_transfer
     write_files(transfer.source, "data/asset")
     for directory in (transfer.source, transfer.source / "data"):
-        directory.chmod(0o770)
+        directory.chmod(mode)
     os.chown(transfer.destination_directory, -1, OTHER_GROUP)
     transfer.destination_directory.chmod(0o2775)
     transfer.run()
