@@ -1,35 +1,15 @@
 #pragma once
 
-#include <array>
-#include <cstdint>
-#include <string_view>
+#include <cstddef>
 
 #include "base/error.h"
+#include "gateway/failure_log.h"
 #include "gateway/owning_list.h"
 #include "io/event_loop.h"
 #include "io/worker_pool.h"
 #include "stream/stream_host.h"
 
 namespace vantage {
-
-// Counts failed and refused connections, and logs at most one per second and error code.
-class FailureLog {
- public:
-  explicit FailureLog(const Runtime& runtime) : runtime_(runtime) {}
-
-  // `subject` says what failed, such as "forward to assets.london".
-  void Record(std::string_view subject, const Error& error);
-  uint64_t GetCount(ErrorCode code) const { return entries_[static_cast<size_t>(code)].count; }
-
- private:
-  struct Entry {
-    uint64_t count = 0;
-    Instant next_log_time = kDistantPast;
-  };
-
-  const Runtime& runtime_;
-  std::array<Entry, static_cast<size_t>(kLastErrorCode) + 1> entries_;
-};
 
 // What the forwards, services and the proxy of one daemon share.
 struct GatewayContext {

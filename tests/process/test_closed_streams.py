@@ -1,6 +1,7 @@
 """Streams that their opener writes and closes before any application has accepted them."""
 
 import queue
+import re
 import signal
 import time
 
@@ -53,6 +54,22 @@ def test_refused_message_moves_to_another_office(cluster, office, home, start_se
     wait_until(lambda: len(received) == len(expected), "every message arrives")
     assert sorted(received) == sorted(expected)
     wait_for_stream_count(home, 0)
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_log_accounts_for_every_lost_message(cluster, office, is_stopped):
+    def count_failures(subject):
+        lines = re.findall(f"{subject} failed: .*[(](?:count=([0-9]+), )?total=", office.read_log())
+        return sum(int(count or 1) for count in lines)
+
+    office.start()
+    for name, count in [("first", 1), ("second", 100), *((f"n{index}", 1) for index in range(30))]:
+        send_messages(office, f"{name}.london", count)
+    wait_for_stream_count(office, 0)
+    if is_stopped:
+        office.stop()
+    wait_until(lambda: count_failures("") == 131, "the log has every failure")
+    assert count_failures("second[.a-z]*") == 100
 
 
 def test_message_that_no_node_accepts_is_logged(cluster, home):
