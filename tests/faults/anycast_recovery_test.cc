@@ -183,6 +183,43 @@ TEST_F(DatagramServerTest, FlowLeavesDeadOfficeForOneWhoseServerWasDown) {
   EXPECT_TRUE(simulator.WakeNode(kHome)->GetStreams().HasReplacement(stream));
 }
 
+class OpenFlowTest : public DatagramServerTest {
+ protected:
+  // Sends a datagram every 50 ms, as a forward does. Returns true once that would move the flow.
+  bool RunFlow(Duration duration) {
+    for (Duration time{}; time < duration; time += 50ms) {
+      if (GetHost().HasReplacement(stream_)) {
+        return true;
+      }
+      EXPECT_TRUE(GetHost().SendDatagram(stream_, AsBytes("query")));
+      harness_.GetSimulator().RunFor(50ms);
+    }
+    return false;
+  }
+
+  StreamHost& GetHost() { return harness_.GetSimulator().WakeNode(kHome)->GetStreams(); }
+
+  const StreamHandle stream_ =
+      GetHost().Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
+};
+
+TEST_F(OpenFlowTest, LeavesAnOfficeWhoseFailureNoMonitorReports) {
+  ASSERT_FALSE(RunFlow(2s));
+  harness_.InjectFault(kNear, Fault::kCrash, 1min);
+  for (const NodeIndex monitor : {kMiddle, kFar}) {
+    harness_.InjectFault(monitor, Fault::kCrash, 10ms);
+  }
+  EXPECT_TRUE(RunFlow(4s));
+}
+
+TEST_F(OpenFlowTest, StaysAtItsOfficeThroughOutagesOfItsHome) {
+  for (const Duration outage : {1200ms, 2000ms, 3500ms, 5000ms, 6500ms}) {
+    ASSERT_FALSE(RunFlow(5s));
+    harness_.InjectFault(kHome, Fault::kCut, outage);
+    ASSERT_FALSE(RunFlow(outage + 5s)) << "outage_s=" << ToSeconds(outage);
+  }
+}
+
 TEST_F(DatagramServerTest, FlowsFindFirstServerToReturn) {
   for (DatagramListener& listener : listeners_) {
     listener.is_server_up = false;
