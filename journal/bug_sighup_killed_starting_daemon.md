@@ -9,7 +9,7 @@ state, which can take seconds.
 
 **Limit.** While the program is loaded and parses its arguments, the default action applies. No program can close the start of that
 window; its parent can, by blocking the signal. The packaged service does not depend on it: it reports readiness to systemd, and reloads
-through the local socket. systemd counts a death by SIGHUP as a clean exit, so the unit has `RestartForceExitStatus=SIGHUP`. That
+only after that. systemd counts a death by SIGHUP as a clean exit, so the unit has `RestartForceExitStatus=SIGHUP`. That
 line was checked with `systemd-analyze verify`, not under a running systemd.
 
 **Test.** `test_sighup_during_the_startup_reloads` stops the startup with a lease on the configuration or the identity file.

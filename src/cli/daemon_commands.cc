@@ -25,6 +25,22 @@ Result<> CheckConfig(const std::string& path, bool is_json) {
   return config.map([](const Config&) {});
 }
 
+// A daemon in a container has another path for the same settings. One of 0.2.0 sends no digest.
+Result<boost::json::value> CheckReloadedFile(const Config& config, boost::json::value reply) {
+  const boost::json::value* digest = reply.as_object().if_contains("settings_digest");
+  const std::string_view daemon_path = GetText(reply, "file");
+  std::error_code error;
+  if (digest == nullptr || config.settings_digest.empty() ||
+      digest->as_string() == config.settings_digest ||
+      std::filesystem::equivalent(config.file_path, daemon_path, error)) {
+    return reply;
+  }
+  return MakeError(
+      ErrorCode::kIo,
+      "the daemon has reloaded its own file {}, whose settings differ from those of {}",
+      daemon_path, config.file_path.native());
+}
+
 // The daemon is asked to load even an invalid file, so that its health shows the failure.
 Result<> ReloadDaemon(const std::string& path, bool is_json) {
   const Result<Config> config = LoadConfig(path);
@@ -36,6 +52,8 @@ Result<> ReloadDaemon(const std::string& path, bool is_json) {
   }
   if (!config) {
     reply = tl::unexpected(config.error());
+  } else if (reply) {
+    reply = CheckReloadedFile(*config, *reply);
   }
   if (is_json) {
     PrintJson(

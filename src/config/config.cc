@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "config/table_reader.h"
 #include "congestion/circuit_controller.h"
+#include "crypto/hash.h"
 #include "io/durable_file.h"
 #include "io/mount_table.h"
 #include "io/socket_address.h"
@@ -337,6 +338,18 @@ class ConfigParser {
   std::map<std::pair<Protocol, uint16_t>, std::vector<SocketAddress>> listen_addresses_;
 };
 
+bool IsUtf16(std::string_view text) {
+  return text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff");
+}
+
+std::string ComputeSettingsDigest(toml::table document) {
+  document.erase("state_dir");
+  document.erase("socket");
+  std::ostringstream text;
+  text << toml::json_formatter(document);
+  return document.empty() ? "" : fmt::format("{:016x}", ComputeFingerprint(AsBytes(text.view())));
+}
+
 }  // namespace
 
 Result<Config> LoadConfig(const std::filesystem::path& path, ShareCheck share_check) {
@@ -349,7 +362,7 @@ Result<Config> LoadConfig(const std::filesystem::path& path, ShareCheck share_ch
 
 Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path,
                            ShareCheck share_check) {
-  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+  if (IsUtf16(text)) {
     return MakeError(ErrorCode::kInvalidArgument, "{}:1: the file is UTF-16; save it as UTF-8",
                      path.string());
   }
@@ -369,12 +382,17 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
   if (!errors.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", fmt::join(errors, "\n"));
   }
+  config.settings_digest = ComputeSettingsDigest(std::move(document));
   return config;
 }
 
 std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path) {
-  const Bytes content = ReadBoundedFile(path, kMaxFileSize).value_or(Bytes());
-  std::istringstream lines{std::string(AsText(content))};
+  std::string text(AsText(ReadBoundedFile(path, kMaxFileSize).value_or(Bytes())));
+  if (IsUtf16(text)) {
+    // This converts the lines that have only ASCII characters.
+    std::erase(text.erase(0, 2), '\0');
+  }
+  std::istringstream lines(text);
   toml::table document;
   std::string valid_text;
   // The top-level keys precede the first table. A line that does not parse is skipped.

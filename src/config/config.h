@@ -78,6 +78,8 @@ struct Config {
   Tuning tuning;
   // The file that holds this configuration.
   std::filesystem::path file_path;
+  // Of all keys but `state_dir` and `socket`. Empty for a file that only locates a daemon.
+  std::string settings_digest;
 };
 
 // How long a command or a reload waits for the file systems of the shares.

@@ -143,8 +143,10 @@ class Daemon {
               "reload",
               [this](const auto&, const ControlReply& reply) {
                 reloader_.RequestReload([this, reply](const Result<>& status) {
-                  reply(status.map(
-                      [this] { return boost::json::object{{"file", config_path_.string()}}; }));
+                  reply(status.map([this] {
+                    return boost::json::object{{"file", config_path_.string()},
+                                               {"settings_digest", config_.settings_digest}};
+                  }));
                 });
               },
               Privilege::kAdministrator);

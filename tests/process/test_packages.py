@@ -1,6 +1,7 @@
 """The .deb and the tarball work outside the checkout."""
 
 import re
+import shlex
 import shutil
 import subprocess
 import tarfile
@@ -62,6 +63,25 @@ def test_unit_serves_shares_from_their_real_file_systems():
     unit = (REPOSITORY / "packaging/vantage.service").read_text()
     assert "PrivateTmp=" not in unit
     assert re.search("^After=.*remote-fs.target", unit, re.MULTILINE)
+
+
+def test_units_reload_reaches_the_daemon_although_its_file_is_unreadable(office):
+    unit = (REPOSITORY / "packaging/vantage.service").read_text()
+    [command] = re.findall("^ExecReload=(.*)", unit, re.MULTILINE)
+    office.start()
+    environment = {"PATH": str(VANTAGE.parent), "MAINPID": str(office.process.pid),
+                   "VANTAGE_CONFIG": office.config_path}
+    run(*shlex.split(command), env=environment)
+    office.config_path.unlink()
+    with pytest.raises(subprocess.CalledProcessError):
+        run(*shlex.split(command), env=environment)
+    office.wait_for_log("reload failed")
+
+
+def test_installation_applies_every_kernel_setting_of_the_package():
+    settings, script = ((REPOSITORY / "packaging" / name).read_text()
+                        for name in ("30-vantage.conf", "postinst"))
+    assert re.findall(r"--prefix=(\S+)", script) == re.findall(r"^(\S+) =", settings, re.MULTILINE)
 
 
 def test_program_is_hardened():

@@ -198,3 +198,23 @@ def test_reload_does_not_share_the_state_directory_in_use(office):
         {"name": "files", "path": str(office.state_directory), "allow": ["*"]}]}
     office.reload()
     assert "stays: share \"files\" contains state_dir" in office.read_log()
+
+
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be"])
+def test_health_shows_that_the_file_was_saved_as_utf16(office, encoding):
+    office.start()
+    office.config_path.write_text("\ufeff" + office.config_path.read_text(), encoding,
+                                  newline="\r\n")
+    office.run("reload", expected_code=2)
+    office.write_config()
+    assert "UTF-16" in office.get_status()["health"]
+
+
+def test_reload_fails_if_the_daemon_reads_a_file_with_other_settings(office):
+    office.start()
+    office.config_path = office.config_path.with_name("copy.toml")
+    run_reload(office)
+    office.config["relay"] = {"enabled": False}
+    assert "london.toml, whose settings differ" in run_reload(office, expected_code=1)
+    office.config = {"state_dir": office.config["state_dir"]}
+    run_reload(office)
