@@ -8,4 +8,5 @@
 
 **Fix.** A staged file with several links is copied before its reuse. A linked change log is replaced instead of truncated.
 
-**Test.** `test_transfer_to_a_linked_copy_does_not_write_the_originals_file`.
+**Test.** `test_transfer_to_a_linked_copy_does_not_write_the_originals_file`,
+`test_transfer_to_a_linked_copy_keeps_the_originals_change_log`.

@@ -15,6 +15,7 @@ namespace {
 // JSON text must be UTF-8, which a path need not be.
 constexpr const char* kPathKey = "path_hex";
 constexpr const char* kDevicePathKey = "device_path_hex";
+constexpr const char* kTicketKey = "has_ticket";
 constexpr const char* kStartTimeKey = "start_time_ns";
 
 // Returns an empty string unless `text` is hexadecimal.
@@ -37,9 +38,11 @@ Result<DownloadRecord> DownloadRecord::Decode(const boost::json::object& request
     if (path.starts_with('/') && path.ends_with('/')) {
       const boost::json::value* device_value = request.if_contains(kDevicePathKey);
       const bool has_device_path = device_value != nullptr && device_value->is_string();
+      const boost::json::value* ticket_value = request.if_contains(kTicketKey);
       return DownloadRecord{
           path, std::min(Instant(Duration(time_value->get_int64())), ReadMonotonicClock()),
-          has_device_path ? DecodePath(device_value->get_string()) : ""};
+          has_device_path ? DecodePath(device_value->get_string()) : "",
+          ticket_value == nullptr || !ticket_value->is_bool() || ticket_value->get_bool()};
     }
   }
   return MakeError(ErrorCode::kInvalidArgument,
@@ -50,6 +53,7 @@ Result<DownloadRecord> DownloadRecord::Decode(const boost::json::object& request
 Result<> DownloadRecord::SendToDaemon(client::Client& client, client::Timeout timeout) const {
   const boost::json::object request{{kPathKey, EncodeHex(AsBytes(path))},
                                     {kDevicePathKey, EncodeHex(AsBytes(device_path))},
+                                    {kTicketKey, has_ticket},
                                     {kStartTimeKey, start_time.time_since_epoch().count()}};
   const Result<std::string> response =
       client.Call(kCommandName, boost::json::serialize(request), timeout);

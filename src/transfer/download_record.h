@@ -21,6 +21,8 @@ struct DownloadRecord {
   Instant start_time;
   // GetDevicePath() of the destination. May be empty.
   std::string device_path;
+  // False if later transfers may not have waited for this one.
+  bool has_ticket = true;
   // Set by the daemon if it has translated `path` from another mount namespace, in which the locks
   // above the destination are invisible.
   bool is_translated = false;

@@ -16,7 +16,7 @@ std::filesystem::path GetSharedTicketPath(const std::filesystem::path& socket_pa
 void CreateTicketFile(const std::filesystem::path& path);
 // For a daemon that has bound `socket_path`. Those who may use the socket may read the file.
 void CreateSharedTicketFile(const std::filesystem::path& socket_path);
-// The control command that repeats this, for a download that finds the file missing.
+// The control command that repeats this, for a download that cannot open the file.
 inline constexpr const char* kCreateTicketFileCommand = "create_ticket_file";
 
 // Makes later transfers wait for a transfer that has yet to lock its destination. A ticket is a set
@@ -37,6 +37,8 @@ class DownloadTicket {
   bool HasPredecessor() const;
   // As HasPredecessor(), for a later transfer.
   bool HasSuccessor() const;
+  // False if the first of `file_paths` could not be opened.
+  bool HasOpenFile() const { return files_.front().IsOpen(); }
   // True if the first of `file_paths` has been deleted since, which hides the ticket.
   bool HasDeletedFile() const;
 

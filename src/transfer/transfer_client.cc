@@ -298,12 +298,13 @@ class TransferClient {
     has_aliases_ = paths.roots.size() > 1;
     ticket_ =
         DownloadTicket(file_paths, paths, first_attempt_time_, DownloadTicket::Holder::kDownload);
+    unsent_record_->has_ticket = ticket_->HasOpenFile();
     RETURN_IF_ERROR(CheckDestinationHasNotMoved());
     return path;
   }
 
   Result<> RestoreTicketFile(client::Client& client) {
-    if (!ticket_ || destination_ || !IsMissingPath(GetSharedTicketPath(options_.socket_path))) {
+    if (!ticket_ || destination_ || ticket_->HasOpenFile()) {
       return {};
     }
     // A daemon of 0.2.0 has neither the file nor the command.
@@ -546,6 +547,14 @@ Result<Summary> RunTransfer(const TransferOptions& options, Progress& progress) 
     return MakeError(ErrorCode::kInvalidArgument, "the local path is empty");
   }
   RETURN_IF_ERROR(CheckExcludePatterns(options.exclude_patterns));
+  for (const std::string& pattern : options.exclude_patterns) {
+    if (pattern.starts_with("+ ")) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "--exclude does not support the include rule {}; the prefix \"- \" makes it literal",
+          QuoteText(pattern));
+    }
+  }
   const std::string source_name = GetFileName(DescribeSourcePath(options));
   if (!IsValidName(source_name)) {
     return MakeError(ErrorCode::kDenied, "the source path leaves the share or has no name");
@@ -576,7 +585,7 @@ Result<std::vector<Entry>> ListRemotePath(const std::filesystem::path& socket_pa
   };
   ASSIGN_OR_RETURN(client::Client client, client::Client::Open(socket_path));
   RETURN_IF_ERROR(RunRequest(client, remote.node, {Operation::kList, remote.share, remote.path},
-                             client::kNoTimeout, receive_entries));
+                             kMinStallTimeout, receive_entries));
   std::ranges::sort(entries, {}, &Entry::name);
   return entries;
 }

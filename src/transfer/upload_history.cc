@@ -144,6 +144,8 @@ Instant UploadHistory::GetLatestDownloadTime(const PathSet& paths) const {
   return GetLatestTime(kDownloadPrefix, paths);
 }
 
+Instant UploadHistory::GetUnknownTime() const { return start_times_.at(kRootPath); }
+
 Instant UploadHistory::GetLatestTime(const std::string& key_prefix, const PathSet& paths) const {
   Instant latest_time = start_times_.at(kRootPath);
   for (const std::string& path : paths.roots) {

@@ -112,9 +112,8 @@ bool UploadQueue::Attempt::HasEarlierDownload() const {
 bool UploadQueue::Attempt::HasLaterDownload(bool includes_unknown) const {
   const std::lock_guard lock(queue_.mutex_);
   const Instant time = queue_.history_.GetLatestDownloadTime(upload_->destination);
-  // Only the unknown downloads overlap an empty set.
   return time > upload_->start_time &&
-         (includes_unknown || time > queue_.history_.GetLatestDownloadTime(PathSet()));
+         (includes_unknown || time > queue_.history_.GetUnknownTime());
 }
 
 Instant UploadQueue::Attempt::GetOrderTime() const {
@@ -300,6 +299,15 @@ Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
   }
   const std::lock_guard lock(mutex_);
   const PathSet destination{.roots = {download.path}};
+  const Instant latest_time = std::max(history_.GetLatestUploadTime(destination),
+                                       history_.GetLatestDownloadTime(destination));
+  if (!download.has_ticket && latest_time > history_.GetUnknownTime() &&
+      latest_time > download.start_time + UploadStart::kMinConcurrencyInterval) {
+    return MakeError(ErrorCode::kIo,
+                     "a later transfer has written its destination, because it could not see this "
+                     "command in {}; check the destination before repeating it",
+                     ticket_path_.string());
+  }
   const auto is_writing = [&](const std::shared_ptr<Upload>& upload) {
     return upload->is_running && upload->destination.Overlaps(destination);
   };

@@ -229,3 +229,10 @@ def test_put_from_a_distant_home_does_not_undo_a_slightly_later_one(home, share,
         result = run_put_with_start_time(client, start_time, round_trip_s=0.5)
     check_promise((share / "game/file").exists(), "the earlier put deleted the later one's file")
     assert result == ERROR
+
+
+def test_listing_fails_if_its_server_stalls(accept_attempt, home):
+    with start_command(home, "ls", "london:builds") as process, \
+            contextlib.closing(accept_attempt("ls")):
+        exit_code, stderr = resume_command(process)
+    assert exit_code == 1 and "no progress for 30 s" in stderr

@@ -2,8 +2,10 @@
 
 import os
 import shutil
+import signal
 import stat
 import subprocess
+import time
 
 import pytest
 from cluster import TIMEOUT
@@ -25,6 +27,16 @@ def test_transfer_to_a_linked_copy_does_not_write_the_originals_file(transfer):
         command.finish()
     transfer.run("beta", "beta")
     transfer.assert_copied()
+
+
+def test_transfer_to_a_linked_copy_keeps_the_originals_change_log(transfer):
+    write_texts(transfer.source, {"asset": "new"})
+    write_texts(transfer.destination, {"asset": "old", f"{TREE_STAGING_NAME}/intact": ""})
+    original = write_texts(transfer.destination_directory / "stable" / TREE_STAGING_NAME,
+                           {"changes": "data/asset\0"})
+    os.link(original / "changes", transfer.destination / TREE_STAGING_NAME / "changes")
+    transfer.run()
+    assert (original / "changes").read_text() == "data/asset\0"
 
 
 @mark_known_bug("a new link count sets the change time, like a write")
@@ -156,3 +168,28 @@ def test_refused_put_keeps_a_symlink_that_a_later_one_used(symlink_upload, offic
         symlink_upload.run("second/file", "game/shots/file")
         resume_command(process)
     check_promise((share / "game/shots/file").read_text() == "second", "the path has reverted")
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("is_in_share", [True, pytest.param(False, marks=mark_known_bug(
+    "the daemon keeps no history outside its writable shares"))])
+def test_get_without_a_ticket_file_does_not_undo_a_later_one(office, share, tmp_path, is_in_share):
+    prepare_sources(office, tmp_path)
+    write_random_file(write_texts(share, {"second": "second", "third": "third"}) / "first",
+                      LARGE_SIZE)
+    directory = share if is_in_share else tmp_path / "local"
+    # This user has its own cache, and may not read the daemon's file.
+    make_private(write_texts(tmp_path, {"private": ""}) / "private")
+    wrapper = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"',
+               tmp_path / "private", office.state_directory / "vantage.sock.download-order",
+               "env", f"XDG_CACHE_HOME={tmp_path}/other-cache", *WITHOUT_CAPABILITIES]
+    download, other = (Transfer("get", office, share, directory, each) for each in ([], wrapper))
+    with download.start_paused(LARGE_SIZE // 2, paths=["first", "file"]) as command, \
+            other.start_waiting("second", "file") as process:
+        process.send_signal(signal.SIGSTOP)
+        command.finish()
+        time.sleep(0.6)
+        download.run("third", "file")
+        exit_code, stderr = resume_command(process)
+    check_promise((directory / "file").read_text() == "third", "the earlier get won")
+    assert exit_code == 1 and "a later transfer has written" in stderr

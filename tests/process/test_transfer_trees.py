@@ -265,3 +265,10 @@ def test_parent_of_a_directory_keeps_the_name_of_a_symlink_above_it(transfer):
     (transfer.source_directory / "latest").symlink_to("game")
     transfer.run("latest/bin/..", "")
     assert os.listdir(transfer.destination_directory) == ["latest"]
+
+
+def test_include_rule_is_a_usage_error(transfer, home):
+    write_files(transfer.source, "+ asset")
+    result = home.run(*transfer.get_arguments(), "--exclude=+ asset", expected_code=2)
+    assert "include rule" in result.stderr
+    assert transfer.run(options=["--exclude=- + asset"])["file_count"] == 0
