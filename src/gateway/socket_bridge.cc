@@ -75,6 +75,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   };
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
+    if (events.datagram) {
+      RejectDatagrams();
+      return;
+    }
     if (events.failed || (events.readable && !is_output_blocked_)) {
       CopyOutput();
     }
@@ -82,6 +86,16 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       CopyInput();
     }
     Advance();
+  }
+
+  // A UDP forward would otherwise keep this stream for as long as its source sends. Destroys this
+  // object.
+  void RejectDatagrams() {
+    const Error error{ErrorCode::kReset, "the service lacks protocol = \"udp\""};
+    GetContext().failures.Record(*label_, error);
+    GetStreams().Reset(stream_, error.message);
+    input_ = DirectionState::kDestinationClosed;
+    Destroy();
   }
 
   void HandleSocketEvent(Readiness readiness) {

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import socket
+from select import select
 
 import pytest
 import vantage
@@ -218,3 +219,21 @@ def test_reload_fails_if_the_daemon_reads_a_file_with_other_settings(office):
     assert "london.toml, whose settings differ" in run_reload(office, expected_code=1)
     office.config = {"state_dir": office.config["state_dir"]}
     run_reload(office)
+
+
+def test_udp_flow_to_a_tcp_service_is_logged_and_works_after_the_correction(cluster, office, home,
+                                                                            start_server):
+    target = start_server(echo)
+    office.add_service("desktop", target)
+    forward = home.add_forward("desktop.london", protocol="udp")
+    cluster.start()
+    with socket.socket(type=socket.SOCK_DGRAM) as client, \
+            socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(target)
+        client.sendto(b"input", forward)
+        for node in (office, home):
+            node.wait_for_log('the service lacks protocol = "udp"')
+        office.config["service"][0]["protocol"] = "udp"
+        run_reload(office)
+        wait_until(lambda: client.sendto(b"input", forward) and select([server], [], [], 0)[0],
+                   "the same source reaches the server")
