@@ -73,21 +73,26 @@ class Diagnosis {
       AddFinding("stalled", "no route to {} works", get_name_(session.peer));
     }
     for (const CircuitMetrics& circuit : session.circuits) {
-      if (session.is_opener && session.roles.CarriesBulk(circuit.number)) {
-        ExamineBulkRoute(session.peer, circuit);
+      // Only the opener knows which circuits are meant for its uploads.
+      if (session.is_opener ? session.roles.CarriesBulk(circuit.number)
+                            : session.stream_count > 0 && circuit.bulk_bytes_received > 0) {
+        ExamineBulkRoute(session, circuit);
       }
     }
   }
 
   // Finds a hop that holds a transfer back although this node's own link has room.
-  void ExamineBulkRoute(NodeId peer, const CircuitMetrics& circuit) {
-    const NodeId neighbor = circuit.route.empty() ? peer : circuit.route.front();
+  void ExamineBulkRoute(const SessionMetrics& session, const CircuitMetrics& circuit) {
+    std::vector<NodeId> nodes(circuit.route.begin(), circuit.route.end());
+    if (!session.is_opener) {
+      std::ranges::reverse(nodes);
+    }
+    nodes.push_back(session.peer);
+    const NodeId neighbor = nodes.front();
     const auto link = std::ranges::find(traffic_.links, neighbor, &LinkMetrics::peer);
     if (link == traffic_.links.end()) {
       return;
     }
-    std::vector<NodeId> nodes(circuit.route.begin(), circuit.route.end());
-    nodes.push_back(peer);
     const bool is_pull = link->receive_rate > link->send_rate;
     const RouteMetrics& hops = is_pull ? circuit.inbound_hops : circuit.outbound_hops;
     const Bandwidth rate = std::max(link->receive_rate, link->send_rate);
@@ -106,9 +111,10 @@ class Diagnosis {
                  narrowest->allowed_rate.ToMbps());
     } else if (is_pull && !IsDownlinkFull()) {
       AddFinding("path",
-                 "the path from {} (its uplink, this node's downlink or the network between) is "
+                 "the path from {} (its uplink{}, this node's downlink or the network between) is "
                  "full at {:.1f} Mbit/s",
-                 get_name_(neighbor), rate.ToMbps());
+                 get_name_(neighbor), circuit.route.empty() ? "" : " or max_rate_mbit",
+                 rate.ToMbps());
     }
   }
 

@@ -36,6 +36,17 @@ TEST(DiagnosisTest, NamesTheHopThatLimitsAPull) {
   EXPECT_EQ(Diagnose(MakePull(2, 10, 50)), "");
 }
 
+TEST(DiagnosisTest, NamesTheHopThatLimitsAnUploadAtItsReceiver) {
+  TrafficSnapshot traffic = MakePull(10, 50, 10);
+  SessionMetrics& session = traffic.sessions.front();
+  session.is_opener = false;
+  session.stream_count = 1;
+  EXPECT_EQ(Diagnose(traffic), "");
+  session.circuits.front().bulk_bytes_received = 1'000'000;
+  EXPECT_TRUE(
+      Diagnose(traffic).starts_with("path: the path from paris (its uplink or max_rate_mbit"));
+}
+
 TEST(DiagnosisTest, NamesTheNodeThatIsShortOfCpuTime) {
   TrafficSnapshot traffic = MakePull(2, 10, 50);
   traffic.access.cpu = {.delay = 3ms, .is_batching = true};
