@@ -63,6 +63,7 @@ class CatchUpMonitor {
   bool IsLedgerCurrent() const { return is_ready_ && is_ledger_compared_; }
   // True if a comparison with the ledger of `office` may still help this office to vote.
   bool NeedsLedgerComparison(NodeId office) const;
+  bool HasComparedLedger(NodeId office) const { return ledger_comparisons_.contains(office); }
   // True if a peer knows more offices than this node does. Its count may include an expired one.
   bool HasUnknownOffice() const {
     return reported_office_count_ >

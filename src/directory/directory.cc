@@ -318,6 +318,19 @@ void Directory::SendStatus(NodeId peer, bool requests_reply) {
   }
 }
 
+// A new office stays a source until it votes, so a uniform sample alone would need many polls to
+// reach every office of a new mesh.
+std::vector<NodeId> Directory::SelectLedgerSources(std::vector<NodeId> offices) const {
+  std::vector<NodeId> selected = offices;
+  context_.KeepRandom(selected, kMemberContactCount);
+  std::erase_if(offices, [&](NodeId office) {
+    return Contains(selected, office) || catch_up_.HasComparedLedger(office);
+  });
+  context_.KeepRandom(offices, kMemberContactCount);
+  selected.insert(selected.end(), offices.begin(), offices.end());
+  return selected;
+}
+
 void Directory::PollStatus() {
   SynchronizeLedgerWithoutLink();
   attestations_.ScheduleLeaseRenewal();
@@ -333,8 +346,7 @@ void Directory::PollStatus() {
     std::erase_if(peers, needs_ledger);
   }
   context_.KeepRandom(peers, context_.is_office && IsReady() ? 1 : kMaxRendezvousOfficeCount);
-  context_.KeepRandom(ledger_sources, kMemberContactCount);
-  peers.insert(peers.end(), ledger_sources.begin(), ledger_sources.end());
+  std::ranges::copy(SelectLedgerSources(std::move(ledger_sources)), std::back_inserter(peers));
   if (context_.is_office && IsReady() && peers.empty() && catch_up_.HasUnknownOffice()) {
     peers.push_back(catch_up_.GetOfficeCountSource());
   }

@@ -68,6 +68,7 @@ class Directory {
  private:
   StatusMessage CreateStatus() const;
   void SendStatus(NodeId peer, bool requests_reply);
+  std::vector<NodeId> SelectLedgerSources(std::vector<NodeId> offices) const;
   void PollStatus();
   void CompareStatus(NodeId peer, const StatusMessage& status);
   void CompareLedger(NodeId peer, const StatusMessage& status, bool has_same_records);
