@@ -13,6 +13,9 @@ constexpr Duration kPollInterval = 20ms;
 constexpr size_t kMaxMergedEntryCount = 512;
 // A request lists the fingerprints of this many use indexes, which covers the joins in progress.
 constexpr uint32_t kRecentUseCount = 48;
+// An office that sends no packet for this long after a call is unresponsive. Covers a
+// retransmission at a round trip of 250 ms.
+constexpr Duration kSilenceTimeout = 750ms;
 
 }  // namespace
 
@@ -56,7 +59,12 @@ LedgerClient::LedgerClient(const ControlContext& context, Directory& directory, 
     : context_(context),
       directory_(directory),
       rpc_(rpc),
-      timer_(context.runtime, [this] { RunDeferredCalls(); }) {}
+      timer_(context.runtime, [this] { RunDeferredCalls(); }),
+      wait_timer_(context.runtime, [this] {
+        for (const auto& job : std::exchange(waiting_jobs_, {})) {
+          TryFinishJob(job);
+        }
+      }) {}
 
 void LedgerClient::SendRequest(LedgerRequest request, Predicate is_sufficient, Callback callback) {
   const auto job = std::make_shared<Job>(Job{std::move(request), std::move(is_sufficient),
@@ -97,6 +105,11 @@ void LedgerClient::CallOffice(const std::shared_ptr<Job>& job, NodeId office) {
     HandleResponse(job, office, response ? std::optional(*response) : std::nullopt);
     return;
   }
+  Instant& call_time = call_times_.try_emplace(office, context_.GetNow()).first->second;
+  if (const std::optional<LinkMetrics> link = context_.FindLink(office);
+      link && link->last_receive_time >= call_time) {
+    call_time = context_.GetNow();
+  }
   CallDirectory<LedgerResponse>(rpc_, office, BuildRequest(*job, office),
                                 job->deadline - context_.GetNow(),
                                 [this, job, office](const std::optional<LedgerResponse>& response) {
@@ -134,21 +147,52 @@ void LedgerClient::HandleResponse(const std::shared_ptr<Job>& job, NodeId office
     deferred_calls_.emplace_back(job, office);
     timer_.ArmNoLaterThan(context_.GetNow() + kPollInterval);
   }
-  const auto is_finished = [&] {
-    const bool is_awaiting_neighbor =
-        std::ranges::any_of(job->pending_offices, [&](NodeId pending) {
-          return pending == context_.self ||
-                 (context_.FindLink(pending) && !job->saving_offices.contains(pending));
-        });
-    return job->callback && !is_awaiting_neighbor &&
-           (job->pending_offices.empty() || job->is_sufficient(job->outcome));
-  };
+  TryFinishJob(job);
+}
+
+// An office of release 0.2.0 may have stored a join without a majority, so it is always awaited.
+Instant LedgerClient::GetWaitDeadline(const Job& job) const {
+  if (job.pending_offices.contains(context_.self)) {
+    return kDistantFuture;
+  }
+  Instant deadline = kDistantPast;
+  for (const NodeId office : job.pending_offices) {
+    const std::optional<LinkMetrics> link = context_.FindLink(office);
+    if (!link || job.saving_offices.contains(office)) {
+      continue;
+    }
+    const auto call_time = call_times_.find(office);
+    const MemberRecordPtr record = context_.members.FindRecord(office);
+    if (call_time == call_times_.end() || (record && record->IsRelease020())) {
+      return kDistantFuture;
+    }
+    deadline =
+        std::max(deadline, std::max(call_time->second, link->last_receive_time) + kSilenceTimeout);
+  }
+  return deadline;
+}
+
+bool LedgerClient::IsFinished(const Job& job) const {
+  return job.pending_offices.empty() ||
+         (GetWaitDeadline(job) <= context_.GetNow() && job.is_sufficient(job.outcome));
+}
+
+void LedgerClient::TryFinishJob(const std::shared_ptr<Job>& job) {
+  if (!job->callback) {
+    return;
+  }
   // The responses may have named further offices.
-  if (is_finished()) {
+  if (IsFinished(*job)) {
     AddNewOffices(job);
   }
-  if (is_finished()) {
+  if (IsFinished(*job)) {
     std::exchange(job->callback, {})(job->outcome);
+  } else if (const Instant deadline = GetWaitDeadline(*job);
+             deadline > context_.GetNow() && deadline != kDistantFuture) {
+    if (!Contains(waiting_jobs_, job)) {
+      waiting_jobs_.push_back(job);
+    }
+    wait_timer_.ArmNoLaterThan(deadline);
   }
 }
 

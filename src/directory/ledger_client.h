@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -13,7 +14,7 @@ namespace vantage {
 // responses into this office's ledger.
 class LedgerClient {
  public:
-  // An office that does not answer delays a request by this long.
+  // An office that does not answer delays a request that needs it by this long.
   static constexpr Duration kTimeout = 2500ms;
   // An office whose clock differs by more does not vote: one of the two misjudges every expiry.
   static constexpr std::chrono::minutes kMaxClockOffset{5};
@@ -41,9 +42,9 @@ class LedgerClient {
 
   LedgerClient(const ControlContext& context, Directory& directory, Rpc& rpc);
 
-  // `callback` runs once, after this call has returned: when every office with a link has answered
-  // and the outcome `is_sufficient`, or when every office has answered or timed out. The caller
-  // sets the entries, the invitation and the names of `request`.
+  // `callback` runs once, after this call has returned: when every responsive office with a link
+  // has answered and the outcome `is_sufficient`, or when every office has answered or timed out.
+  // The caller sets the entries, the invitation and the names of `request`.
   void SendRequest(LedgerRequest request, Predicate is_sufficient, Callback callback);
 
  private:
@@ -55,6 +56,10 @@ class LedgerClient {
   void CallOffice(const std::shared_ptr<Job>& job, NodeId office);
   void HandleResponse(const std::shared_ptr<Job>& job, NodeId office,
                       const std::optional<LedgerResponse>& response);
+  // Returns the time until which `job` waits for further answers although it has enough.
+  Instant GetWaitDeadline(const Job& job) const;
+  bool IsFinished(const Job& job) const;
+  void TryFinishJob(const std::shared_ptr<Job>& job);
   void RunDeferredCalls();
 
   const ControlContext& context_;
@@ -63,6 +68,11 @@ class LedgerClient {
   // At most one per job and office.
   std::vector<std::pair<std::shared_ptr<Job>, NodeId>> deferred_calls_;
   Timer timer_;
+  // For each office, the time of the latest call that directly followed a packet from it.
+  std::map<NodeId, Instant> call_times_;
+  // The jobs that may finish when `wait_timer_` expires.
+  std::vector<std::shared_ptr<Job>> waiting_jobs_;
+  Timer wait_timer_;
 };
 
 }  // namespace vantage

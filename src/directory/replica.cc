@@ -183,16 +183,17 @@ std::vector<NodeId> Replica::ListLinkedOffices() const {
   return offices;
 }
 
+bool Replica::IsSigner(NodeId member) const {
+  const MemberRecordPtr record = context_.members.FindRecord(member);
+  // An intermediate has the `issued_at` of its office.
+  return record && record->IsOffice() && record->HasFeature(Feature::kSignsCertificates) &&
+         !context_.members.GetRevocations().IsRetired(
+             FormerSigner{member, record->GetCertificate().issued_at});
+}
+
 bool Replica::HasOtherSigner(NodeId excluded) const {
-  return std::ranges::any_of(public_members_, [&](NodeId id) {
-    const MemberRecordPtr record = context_.members.FindRecord(id);
-    // An intermediate has the `issued_at` of its office.
-    const IntermediateCertificate intermediate{.name = record->GetName(),
-                                               .issued_at = record->GetCertificate().issued_at};
-    return id != excluded && record->IsOffice() &&
-           record->HasFeature(Feature::kSignsCertificates) &&
-           !context_.members.GetRevocations().IsRetired(intermediate);
-  });
+  return std::ranges::any_of(public_members_,
+                             [&](NodeId id) { return id != excluded && IsSigner(id); });
 }
 
 bool Replica::HasSignerOfRelease020() const {

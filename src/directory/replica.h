@@ -48,6 +48,8 @@ class Replica {
   // The offices whose record is held, and which can therefore be contacted, except this node.
   const std::set<NodeId>& GetOffices() const { return offices_; }
   std::vector<NodeId> ListLinkedOffices() const;
+  // True for an office that can sign certificates.
+  bool IsSigner(NodeId member) const;
   // True if an office other than `excluded`, which may be this node, can sign certificates.
   bool HasOtherSigner(NodeId excluded) const;
   bool HasSignerOfRelease020() const;

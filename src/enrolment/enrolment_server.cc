@@ -11,6 +11,11 @@ constexpr Duration kConflictTimeout = 10s;
 constexpr Duration kConflictPollInterval = 50ms;
 // A claim of an earlier process can arrive from another office at any time.
 constexpr Duration kOrphanCheckInterval = 2s;
+// The joins with one token that may be pending at all signers but its own. Half as many while its
+// own can serve them too.
+constexpr size_t kMaxFallbackJoinCount = 4 * LedgerReplica::kMaxBatchSize;
+// By default, a token has the addresses of at most this many other offices.
+constexpr size_t kMaxFallbackSignerCount = 4;
 
 }  // namespace
 
@@ -96,8 +101,7 @@ void EnrolmentServer::WithdrawPendingClaims() {
 
 void EnrolmentServer::HandleRequest(const JoinRequest& request, ReplyCallback reply) {
   const bool is_addressed = request.office == identity_.certificate.GetId();
-  if ((!is_addressed && (!request.accepts_any_office || IsRetired())) ||
-      joins_.contains(request.key) ||
+  if ((!is_addressed && !CanAdmitFallback(request)) || joins_.contains(request.key) ||
       !batcher_.CanAdmitJoin(request.invitation_id, joins_.size()) ||
       !request_budget_.TryConsume(runtime_.GetNow())) {
     return;
@@ -132,7 +136,25 @@ void EnrolmentServer::HandleRequest(const RenewalRequest& request, const ReplyCa
   }
 }
 
-// An office of release 0.2.0 answers a repeated request with the claim of another office.
+// A machine that gets no answer asks several signers at once, and each repeats the whole join. They
+// share one limit, because their calls would otherwise time each other out.
+bool EnrolmentServer::CanAdmitFallback(const JoinRequest& request) const {
+  if (!request.accepts_any_office || IsRetired()) {
+    return false;
+  }
+  const Replica& replica = directory_.GetReplica();
+  std::vector<NodeId> signers = replica.ListLinkedOffices();
+  std::erase_if(signers, [&](NodeId office) { return !replica.IsSigner(office); });
+  const bool is_addressee_active = std::erase(signers, request.office) > 0;
+  const size_t max_join_count = kMaxFallbackJoinCount / (is_addressee_active ? 2 : 1) /
+                                std::min(signers.size() + 1, kMaxFallbackSignerCount);
+  const size_t join_count = std::ranges::count_if(joins_, [&](const auto& join) {
+    return join.second.request.invitation_id == request.invitation_id;
+  });
+  return join_count < max_join_count;
+}
+
+// A signer of release 0.2.0 counts the uses by their indexes, and sees no withdrawn one.
 bool EnrolmentServer::CanWithdraw() const {
   return !directory_.GetReplica().HasSignerOfRelease020();
 }

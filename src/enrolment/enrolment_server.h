@@ -53,6 +53,7 @@ class EnrolmentServer {
   };
   using Outcome = LedgerClient::Outcome;
 
+  bool CanAdmitFallback(const JoinRequest& request) const;
   bool CanWithdraw() const;
   bool CanStoreClaim(const Outcome& outcome) const;
   Result<> CheckLedger() const;

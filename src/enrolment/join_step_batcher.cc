@@ -7,8 +7,8 @@
 namespace vantage {
 namespace {
 
-// Up to three offices, this leaves each join its own request.
-constexpr size_t kMaxCallCount = 2 * LedgerReplica::kMaxBatchSize;
+// With at most this many other offices, a request is cheap, and each join has its own.
+constexpr size_t kMaxUnbatchedCallCount = 2;
 
 bool HasCurrentMajority(const LedgerClient::Outcome& outcome) {
   return outcome.CheckMajority(outcome.current).has_value();
@@ -26,16 +26,16 @@ void JoinStepBatcher::SendStep(LedgerRequest request, LedgerClient::Callback cal
   SendWaitingSteps(invitation_id);
 }
 
-// Joins that share requests wait for each other, so the same rate needs twice as many. They count
-// as one against the join of another invitation.
+// Joins that share requests may fill two batches in progress and one that waits. They count as one
+// against the join of another invitation.
 bool JoinStepBatcher::CanAdmitJoin(uint64_t invitation_id, size_t join_count) const {
   constexpr size_t kMaxJoinCount = LedgerReplica::kMaxBatchSize;
   if (join_count < kMaxJoinCount) {
     return true;
   }
   return CanBatch() && (queues_.contains(invitation_id)
-                            ? join_count < 2 * kMaxJoinCount
-                            : queues_.size() < kMaxJoinCount && join_count < 3 * kMaxJoinCount);
+                            ? join_count < 3 * kMaxJoinCount
+                            : queues_.size() < kMaxJoinCount && join_count < 4 * kMaxJoinCount);
 }
 
 // An office of release 0.2.0 cannot vote on a batch.
@@ -51,9 +51,10 @@ void JoinStepBatcher::SendWaitingSteps(uint64_t invitation_id) {
     queues_.erase(invitation_id);
     return;
   }
-  const size_t call_count = (queue.request_count + 1) * replica_.GetOffices().size();
-  if (queue.steps.empty() || is_running_callbacks_ ||
-      (queue.request_count > 0 && call_count > kMaxCallCount)) {
+  const bool is_collecting = queue.request_count > 0 &&
+                             queue.steps.size() < LedgerReplica::kMaxBatchSize &&
+                             replica_.GetOffices().size() > kMaxUnbatchedCallCount;
+  if (queue.steps.empty() || is_running_callbacks_ || is_collecting) {
     return;
   }
   ++queue.request_count;
@@ -79,6 +80,8 @@ void JoinStepBatcher::SendWaitingSteps(uint64_t invitation_id) {
         --queues_.at(invitation_id).request_count;
         SendWaitingSteps(invitation_id);
       });
+  // The remaining steps may fill another batch.
+  SendWaitingSteps(invitation_id);
 }
 
 }  // namespace vantage

@@ -8,8 +8,8 @@
 namespace vantage {
 
 // Bounds the calls of concurrent joins with one token: each request is a call to every office.
-// Steps beyond the bound wait, and share the next request, so a step's read never begins before it
-// arrives.
+// While one is in progress, steps wait until it ends or they fill a batch. They share the next
+// request, so a step's read never begins before it arrives.
 class JoinStepBatcher {
  public:
   JoinStepBatcher(const MemberStore& members, const Replica& replica, LedgerClient& client)

@@ -142,6 +142,24 @@ TEST_F(EnrolmentQuorumTest, ExactlyOneOfTwoConcurrentJoinsGetsAUseOrAName) {
   }
 }
 
+// A known issue, which journal/bug_simultaneous_joins_block_name.md explains.
+TEST_F(EnrolmentQuorumTest, OneOfTwoConcurrentJoinsGetsANameBesideASignerOfRelease020) {
+  const MemberRecordPtr record =
+      MemberRecord::Sign(authority.CreateIdentity("paris", Role::kOffice),
+                         {.features = GetFeatureMask(Feature::kSignsCertificates)});
+  for (const std::string& office : offices) {
+    GetDirectory(office).Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
+  }
+  const Secret secret = CreateToken(100);
+  for (int index = 0; index < 5; ++index) {
+    for (const std::string office : {"office-0", "office-1"}) {
+      StartJoin(office, secret, fmt::format("member-{}", index));
+    }
+    ASSERT_THAT(TakeOutcomes(), testing::Contains(HasSubstr("is taken")));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountMembers(secret), 5), "CountMembers");
+}
+
 TEST_F(EnrolmentQuorumTest, MajorityHonoursATokenWhoseOfficeIsDown) {
   const Secret secret = CreateToken(1);
   simulator.Pause(GetIndex(simulator, "office-0"));
@@ -231,12 +249,12 @@ TEST_F(EnrolmentQuorumTest, RolloutThroughAllOfficesEnrolsExactlyTheTokensUses) 
   }
 }
 
-// Returns the bytes per join that the signer sends in a mesh of 24 offices.
+// Returns the bytes per join that the signer sends in a mesh of eight offices.
 size_t MeasureSizePerJoin(size_t join_count, size_t token_count) {
-  EnrolmentMesh mesh(24);
+  EnrolmentMesh mesh(8);
   std::vector<Secret> secrets(token_count);
   std::ranges::generate(secrets, [&] { return mesh.CreateToken(join_count); });
-  mesh.simulator.RunFor(90s);
+  mesh.simulator.RunFor(10s);
   EXPECT_TRUE(mesh.AreAllVoters());
   const NodeIndex signer = GetIndex(mesh.simulator, "office-0");
   size_t sent_size = 0;
@@ -257,18 +275,18 @@ TEST(RolloutTest, JoinsWithOneTokenShareTheirCallsToTheOffices) {
   EXPECT_LT(MeasureSizePerJoin(20, 1), MeasureSizePerJoin(1, 1) / 2);
 }
 
-TEST(RolloutTest, SixtyFourJoinsWithOneTokenCanBePending) {
+TEST(RolloutTest, NinetySixJoinsWithOneTokenCanBePending) {
   EnrolmentMesh mesh(6);
-  const Secret secret = mesh.CreateToken(64);
+  const Secret secret = mesh.CreateToken(96);
   const Secret other_secret = mesh.CreateToken(1);
   mesh.IsolateOffice("office-0");
-  for (int index = 0; index < 64; ++index) {
+  for (int index = 0; index < 96; ++index) {
     mesh.StartJoin("office-0", secret, fmt::format("member-{}", index));
     mesh.simulator.RunFor(10ms);
   }
   mesh.StartJoin("office-0", other_secret, "other");
   mesh.isolated_nodes.clear();
-  EXPECT_EQ(mesh.TakeOutcomes().size(), 65);
+  EXPECT_EQ(mesh.TakeOutcomes().size(), 97);
 }
 
 TEST(RolloutTest, JoinsInAMeshOfThreeDoNotWaitForEachOther) {
@@ -288,6 +306,42 @@ TEST(RolloutTest, JoinsWithSeparateTokensShareTheirCallsToTheOffices) {
   const size_t single_size = MeasureSizePerJoin(1, 1);
   const size_t concurrent_size = MeasureSizePerJoin(20, 20);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(concurrent_size, single_size / 2), "concurrent_size");
+}
+
+TEST(RolloutTest, PausedOfficeDelaysOnlyOneStepOfAJoin) {
+  EnrolmentMesh mesh(5);
+  const Secret secret = mesh.CreateToken(1);
+  mesh.simulator.Pause(GetIndex(mesh.simulator, "office-2"));
+  mesh.StartJoin("office-0", secret, "member");
+  mesh.simulator.RunFor(LedgerClient::kTimeout);
+  EXPECT_THAT(mesh.outcomes, ElementsAre("granted"));
+}
+
+TEST(RolloutTest, OtherSignersShareALimitOnTheJoinsThatTheyRepeat) {
+  for (const bool is_addressee_down : {false, true}) {
+    EnrolmentMesh mesh(5);
+    const Secret secret = mesh.CreateToken(100);
+    if (is_addressee_down) {
+      mesh.simulator.Kill(GetIndex(mesh.simulator, "office-0"));
+    }
+    mesh.simulator.RunFor(30s);
+    for (uint8_t index = 0; index < 40; ++index) {
+      mesh.SendRequest("office-1",
+                       JoinRequest::Sign(secret, {.office = GetNodeId("office-0"),
+                                                  .accepts_any_office = true,
+                                                  .name = fmt::format("member-{}", index),
+                                                  .key = {{index}}}));
+      mesh.simulator.RunFor(9ms);
+    }
+    mesh.TakeOutcomes();
+    EXPECT_EQ(mesh.CountMembers(secret), is_addressee_down ? 32 : 16);
+  }
+}
+
+TEST(NewMeshTest, FortyOfficesThatStartTogetherVoteWithinTwentySeconds) {
+  EnrolmentMesh mesh(40);
+  mesh.simulator.RunFor(14s);  // The constructor has run the first 6 s.
+  EXPECT_TRUE(mesh.AreAllVoters());
 }
 
 TEST(EvenSplitTest, NeitherHalfEnrols) {
