@@ -92,6 +92,7 @@ class Link {
   LinkPacer& GetPacer() { return path_.GetPacer(); }
   PreemptionToken ComputePreemptionToken(Direction direction) const;
   // The creation time until a packet arrives.
+  Instant GetCreationTime() const { return creation_time_; }
   Instant GetLastReceiveTime() const { return last_receive_time_; }
 
   bool IsUp() const { return is_up_; }
@@ -151,6 +152,7 @@ class Link {
   bool has_avoided_gso_ = false;  // For the last packet.
   bool is_unknown_at_peer_ = false;
   Instant last_receive_time_;
+  Instant creation_time_ = last_receive_time_;
   // When the highest sequence number so far arrived.
   Instant last_in_order_time_;
 

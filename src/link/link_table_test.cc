@@ -119,6 +119,19 @@ TEST_F(LinkTableTest, SimultaneousOpenDeliversBothWays) {
   EXPECT_EQ(client.link_down_count + server->link_down_count, 0);
 }
 
+TEST_F(LinkTableTest, LaterOfTwoProcessesWithOneIdentityGetsTheFirstAnswers) {
+  Send(*server, client, "original");
+  // Each start draws another link ID.
+  for (int start_count = 0; start_count < 10; ++start_count) {
+    TestNode& clone = StartNode(server_identity, 3);
+    Send(clone, client, "request", 100ms);
+    Send(*server, client, "original", 100ms);
+    Send(client, clone, "reply", 5s);
+    EXPECT_EQ(clone.messages, Messages{"reply"}) << start_count;
+    Send(*server, client, "original");
+  }
+}
+
 TEST_F(LinkTableTest, ReplayedConversationNeverBringsALinkUp) {
   std::vector<TestDatagram> recording;
   filter = [&](const TestDatagram& datagram) {

@@ -14,6 +14,8 @@ constexpr size_t kMaxQueuedPayloadCount = 256;
 constexpr Duration kLinkIdleTimeout = 75s;
 // A link that has been silent this long yields to one that the peer is using.
 constexpr Duration kSilenceBeforeSwitch = 500ms;
+// Covers the startup of a node.
+constexpr Duration kNewProcessPriorityTime = 3s;
 constexpr Duration kReconnectInterval = 700ms;
 constexpr int kMaxBackoffExponent = 3;
 constexpr Duration kAddressCheckInterval = 100ms;
@@ -436,6 +438,13 @@ void Neighbor::SetActiveLink(Link* link) {
 bool Neighbor::IsBetterLink(const Link& link) const {
   if (CarriesData(link) != CarriesData(*active_link_)) {
     return CarriesData(link);
+  }
+  // Of two processes with one identity, the later one needs the answers to become ready.
+  if (link.GetPeerSetupKey() != active_link_->GetPeerSetupKey() &&
+      link.GetAddress().remote != active_link_->GetAddress().remote &&
+      runtime_.GetNow() < std::max(link.GetCreationTime(), active_link_->GetCreationTime()) +
+                              kNewProcessPriorityTime) {
+    return link.GetCreationTime() > active_link_->GetCreationTime();
   }
   if (IsIpv4(link) != IsIpv4(*active_link_)) {
     return CarriesData(link) && IsIpv4(link) == prefers_ipv4_;

@@ -156,11 +156,7 @@ def test_cloned_identity_is_reported(cluster, office, home, has_traffic, is_clon
     shutil.copy(home.state_directory / "identity.key", clone.state_directory)
     office.start()
     home.start()
-    # The office keeps using a link whose peer answers, as it must if a hello is replayed.
-    if is_clone_ready:
-        home.send_signal(signal.SIGSTOP)
     clone.start(waits_until_ready=is_clone_ready)
-    home.send_signal(signal.SIGCONT)
 
     def are_both_reported():
         for node in (home, clone):
