@@ -70,6 +70,9 @@ std::string DrawScenario(uint64_t seed, const Mesh& mesh, RandomSource& random) 
   return mesh.has_home_relays ? text + FormatPath("home-client", server, 250, loss) : text;
 }
 
+// As docs/membership.md states it, whatever the implementation uses.
+constexpr Duration kLeaseDuration = 10s;
+
 class OutageRun {
  public:
   explicit OutageRun(uint64_t seed)
@@ -161,12 +164,13 @@ class OutageRun {
   }
 
   // If the first of the only two offices to return has restarted, it cannot catch up before the
-  // second returns.
+  // second returns. The homes' leases must last for their whole duration after both have failed.
   void DeclareFailedCatchUp(const Outage& first, const Outage& second) {
-    if (first.ready_time > first.end && second.begin <= first.end) {
-      simulator_.Schedule(first.end, [=, this] {
-        harness_.DeclareNoReadyOffice(second.end + FaultHarness::kReadyTime - first.end);
-      });
+    const Duration begin =
+        std::max(first.end, std::max(first.begin, second.begin) + kLeaseDuration);
+    const Duration end = second.end + FaultHarness::kReadyTime;
+    if (first.ready_time > first.end && second.begin <= first.end && begin < end) {
+      simulator_.Schedule(begin, [=, this] { harness_.DeclareNoReadyOffice(end - begin); });
     }
   }
 
