@@ -150,6 +150,10 @@ Command& Command::AddOption(const std::string& name, T& value, const std::string
   } else if (value != T{}) {
     option->capture_default_str();
   }
+  // The commands take an empty value for an absent option.
+  if (std::is_same_v<T, std::string> && option->nonpositional()) {
+    option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+  }
   return *this;
 }
 

@@ -85,6 +85,14 @@ def test_issue_that_finds_a_holder_late_leaves_no_identity(cluster, office, home
     assert not path.exists()
 
 
+def test_empty_option_value_is_not_taken_for_an_absent_option(office):
+    office.start()
+    for result in (issue_name(office, "farm", "--lifetime", "", expected_code=2),
+                   revoke(office, "farm", "--out", "", expected_code=2),
+                   office.run("ca", "invite", "--name", "", expected_code=2)):
+        assert "is empty" in result.stderr
+
+
 def test_majority_reserves_a_name(cluster, office):
     paris, rome = (cluster.add_node(name, "office") for name in ("paris", "rome"))
     cluster.start()
