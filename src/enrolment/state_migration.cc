@@ -63,8 +63,10 @@ Result<> MigrateInvitations(const Identity& identity, StateStore& state_store) {
     });
   });
   return outcome == LoadOutcome::kLoaded && ledger
-             ? state_store.Save(kLedgerStateName,
-                                EncodeStoredLedger(*ledger, HasAllMembers(state_store)))
+             ? state_store.Save(
+                   kLedgerStateName,
+                   EncodeStoredLedger(*ledger, HasAllMembers(state_store) &&
+                                                   !state_store.IsCopy(kLedgerStateName)))
              : Result<>();
 }
 
