@@ -101,10 +101,14 @@ void EnrolmentService::HandleDatagram(const AddressPair& address, const SetupDat
     }
   } else if (const auto* join = std::get_if<JoinRequest>(&*message); join != nullptr && server_) {
     if (server_->IsRetired()) {
-      SendReferral(address, join->key);
+      SendReferral(address, join->key, ListSignerAddresses());
     }
     server_->HandleRequest(
         *join, std::bind_front(&EnrolmentService::SendReply, this, address, "enrolled"));
+  } else if (join != nullptr) {
+    if (join->accepts_any_office && identity_.certificate.role == Role::kOffice) {
+      SendReferral(address, join->key, ListFallbackAddresses(join->office));
+    }
   } else if (const auto* renewal = std::get_if<RenewalRequest>(&*message)) {
     if (server_ && !server_->IsRetired()) {
       server_->HandleRequest(
@@ -112,17 +116,18 @@ void EnrolmentService::HandleDatagram(const AddressPair& address, const SetupDat
     } else if (identity_.certificate.role == Role::kOffice &&
                !renewal->certificate.CheckExpiry(daemon_.runtime.GetWallTime())) {
       // An expired home gets no link over which it could learn the signers' records.
-      SendReferral(address, renewal->certificate.key);
+      SendReferral(address, renewal->certificate.key, ListSignerAddresses());
     }
   }
 }
 
-void EnrolmentService::SendReferral(const AddressPair& address, const VerifyingKey& key) {
+void EnrolmentService::SendReferral(const AddressPair& address, const VerifyingKey& key,
+                                    std::vector<SocketAddress> referrals) {
   CertificateReply reply{
       .key = key,
       .certificate = MakeError(ErrorCode::kUnreachable, "office {} signs no certificates",
                                identity_.certificate.name),
-      .referrals = ListSignerAddresses()};
+      .referrals = std::move(referrals)};
   daemon_.node.GetRouter().GetContext().KeepRandom(reply.referrals,
                                                    CertificateReply::kMaxReferralCount);
   if (!reply.referrals.empty()) {
@@ -290,6 +295,20 @@ std::vector<SocketAddress> EnrolmentService::ListSignerAddresses() const {
     const std::optional<LinkMetrics> link = daemon_.node.GetNeighbors().GetLinkMetrics(office);
     if (link &&
         daemon_.node.GetMembers().FindRecord(office)->HasFeature(Feature::kSignsCertificates)) {
+      addresses.push_back(link->address.remote);
+    }
+  }
+  return addresses;
+}
+
+// Every office names the same signers, because each further one would repeat the whole join.
+std::vector<SocketAddress> EnrolmentService::ListFallbackAddresses(NodeId token_office) const {
+  const Replica& replica = daemon_.node.GetRouter().GetDirectory().GetReplica();
+  std::vector<SocketAddress> addresses;
+  for (const NodeId office : replica.GetOffices()) {
+    const std::optional<LinkMetrics> link = daemon_.node.GetRouter().GetContext().FindLink(office);
+    if (link && office != token_office && replica.IsSigner(office) &&
+        addresses.size() < CertificateReply::kMaxReferralCount) {
       addresses.push_back(link->address.remote);
     }
   }

@@ -27,7 +27,8 @@ class EnrolmentService {
  private:
   void SendReply(const AddressPair& address, std::string_view action,
                  const CertificateReply& reply);
-  void SendReferral(const AddressPair& address, const VerifyingKey& key);
+  void SendReferral(const AddressPair& address, const VerifyingKey& key,
+                    std::vector<SocketAddress> referrals);
   void SendRenewalRequest(const RenewalRequest& request);
   void CallUnlinkedSigners(const Bytes& datagram);
   Result<Bytes> ServeRenewal(ByteView datagram);
@@ -38,6 +39,7 @@ class EnrolmentService {
   void CreateInvitation(const boost::json::object& request, const ControlReply& reply);
   void CancelInvitation(const boost::json::object& request, const ControlReply& reply);
   std::vector<SocketAddress> ListSignerAddresses() const;
+  std::vector<SocketAddress> ListFallbackAddresses(NodeId token_office) const;
   std::vector<HostPort> ListDefaultAddresses() const;
 
   DaemonView daemon_;

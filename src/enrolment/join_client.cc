@@ -123,7 +123,7 @@ class JoinClient {
   JoinRequest request_;
   MeshSocket socket_;
   std::list<HostResolver> resolvers_;
-  // The signers that a retired office last named.
+  // The signers that an office that cannot sign last named.
   std::vector<SocketAddress> referrals_;
   Timer retransmission_timer_{loop_.GetRuntime(), [this] { SendRequests(); }};
   std::optional<uint8_t> incompatible_version_;

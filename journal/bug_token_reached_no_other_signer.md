@@ -1,0 +1,12 @@
+# A token failed with its office down, although another signer had a majority
+
+**Found by** the independent, model-run test of the operator's tools.
+
+**Cause.** The token's 8 addresses named no other signer, and an office without a signing key dropped join requests.
+
+**Fix.** Once the machine accepts any office, such an office refers it to up to three linked signers. Reordering the token's addresses
+would miss a signer that was added later.
+
+**Cost.** None. `vantage join` of 0.2.0 follows no referral.
+
+**Test.** `test_office_without_a_key_refers_a_join_to_a_later_signer`.
