@@ -22,12 +22,17 @@ each, on a loaded machine:
 
 One request at a time made a quarter of 200 joins fail at three distant offices, as the independent, model-run review of membership
 found (`JoinsInAMeshOfThreeDoNotWaitForEachOther`). A second review found the same at 6 and 12, so 64 joins that share requests can
-now be pending instead of 32 (`SixtyFourJoinsWithOneTokenCanBePending`). At first they starved the joins of other tokens, against which
+now be pending instead of 32 (today `NinetySixJoinsWithOneTokenCanBePending`). At first they starved the joins of other tokens, against which
 they now count as one.
 
-**Cost.** With over three offices, a join can wait for one step of others.
+That bound left a mesh of eight offices sharing almost nothing: 19 KB per join in the simulator, against 22 KB for a single one. With over three offices, a
+second request now also needs a full batch. That alone failed 10-16 of 400 joins at 50 per second instead of 3-6, so up to 13 offices allow 96
+pending joins, and none fails. Without the bound of 64 calls, 150 concurrent joins at 40 offices made most user requests fail again.
+
+**Cost.** With over three offices, a join can wait for the steps of others: the fastest of those 400 took 2.8 s instead of 2.0-2.4.
 
 **Still open.** Ten joins per second nearly fill that uplink, so requests miss the latency promise meanwhile. Joins share nothing
 if each has its own token, or while an office runs 0.2.0.
 
-**Tests.** `JoinsWithOneTokenShareTheirCallsToTheOffices`; its twin for separate tokens is expected to fail.
+**Tests.** `JoinsWithOneTokenShareTheirCallsToTheOffices`. Its twins for separate tokens and for 0.2.0 are expected to fail, as is
+`JoinsDoNotDelayRequestsToASignerWithASlowUplink`.

@@ -28,7 +28,7 @@ majority. Three simulated cases show why it was dropped:
 | 3 | One is cut off and stores a revocation | Admitted the member |
 
 The home and its office get the same packets in the first two cases, so no rule refuses in one and serves in the other. Streams
-must flow with all other offices down.
+must flow with all other offices down. `HomeBesideAnOfficeThatIsCutOffRefusesARevokedMember` is expected to fail.
 
 **A rollback below the file system.** The only office then has the same disk, bit for bit, as after a
 restart at the time of the snapshot, and it must restart by itself.

@@ -9,6 +9,10 @@ namespace {
 
 // With at most this many other offices, a request is cheap, and each join has its own.
 constexpr size_t kMaxUnbatchedCallCount = 2;
+// With more other offices, two full batches at a time would fill an uplink of 10 Mbit/s.
+constexpr size_t kMaxSmallMeshCallCount = 12;
+// For all requests of one invitation.
+constexpr size_t kMaxCallCount = kMaxUnbatchedCallCount * LedgerReplica::kMaxBatchSize;
 
 bool HasCurrentMajority(const LedgerClient::Outcome& outcome) {
   return outcome.CheckMajority(outcome.current).has_value();
@@ -26,16 +30,26 @@ void JoinStepBatcher::SendStep(LedgerRequest request, LedgerClient::Callback cal
   SendWaitingSteps(invitation_id);
 }
 
-// Joins that share requests may fill two batches in progress and one that waits. They count as one
-// against the join of another invitation.
+// Joins that share requests wait for each other, so the same rate needs one more batch of them.
+// They count as one against the join of another invitation.
 bool JoinStepBatcher::CanAdmitJoin(uint64_t invitation_id, size_t join_count) const {
-  constexpr size_t kMaxJoinCount = LedgerReplica::kMaxBatchSize;
-  if (join_count < kMaxJoinCount) {
+  constexpr size_t kBatchSize = LedgerReplica::kMaxBatchSize;
+  if (join_count < kBatchSize) {
     return true;
   }
-  return CanBatch() && (queues_.contains(invitation_id)
-                            ? join_count < 3 * kMaxJoinCount
-                            : queues_.size() < kMaxJoinCount && join_count < 4 * kMaxJoinCount);
+  const size_t max_join_count =
+      (replica_.GetOffices().size() <= kMaxSmallMeshCallCount ? 3 : 2) * kBatchSize;
+  return CanBatch() &&
+         (queues_.contains(invitation_id)
+              ? join_count < max_join_count
+              : queues_.size() < kBatchSize && join_count < max_join_count + kBatchSize);
+}
+
+bool JoinStepBatcher::CanSendRequest(const Queue& queue) const {
+  const size_t call_count = replica_.GetOffices().size();
+  return queue.request_count == 0 || ((queue.request_count + 1) * call_count <= kMaxCallCount &&
+                                      (call_count <= kMaxUnbatchedCallCount ||
+                                       queue.steps.size() >= LedgerReplica::kMaxBatchSize));
 }
 
 // An office of release 0.2.0 cannot vote on a batch.
@@ -51,10 +65,7 @@ void JoinStepBatcher::SendWaitingSteps(uint64_t invitation_id) {
     queues_.erase(invitation_id);
     return;
   }
-  const bool is_collecting = queue.request_count > 0 &&
-                             queue.steps.size() < LedgerReplica::kMaxBatchSize &&
-                             replica_.GetOffices().size() > kMaxUnbatchedCallCount;
-  if (queue.steps.empty() || is_running_callbacks_ || is_collecting) {
+  if (queue.steps.empty() || is_running_callbacks_ || !CanSendRequest(queue)) {
     return;
   }
   ++queue.request_count;

@@ -33,6 +33,7 @@ class JoinStepBatcher {
     std::vector<Step> steps;
   };
 
+  bool CanSendRequest(const Queue& queue) const;
   bool CanBatch() const;
   void SendWaitingSteps(uint64_t invitation_id);
 

@@ -413,7 +413,7 @@ TEST(CatchUpTest, LinkToAnOfficeOfRelease020DoesNotExtendTheLease) {
   EXPECT_TRUE(lease.IsValid());
 }
 
-// The next two are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.
+// The next three are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.
 TEST(CatchUpTest, OnlyOfficeDoesNotTrustASnapshotOfItsDisk) {
   CatchUpMesh mesh(1, 1);
   mesh.Kill("home-0");
@@ -435,6 +435,12 @@ TEST(CatchUpTest, OfficeThatIsCutOffRefusesARevokedMember) {
   ASSERT_FALSE(HasRevocation(GetNode(mesh.simulator, "office-1")));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.AcceptsStreams("office-1", "home-0")),
                           "AcceptsStreams");
+}
+
+TEST(CatchUpTest, HomeBesideAnOfficeThatIsCutOffRefusesARevokedMember) {
+  CatchUpMesh mesh(2, 2);
+  RevokeBehindPartition(mesh, {"office-0", "home-0"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.AcceptsStreams("home-0", "home-1")), "AcceptsStreams");
 }
 
 TEST(CatchUpTest, WholeMeshRestartsByItself) {

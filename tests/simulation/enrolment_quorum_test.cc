@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <ranges>
 
 #include "directory_test_support.h"
@@ -25,7 +26,8 @@ struct SigningOffice final : Application {
 class EnrolmentMesh {
  public:
   explicit EnrolmentMesh(int office_count = 3, uint64_t seed = 1)
-      : random(seed), scenario(MakeMesh(1, office_count)) {
+      : EnrolmentMesh(MakeMesh(1, office_count), seed) {}
+  EnrolmentMesh(Scenario mesh, uint64_t seed) : random(seed), scenario(std::move(mesh)) {
     simulator.SetPacketFilter([this](const NetworkPacket& packet) {
       return isolated_nodes.contains(packet.source) == isolated_nodes.contains(packet.destination);
     });
@@ -99,6 +101,16 @@ class EnrolmentMesh {
   bool AreAllVoters() {
     return std::ranges::all_of(offices, std::bind_front(&EnrolmentMesh::IsVoter, this));
   }
+  // Adds only its record, so that office is down.
+  void AddSignerOfRelease020() {
+    RecordContent content{.software_version = "0.2.0"};
+    content.features = GetFeatureMask(Feature::kSignsCertificates);
+    const MemberRecordPtr record =
+        MemberRecord::Sign(authority.CreateIdentity("paris", Role::kOffice), content);
+    for (const std::string& office : offices) {
+      GetDirectory(office).Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
+    }
+  }
   void IsolateOffice(const std::string& office) { isolated_nodes = {GetIndex(simulator, office)}; }
 
   SeededRandom random;
@@ -144,12 +156,7 @@ TEST_F(EnrolmentQuorumTest, ExactlyOneOfTwoConcurrentJoinsGetsAUseOrAName) {
 
 // A known issue, which journal/bug_simultaneous_joins_block_name.md explains.
 TEST_F(EnrolmentQuorumTest, OneOfTwoConcurrentJoinsGetsANameBesideASignerOfRelease020) {
-  const MemberRecordPtr record =
-      MemberRecord::Sign(authority.CreateIdentity("paris", Role::kOffice),
-                         {.features = GetFeatureMask(Feature::kSignsCertificates)});
-  for (const std::string& office : offices) {
-    GetDirectory(office).Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
-  }
+  AddSignerOfRelease020();
   const Secret secret = CreateToken(100);
   for (int index = 0; index < 5; ++index) {
     for (const std::string office : {"office-0", "office-1"}) {
@@ -250,8 +257,11 @@ TEST_F(EnrolmentQuorumTest, RolloutThroughAllOfficesEnrolsExactlyTheTokensUses) 
 }
 
 // Returns the bytes per join that the signer sends in a mesh of eight offices.
-size_t MeasureSizePerJoin(size_t join_count, size_t token_count) {
+size_t MeasureSizePerJoin(size_t join_count, size_t token_count, bool has_older_office = false) {
   EnrolmentMesh mesh(8);
+  if (has_older_office) {
+    mesh.AddSignerOfRelease020();
+  }
   std::vector<Secret> secrets(token_count);
   std::ranges::generate(secrets, [&] { return mesh.CreateToken(join_count); });
   mesh.simulator.RunFor(10s);
@@ -301,11 +311,52 @@ TEST(RolloutTest, JoinsInAMeshOfThreeDoNotWaitForEachOther) {
   EXPECT_EQ(mesh.outcomes.size(), 2);
 }
 
-// A known issue, which journal/bug_rollout_displaced_requests.md explains.
+// The next three are known issues, which journal/bug_rollout_displaced_requests.md explains.
 TEST(RolloutTest, JoinsWithSeparateTokensShareTheirCallsToTheOffices) {
   const size_t single_size = MeasureSizePerJoin(1, 1);
   const size_t concurrent_size = MeasureSizePerJoin(20, 20);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(concurrent_size, single_size / 2), "concurrent_size");
+}
+
+TEST(RolloutTest, JoinsBesideAnOfficeOfRelease020ShareTheirCalls) {
+  const size_t single_size = MeasureSizePerJoin(1, 1, /*has_older_office=*/true);
+  const size_t concurrent_size = MeasureSizePerJoin(20, 1, /*has_older_office=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(concurrent_size, single_size / 2), "concurrent_size");
+}
+
+TEST(RolloutTest, JoinsDoNotDelayRequestsToASignerWithASlowUplink) {
+  Scenario scenario = MakeMesh(1, 40);
+  std::ranges::find(scenario.nodes, "office-0", &NodeSpec::name)->uplink.rate =
+      Bandwidth::FromMbps(10);
+  EnrolmentMesh mesh(scenario, 1);
+  mesh.simulator.RunFor(20s);
+  std::vector<Secret> secrets(20);
+  std::ranges::generate(secrets, [&] { return mesh.CreateToken(1); });
+  Rpc server(WakeRouter(mesh.simulator, "office-0").GetContext());
+  server.Serve("_lookup", [](NodeId, ByteView) { return Bytes(10'000); });
+  Rpc client(WakeRouter(mesh.simulator, "home-0").GetContext());
+  const auto measure_median_time = [&] {
+    std::array<Duration, 9> times{};
+    for (Duration& time : times) {
+      time =
+          AwaitResult<Duration>(mesh.simulator, [&](auto callback) {
+            WakeRouter(mesh.simulator, "home-0");
+            client.Call(GetNodeId("office-0"), "_lookup", Bytes(1), 10s,
+                        [&, callback, start = mesh.simulator.GetNow()](const Result<Bytes>& reply) {
+                          callback(reply ? mesh.simulator.GetNow() - start : Duration::max());
+                        });
+          }).value();
+    }
+    std::ranges::sort(times);
+    return times[times.size() / 2];
+  };
+  const Duration idle_time = measure_median_time();
+  for (size_t index = 0; index < secrets.size(); ++index) {
+    mesh.StartJoin("office-0", secrets[index], fmt::format("member-{}", index));
+    mesh.simulator.RunFor(10ms);
+  }
+  const Duration loaded_time = measure_median_time();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(loaded_time, Scale(idle_time, 1.5)), "loaded_time");
 }
 
 TEST(RolloutTest, PausedOfficeDelaysOnlyOneStepOfAJoin) {
