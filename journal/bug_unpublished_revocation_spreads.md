@@ -13,8 +13,8 @@ withholding a home's would have admitted a revoked home at the replacement of an
 **Cost.** An office that becomes ready without another office cannot learn which were published. It applies
 all but those of valid offices, so an unpublished one still takes effect there. This stays open: the surviving disks can be the
 same in both cases, and the other choice admits a revoked home: a build that did not apply them failed
-`test_replacement_of_the_only_office_keeps_a_home_revoked[paris]`. The expected failure is
-`test_replacement_of_the_only_office_ignores_an_unpublished_revocation`.
+`test_replacement_of_the_only_office_keeps_a_home_revoked[paris]`. The expected failures are
+`test_replacement_of_the_only_office_ignores_an_unpublished_revocation` and `test_further_office_ignores_an_unpublished_revocation`.
 
 **Tests.** `test_new_office_does_not_spread_an_unpublished_revocation`,
 `test_new_office_does_not_spread_an_unpublished_revocation_of_a_home`, and for the opposite mistake

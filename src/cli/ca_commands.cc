@@ -8,6 +8,7 @@
 #include "identity/ca_directory.h"
 #include "identity/state_directory.h"
 #include "io/system.h"
+#include "local_api/control.h"
 
 namespace vantage {
 namespace {
@@ -53,13 +54,43 @@ Result<IssueOptions> BuildIssueOptions(const CaOptions& options) {
   });
 }
 
+// After the first failed call, the result returns false without one.
+std::function<bool(const Revocation&)> CreatePublicationCheck(const Config& config) {
+  return
+      [socket_path = config.socket_path, has_failed = false](const Revocation& revocation) mutable {
+        if (has_failed) {
+          return false;
+        }
+        const Result<boost::json::object> report = CallDaemon(
+            socket_path, "check_revocation", {{"revocation", EncodeHex(revocation.Encode())}});
+        has_failed = !report;
+        return report && report->at("unpublished") == true;
+      };
+}
+
+// An earlier `ca issue` into `state_directory` wrote what the CA knew then. The state of an office
+// that has run is kept, because it can hold more than the CA knows.
+Result<> RemoveUnusedOfficeState(const std::filesystem::path& state_directory) {
+  FileStateStore state_store(state_directory);
+  Result<> result;
+  if (CheckIdentityAbsent(state_directory) && !state_store.IsAssigned()) {
+    for (const std::string_view name : ListUnusedOfficeValues(state_store)) {
+      result = result.and_then([&] { return state_store.RemoveValue(name); });
+    }
+  }
+  return result;
+}
+
 // An office starts with the CA's revocations and names, so that it can later tell a new disk from
 // one that has lost them.
 Result<IssuedOffice> IssueOffice(const CaOptions& options, const IssueOptions& issue_options) {
   SystemRandom random;
-  // Invitations and renewals need one signing office; each further one is a further risk.
-  return IssueOfficeIdentity(options.directory, issue_options, !options.without_intermediate,
-                             options.state_directory, ReadWallClock(), random)
+  return RemoveUnusedOfficeState(options.state_directory)
+      .and_then([&] {
+        // Invitations and renewals need one signing office; each further one is a further risk.
+        return IssueOfficeIdentity(options.directory, issue_options, !options.without_intermediate,
+                                   options.state_directory, ReadWallClock(), random);
+      })
       .and_then([&](const IssuedOffice& office) {
         FileStateStore state_store(options.state_directory,
                                    FileStateStore::CopyDetection::kDisabled);
@@ -106,6 +137,7 @@ Result<> RunIssue(const CaOptions& options, const std::string& config_path) {
           return config ? CheckNameInMesh(config->socket_path, certificate, time) : Result<>();
         };
         if (issue_options.role == Role::kOffice) {
+          issue_options.is_unpublished = config ? CreatePublicationCheck(*config) : nullptr;
           return IssueOffice(options, issue_options).map([&](const IssuedOffice& office) {
             is_first_office = office.is_first && !office.is_ca_copy;
             return office.identity;

@@ -13,6 +13,8 @@ namespace vantage {
 namespace {
 
 constexpr std::array kTracedNames = {kRevocationsStateName, kLedgerStateName};
+// Hidden like the generation markers, so that the same commands delete both.
+constexpr std::string_view kKeyFileName = ".generation-key";
 constexpr auto kSaveRetryInterval = std::chrono::seconds(5);
 
 }  // namespace
@@ -98,15 +100,25 @@ void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
   }
 }
 
-// The file is hidden like the markers, so that the same commands delete both.
 void FileStateStore::AssignToKey(ByteView public_key) {
-  const std::filesystem::path path = directory_ / ".generation-key";
+  const std::filesystem::path path = directory_ / kKeyFileName;
   if (ReadBoundedFile(path, public_key.size()) != CopyBytes(public_key) &&
       WriteDurableFile(path, public_key, ExistingFile::kReplace, FileOwner::kDirectoryOwner)) {
     for (const std::string_view name : kTracedNames) {
       ResetFileOrigin(GetLocation(name));
     }
   }
+}
+
+bool FileStateStore::IsAssigned() const { return !IsMissingPath(directory_ / kKeyFileName); }
+
+Result<> FileStateStore::RemoveValue(std::string_view name) {
+  std::error_code error;
+  std::filesystem::remove(GetLocation(name), error);
+  if (error) {
+    return MakeError(ErrorCode::kIo, "cannot remove {}: {}", GetLocation(name), error.message());
+  }
+  return {};
 }
 
 void FileStateStore::ResetOriginsAfterDowngrade() {

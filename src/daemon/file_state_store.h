@@ -29,6 +29,9 @@ class FileStateStore final : public StateStore {
   // Records whose state this is. A new identity's files from `vantage ca issue` are not copies,
   // although the directory may still have the generation markers of an earlier identity.
   void AssignToKey(ByteView public_key);
+  bool IsAssigned() const;
+  // Succeeds if the value is absent. The removal is durable with the next save.
+  Result<> RemoveValue(std::string_view name);
   // A return to release 0.2.0 replaces both the revocations and the ledger, and leaves the
   // generation markers. Deletes those if neither file lacks anything that this release has saved.
   void ResetOriginsAfterDowngrade();

@@ -114,6 +114,25 @@ void CheckCertificate(const DaemonView& daemon, const json::object& request,
       [daemon, reply](const NameReport& report) { reply(DescribeReservation(daemon, report)); });
 }
 
+// Only a node that may admit other members knows every published revocation.
+Result<json::object> CheckRevocation(const DaemonView& daemon, const json::object& request) {
+  const MemberStore& members = daemon.node.GetMembers();
+  Directory& directory = daemon.node.GetRouter().GetDirectory();
+  const CatchUpMonitor& catch_up = directory.GetCatchUpMonitor();
+  return DecodeHexField(request, "revocation")
+      .and_then([&](const Bytes& encoded) {
+        return Revocation::Verify(encoded, members.GetCaKey(), members.GetCache());
+      })
+      .map([&](const Revocation& revocation) {
+        const WallTime time = revocation.issued_until;
+        return json::object{
+            {"unpublished",
+             catch_up.IsReady() && catch_up.GetLease().IsFromOffice() &&
+                 directory.CheckOwnMembership() &&
+                 members.GetRevocations().GetNextIssueTime(revocation.name, time) == time}};
+      });
+}
+
 void StoreRevocation(Router& router, const json::object& request, const ControlReply& reply) {
   const Result<Bytes> revocation = DecodeHexField(request, "revocation");
   if (!revocation) {
@@ -172,7 +191,11 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
 void AddMembershipCommands(LocalApiServer& server, const DaemonView& daemon) {
   Router& router = daemon.node.GetRouter();
   server.AddCommand("inspect_name", std::bind_front(InspectName, daemon));
-  // The signature of the certificate or the revocation authorizes these two.
+  // The signature of the certificate or the revocation authorizes these three.
+  server.AddCommand("check_revocation",
+                    [daemon](const json::object& request, const ControlReply& reply) {
+                      reply(CheckRevocation(daemon, request));
+                    });
   server.AddCommand("check_certificate", std::bind_front(CheckCertificate, daemon));
   server.AddCommand("revoke", std::bind_front(StoreRevocation, std::ref(router)));
   server.AddCommand(

@@ -76,4 +76,18 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
       .and_then([&] { return create_value(OfficeState::kStateName, state.Encode()); });
 }
 
+std::vector<std::string_view> ListUnusedOfficeValues(StateStore& state_store) {
+  using Peers = OfficeState::Peers;
+  Peers peers = Peers::kPresent;
+  state_store.Load(OfficeState::kStateName, [&](ByteView saved) {
+    return OfficeState::Decode(saved).map([&](const OfficeState& state) { peers = state.peers; });
+  });
+  if (!state_store.IsAbsent(kRecordsStateName) ||
+      (peers != Peers::kIssued && peers != Peers::kNotIssued && peers != Peers::kIssuedByCopy)) {
+    return {};
+  }
+  return {kRevocationsStateName, OfflineRevocations::kStateName, kLedgerStateName,
+          kReservationsStateName, OfficeState::kStateName};
+}
+
 }  // namespace vantage

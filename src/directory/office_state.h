@@ -51,5 +51,8 @@ struct OfficeOrigin {
 
 // Writes each value that an office needs to trust its disk, unless that value exists.
 Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& origin);
+// If InitializeOfficeState() has run and no office has used its values, returns their names in the
+// order in which to remove them.
+std::vector<std::string_view> ListUnusedOfficeValues(StateStore& state_store);
 
 }  // namespace vantage

@@ -166,6 +166,10 @@ OfficeSet Replica::ListMeshOffices(bool includes_reserved) const {
   if (includes_reserved) {
     for (const auto& [key, certificate] : ledger_.Get().GetReservedOffices()) {
       add_office(key.first, certificate);
+      // The CA, from which a reservation comes, does not learn of renewals.
+      if (certificate.is_renewable && !context_.members.GetRevocations().IsRevoked(certificate)) {
+        offices.try_emplace(key.first, certificate);
+      }
     }
   }
   for (const NodeId id : public_members_) {

@@ -41,6 +41,11 @@ std::filesystem::path GetOfflineMarkerPath(const std::filesystem::path& ca_direc
   return ca_directory / "offline" / name;
 }
 
+// The CA directory does not learn of renewals.
+bool MayBeUnexpired(const Certificate& certificate, WallTime now) {
+  return certificate.is_renewable || certificate.CheckExpiry(now);
+}
+
 // The stored state of one name. Holds an exclusive lock on the CA directory while it exists.
 class CaEntry {
  public:
@@ -73,10 +78,8 @@ class CaEntry {
     const Result<Revocation> retirement = ReadRevocationFile(GetDistributedRetirementPath());
     return retirement && certificate.issued_at <= retirement->issued_until;
   }
-  // The CA directory does not learn of renewals, so a renewable certificate never frees its name.
   Result<> CheckNameAvailable(WallTime now) const {
-    if (certificate_ && !IsRevoked(*certificate_) &&
-        (certificate_->is_renewable || certificate_->CheckExpiry(now))) {
+    if (certificate_ && !IsRevoked(*certificate_) && MayBeUnexpired(*certificate_, now)) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "the name {} already has a certificate, valid until {}{}; revoke it first",
                        name_, FormatWallTime(certificate_->expires_at),
@@ -253,6 +256,22 @@ Result<CaContents> LoadCaContents(const std::filesystem::path& ca_directory) {
       .map([&] { return std::move(contents); });
 }
 
+// Releases until 0.2.0 wrote neither an origin file nor the marker of an offline revocation.
+Result<> MarkUnpublishedRevocations(const std::filesystem::path& ca_directory,
+                                    const CaContents& contents, const IssueOptions& options) {
+  if (!options.is_unpublished || !IsMissingPath(GetOriginPath(ca_directory))) {
+    return {};
+  }
+  Result<> result;
+  for (const Revocation& revocation : contents.revocations) {
+    if (result && options.is_unpublished(revocation)) {
+      result = WriteDurableFile(GetOfflineMarkerPath(ca_directory, revocation.name), {},
+                                ExistingFile::kReplace);
+    }
+  }
+  return result;
+}
+
 // Adds the distributed revocations that an offline one has replaced.
 Result<> ReadEarlierRevocations(const std::filesystem::path& ca_directory,
                                 std::vector<Revocation>& revocations) {
@@ -328,7 +347,7 @@ bool CaContents::HasValidOffice(WallTime now) const {
     std::ignore = revoked.Insert(revocation);
   }
   return std::ranges::any_of(certificates, [&](const Certificate& certificate) {
-    return certificate.role == Role::kOffice && certificate.CheckExpiry(now) &&
+    return certificate.role == Role::kOffice && MayBeUnexpired(certificate, now) &&
            !revoked.IsRevoked(certificate);
   });
 }
@@ -347,7 +366,11 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
                                          const std::filesystem::path& state_directory, WallTime now,
                                          RandomSource& random) {
   return CaEntry::Open(ca_directory, options.name).and_then([&](CaEntry entry) {
-    return LoadCaContents(ca_directory).and_then([&](CaContents contents) {
+    return LoadCaContents(ca_directory).and_then([&](CaContents contents) -> Result<IssuedOffice> {
+      if (const Result<> marked = MarkUnpublishedRevocations(ca_directory, contents, options);
+          !marked) {
+        return tl::unexpected(marked.error());
+      }
       options.with_intermediate |= signs_if_first && !contents.HasValidOffice(now);
       CaContents published{.certificates = contents.certificates};
       std::vector<Revocation> offline_revocations;

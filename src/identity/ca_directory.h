@@ -49,6 +49,8 @@ struct IssueOptions {
   // If set, runs before anything is stored, and its error prevents that. `revoked_until` is the
   // `issued_until` of the name's latest revocation in the CA directory.
   std::function<Result<>(const Certificate& certificate, WallTime revoked_until)> check_name;
+  // Offices only. If set, returns true if the mesh is known to lack `revocation`.
+  std::function<bool(const Revocation& revocation)> is_unpublished;
 };
 
 // Issues a new identity into `state_directory`. Fails if that directory holds an identity, or if

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from cluster import REPOSITORY, Node, format_address, run_vantage, wait_until
-from members import (invite, is_ready_after_startup, join, replace_token_address, revoke,
+from members import (copy_disk, invite, is_ready_after_startup, join, replace_token_address, revoke,
                      wait_until_voting)
 from servers import echo, exchange
 
@@ -56,6 +56,15 @@ def test_tokens_of_0_1_0_keep_their_uses(cluster, upgraded_nodes):
     assert "used up" in join(cluster, spent, "second", expected_code=1)[1]
     assert "is taken" in join(cluster, shared, "intern", expected_code=1)[1]
     join(cluster, shared, "second")
+
+
+def test_invitations_of_0_1_0_that_overwrite_the_upgraded_ones_are_a_copy(upgraded_nodes):
+    office = upgraded_nodes[0]
+    office.start()
+    office.stop()
+    shutil.copy(FIXTURE_DIRECTORY / "london-state/invitations.state", office.state_directory)
+    office.start()
+    assert not json.loads(office.run("ca", "invitations", "--json").stdout)["complete"]
 
 
 def test_ca_of_0_1_0_keeps_its_names_and_revocations(cluster, upgraded_nodes, start_server):
@@ -174,6 +183,28 @@ def test_first_office_of_a_new_ca_starts_in_a_used_state_directory(cluster, offi
     shutil.copytree(tmp_path / "issued", office.state_directory, dirs_exist_ok=True)
     office.start()
     wait_until_voting(office)
+
+
+def test_office_that_is_issued_again_into_one_directory_gets_the_later_revocations(cluster, office,
+                                                                                   home, tmp_path):
+    for name in ("london", home.name):
+        revoke(office, name, "--out", tmp_path / name, "--revoke-homes")
+    (office.state_directory / "identity.key").unlink()
+    cluster.add_node("london", "office")
+    office.start()
+    home.start(waits_until_ready=False)
+    wait_until(lambda: "has been revoked" in home.get_status()["health"], "it is refused")
+
+
+def test_office_that_is_issued_again_keeps_the_state_of_one_that_has_run(cluster, office, tmp_path):
+    office.start()
+    join(cluster, invite(office), "member")
+    office.stop()
+    revoke(office, "london", "--out", tmp_path / "london", "--revoke-homes")
+    (office.state_directory / "identity.key").unlink()
+    disk = copy_disk(office)
+    cluster.add_node("london", "office")
+    assert disk.items() <= copy_disk(office).items()
 
 
 def test_office_of_0_1_0_that_never_ran_waits_for_its_seeds(cluster, upgraded_nodes):
