@@ -14,6 +14,8 @@ stay revocable. A 0.2.0 home accepts only claims that equal its own, apart from 
 |---|---|
 | Omit the list for a 0.2.0 requester | The requester states its own release, so a thief would say 0.2.0 |
 | Revoke such homes one by one from the ledger, with their former signer | `ca revoke` would exit with 0 before those revocations exist, and a thief could sign a sibling certificate for any home to have it revoked |
+| Omit the list, but renew for only a day at a time | A thief's home would outlast the revocation by that day |
+| Omit the list if the root signed the same key | It covers no home that joined with a token, and revoking an office would no longer revoke every home that it renewed |
 
 `ca retire` of the absent signer, or an upgrade of the home, ends it.
 

@@ -34,4 +34,8 @@ Two independent, model-run reviews found these faults in the first versions:
 an offline CA did and did not issue the name. The offices have the same disks and get the same packets in both, and the
 second run must grant the join. Only separate name spaces would tell them apart, and they would invalidate existing names and rules.
 
-**Tests.** `test_issued_names.py`. `test_token_does_not_take_an_issued_name` is the offline case, and is expected to fail.
+A signer of 0.2.0 honours some tokens without any other office, so no majority can bind it. It also reads only plain certificates, which
+cannot be taken back: one from a `ca issue` that is then refused would end the renewals of the name's holder.
+
+**Tests.** `test_issued_names.py`. `test_token_does_not_take_an_issued_name` and `TokenTakesNoIssuedNameBesideASignerOfRelease020` are expected
+to fail.

@@ -30,4 +30,5 @@ time. Counting only offices with a record would end it, but records can be lost,
 [skips an office](bug_revocation_skips_office.md) that has run.
 
 **Tests.** `test_offices_that_have_never_run_do_not_block_a_new_mesh` and `test_office_of_0_2_0_that_never_ran_is_not_awaited`.
-`SignerOfRelease020TurnsReservationsIntoCertificates` ends with the expected failure.
+`SignerOfRelease020TurnsReservationsIntoCertificates` ends with an expected failure; `UnstartedOfficeInALedgerThatRelease020SavedIsNotCounted`
+is the other.

@@ -4,7 +4,7 @@
 
 **Cause.** A renewal yielded to any later certificate of the name, although its machine might never have run.
 
-**Fix.** It yields only to one that was issued after the expiry, or whose machine has joined or run. The first fix took a
+**Fix.** It yields only to one whose machine has joined or run. The first fix took a
 record as the evidence, and [renewed two holders of a name](bug_two_holders_of_a_name_were_renewed.md).
 
 **Still open.** Release 0.2.0 stores an unused certificate exactly as it stores one that has run, and a signer of 0.2.0 needs it
@@ -13,6 +13,7 @@ in that form to keep the name. Such a certificate ends the renewals, because the
 **Tests.** `LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun`; `UnusedCertificateThatRelease020StoredDoesNotEndRenewals` is
 expected to fail.
 
-**An expired home.** The independent, model-run review of name reservations found one more case, which is open. After `ca revoke --out`,
-`ca issue` reserves the name beside its holder. If that holder has expired, it cannot renew, although the revocation was never published
-and the new identity never ran. `UnusedReplacementOfAnExpiredHomeDoesNotEndRenewals` is the expected failure.
+**An expired home.** The independent, model-run review of name reservations found one more case. After `ca revoke --out`,
+`ca issue` reserves the name beside its holder. If that holder had expired, it could not renew, although the revocation was never published
+and the new identity never ran. The exception for expired holders is gone; the revocation, once published, covers the renewal too.
+The test is `UnusedReplacementOfAnExpiredHomeDoesNotEndRenewals`.

@@ -188,7 +188,8 @@ NameResponse Administration::Respond(const NameRequest& request) {
   if (const MemberRecordPtr record = context_.members.FindRecord(request.name)) {
     certificates.push_back(record->GetCertificate());
   }
-  NameResponse response{.has_intact_ledger = ledger.IsIntact()};
+  NameResponse response{.has_intact_ledger =
+                            directory_.GetCatchUpMonitor().KnowsHomesOf(GetNodeId(request.name))};
   for (const Certificate& certificate : certificates) {
     response.has_unrevoked_certificate |= !revocations.IsRevoked(certificate);
     response.latest_issued_at = std::max(response.latest_issued_at, certificate.issued_at);
@@ -200,8 +201,8 @@ NameResponse Administration::Respond(const NameRequest& request) {
            });
   });
   if (std::ranges::count(certificates, Role::kOffice, &Certificate::role) > 0) {
-    response.dependent_home_count =
-        static_cast<uint32_t>(ledger.Get().CountDependentHomes(request.name, context_.members));
+    response.dependent_home_count = static_cast<uint32_t>(ledger.Get().CountDependentHomes(
+        request.name, context_.members, context_.runtime.GetWallTime()));
   }
   for (const auto& [id, office] : directory_.GetReplica().ListMeshOffices()) {
     response.offices.push_back(office.Encode());
@@ -310,6 +311,10 @@ void Administration::FinishNameQuery(NameJob& job) const {
                           !context_.members.GetRevocations().IsRetired(
                               FormerSigner{GetNodeId(name), office->second.issued_at});
     report.is_home_count_complete &= !may_sign || job.intact_offices.contains(name);
+  } else if (!report.has_answer) {
+    // A new office cannot tell whether one that its CA issued has run.
+    report.is_office =
+        directory_.GetCatchUpMonitor().ListRevocationSources().contains(GetNodeId(name));
   }
   std::exchange(job.callback, {})(report);
 }

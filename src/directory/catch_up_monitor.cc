@@ -15,6 +15,11 @@ constexpr Duration kMaxSaveCheckInterval = 10s;
 
 using Peers = OfficeState::Peers;
 
+// The ledger of a new office is intact, but lacks every home that has joined.
+bool HasEstablishedLedger(const ReplicaHealth& health) {
+  return health.has_intact_ledger && !health.is_new;
+}
+
 }  // namespace
 
 CatchUpMonitor::CatchUpMonitor(const ControlContext& context, Replica& replica,
@@ -38,6 +43,7 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     return OfficeState::Decode(saved).map(
         [this](const OfficeState& state) { office_state_ = state; });
   });
+  uncompared_offices_.Load();
   if (office_state_.peers == Peers::kIssued) {
     offline_revocations_.Load(state_store_);
     needs_offline_revocations_ = offline_revocations_.HasUnresolved();
@@ -90,6 +96,10 @@ bool CatchUpMonitor::NeedsLedgerComparison(NodeId office) const {
   const auto comparison = ledger_comparisons_.find(office);
   return context_.is_office && !is_ledger_compared_ &&
          (comparison == ledger_comparisons_.end() || comparison->second != DiskState::kIntact);
+}
+
+bool CatchUpMonitor::KnowsHomesOf(NodeId office) const {
+  return HasEstablishedLedger(GetHealth()) && !uncompared_offices_.ContainsOffice(office);
 }
 
 // The disk of a new office holds only what the CA knew when it issued that office. A copy of the CA
@@ -180,6 +190,9 @@ void CatchUpMonitor::HandleIdenticalReplica(NodeId peer, const ReplicaHealth& pe
 }
 
 void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health) {
+  if (HasEstablishedLedger(peer_health)) {
+    uncompared_offices_.RemoveOffice(peer);
+  }
   if (NeedsLedgerComparison(peer) && !offline_revocations_.IsUnresolved(peer)) {
     const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kIntact;
     ledger_comparisons_[peer] = peer_health.has_intact_ledger ? state : DiskState::kLost;
@@ -188,6 +201,11 @@ void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& pe
 }
 
 void CatchUpMonitor::ForceReady() {
+  if (context_.is_office && !HasEstablishedLedger(GetHealth())) {
+    OfficeSet offices = ListRevocationSources();
+    offices.erase(context_.self);
+    uncompared_offices_.AddOffices(offices);
+  }
   // This office cannot tell which of the CA's other offices have run.
   if (IsNew()) {
     for (const auto& [id, certificate] : ListRevocationSources()) {
@@ -339,6 +357,9 @@ void CatchUpMonitor::ResolveOfflineRevocations() {
   if ((!has_ready_office_ && !CanTrustOtherDisks()) || has_stale_source_ ||
       !ListUnresolvedOffices().empty()) {
     offline_revocations_.PublishExcept(ListRevocationSources());
+  } else if (!offline_revocations_.HasResolved()) {
+    // None was published, so the outcome does not depend on the save of the revocations.
+    needs_offline_revocations_ = false;
   }
   offline_revocations_.Clear();
 }

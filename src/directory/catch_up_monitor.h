@@ -9,6 +9,7 @@
 #include "directory/office_state.h"
 #include "directory/offline_revocations.h"
 #include "directory/replica.h"
+#include "directory/uncompared_offices.h"
 
 namespace vantage {
 
@@ -64,6 +65,8 @@ class CatchUpMonitor {
   // True if a comparison with the ledger of `office` may still help this office to vote.
   bool NeedsLedgerComparison(NodeId office) const;
   bool HasComparedLedger(NodeId office) const { return ledger_comparisons_.contains(office); }
+  // False if this office's ledger may never have received the certificates that `office` signed.
+  bool KnowsHomesOf(NodeId office) const;
   // True if a peer knows more offices than this node does. Its count may include an expired one.
   bool HasUnknownOffice() const {
     return reported_office_count_ >
@@ -75,6 +78,8 @@ class CatchUpMonitor {
   OfficeLease& GetLease() { return lease_; }
   const OfficeLease& GetLease() const { return lease_; }
   ReplicaHealth GetHealth() const;
+  // The offices from which this one may lack a revocation.
+  OfficeSet ListRevocationSources() const;
   // The offices that this new office cannot catch up from, because they may have been revoked.
   std::vector<std::string> ListUnresolvedOffices() const;
   // True for such an office, and for any home while an offline revocation is unresolved.
@@ -107,8 +112,6 @@ class CatchUpMonitor {
   };
 
   OfficeCounts CountOffices(const Comparisons& comparisons, const OfficeSet& offices) const;
-  // The offices from which this one may lack a revocation.
-  OfficeSet ListRevocationSources() const;
   // True if no comparison can show that the revocation of an unresolved office is unpublished.
   bool MayHaveLostOfficeRevocation() const;
   bool IsNew() const;
@@ -154,6 +157,7 @@ class CatchUpMonitor {
   // While IsReplacementFromCopy(): the ready homes that may know an office that this one does not.
   std::set<NodeId> unverified_homes_;
   Comparisons ledger_comparisons_;
+  UncomparedOffices uncompared_offices_{state_store_};
   bool is_collection_complete_ = false;
   bool is_ready_ = false;
   bool is_ledger_compared_ = false;

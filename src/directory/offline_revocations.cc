@@ -61,6 +61,12 @@ bool OfflineRevocations::MayBeLost(NodeId member, const EnrolmentLedger& ledger)
          std::ranges::any_of(members_.GetRevocations().GetEntries(), is_later_removal);
 }
 
+bool OfflineRevocations::HasResolved() const {
+  return is_unreadable_ || std::ranges::any_of(revocations_, [this](const auto& entry) {
+           return !IsUnresolved(entry.first);
+         });
+}
+
 bool OfflineRevocations::HasUnresolved() const {
   return is_unreadable_ || std::ranges::any_of(revocations_, [this](const auto& entry) {
            return IsUnresolved(entry.first);

@@ -25,6 +25,8 @@ class OfflineRevocations {
 
   // Unresolved means absent from the MemberStore. An unreadable file may name any member.
   bool HasUnresolved() const;
+  // True if this node holds one of them, or cannot tell.
+  bool HasResolved() const;
   bool IsUnresolved(NodeId member) const;
   // True if the revocation of `member` is unresolved, and another office of `ledger` has been
   // revoked or reissued since it was signed. That office may have been the only one to store it.

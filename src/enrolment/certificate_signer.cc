@@ -200,14 +200,14 @@ Result<> CertificateSigner::CheckName(const JoinRequest& request, const Invitati
 }
 
 // A claim has not been handed out, and the join revokes the earlier holder if it succeeds. An
-// unused certificate replaces only one that had expired when it was issued.
+// unused certificate may never run, and the revocation that preceded it may never be published.
 bool CertificateSigner::HasLaterHolder(const Certificate& certificate) const {
   return std::ranges::any_of(
       ledger_.ListCertificates(certificate.name), [&](const Certificate& other) {
         return other.key != certificate.key && other.issued_at > certificate.issued_at &&
-               !ledger_.IsClaim(other) &&
+               !ledger_.IsClaim(other) && !ledger_.IsUnused(other) &&
                (other.issued_at >= certificate.expires_at ||
-                (!ledger_.IsUnused(other) && !members_.GetRevocations().IsRevoked(other)));
+                !members_.GetRevocations().IsRevoked(other));
       });
 }
 

@@ -25,9 +25,6 @@ InvitationState GetInvitationState(const Invitation& invitation, const Enrolment
 // content of the ledger. It changes no state and performs no I/O.
 class CertificateSigner {
  public:
-  // How long after its expiry a certificate is still renewed, as for a laptop that was off.
-  static constexpr std::chrono::days kRenewalGracePeriod{180};
-
   // `identity.issuer` is set. All references must outlive the signer.
   CertificateSigner(const Runtime& runtime, const Identity& identity, const MemberStore& members,
                     const EnrolmentLedger& ledger)

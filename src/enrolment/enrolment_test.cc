@@ -88,9 +88,13 @@ struct EnrolmentTest : testing::Test {
   Result<Certificate> Renew(const Identity& identity) {
     return Exchange(RenewalRequest::Sign(identity)).certificate;
   }
-  void PublishRecord(const Identity& identity) {
-    const MemberRecordPtr record = MemberRecord::Sign(identity, {});
+  void PublishRecord(const Identity& identity, const RecordContent& content = {}) {
+    const MemberRecordPtr record = MemberRecord::Sign(identity, content);
     GetDirectory().Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
+  }
+  void AddSignerOfRelease020() {
+    PublishRecord(authority.CreateIdentity("paris", Role::kOffice),
+                  {.features = GetFeatureMask(Feature::kSignsCertificates)});
   }
   Identity CreateHome(const std::string& name) {
     return GenerateIdentity(authority.GetRoot(), authority.GetCaKey(),
@@ -277,8 +281,7 @@ TEST_F(EnrolmentTest, RenewalNeedsAValidRecentAndUnrevokedCertificate) {
   Revoke("revoked");
   EXPECT_THAT(GetRefusal(Renew(CreateHome("revoked"))), HasSubstr("revoked"));
 
-  AdvanceTime(home.certificate.expires_at + CertificateSigner::kRenewalGracePeriod - 1s -
-              runtime.GetWallTime());
+  AdvanceTime(home.certificate.expires_at + kRenewalGracePeriod - 1s - runtime.GetWallTime());
   EXPECT_EQ(Renew(home).value().issued_at, kStartTime);
   ASSERT_TRUE(Join(Invite(), "reused"));
   EXPECT_THAT(GetRefusal(Renew(CreateHome("reused"))), HasSubstr("another machine"));
@@ -367,7 +370,6 @@ TEST_F(EnrolmentTest, UnusedCertificateThatRelease020StoredDoesNotEndRenewals) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRefusal(Renew(home)), ""), "belongs to another machine");
 }
 
-// A known issue, which journal/bug_unused_certificate_ended_renewals.md explains.
 TEST_F(EnrolmentTest, UnusedReplacementOfAnExpiredHomeDoesNotEndRenewals) {
   const Identity home = CreateHome("home");
   PublishRecord(home);
@@ -375,7 +377,9 @@ TEST_F(EnrolmentTest, UnusedReplacementOfAnExpiredHomeDoesNotEndRenewals) {
   const Result<Certificate> issued =
       IssueCertificate(authority.GetRoot(), {.name = "home", .issued_at = runtime.GetWallTime()});
   ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(NameReservation{issued.value()}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRefusal(Renew(home)), ""), "belongs to another machine");
+  EXPECT_EQ(GetRefusal(Renew(home)), "");
+  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(issued.value()));
+  EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("belongs to another machine"));
 }
 
 TEST_F(EnrolmentTest, RefusedReservationDoesNotEndRenewals) {
@@ -394,13 +398,34 @@ TEST_F(EnrolmentTest, SignerOfRelease020TurnsReservationsIntoCertificates) {
   const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;
   const Certificate farm = CreateHome("farm").certificate;
   ASSERT_TRUE(ledger.Insert(NameReservation{tokyo}) && ledger.Insert(NameReservation{farm}));
-  const MemberRecordPtr record =
-      MemberRecord::Sign(authority.CreateIdentity("paris", Role::kOffice),
-                         {.features = GetFeatureMask(Feature::kSignsCertificates)});
-  GetDirectory().Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
+  AddSignerOfRelease020();
   EXPECT_TRUE(ledger.Get().GetEntries().contains(ComputeFingerprint(EncodeLedgerEntry(tokyo))));
   EXPECT_TRUE(ledger.Get().GetEntries().contains(ComputeFingerprint(EncodeLedgerEntry(farm))));
   // A known issue, which journal/bug_unstarted_offices_blocked_new_mesh.md explains.
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_FALSE(GetDirectory().GetReplica().ListMeshOffices().contains(tokyo.GetId())),
+      "ListMeshOffices");
+}
+
+// A known issue, which journal/bug_token_takes_issued_name.md explains.
+TEST_F(EnrolmentTest, TokenTakesNoIssuedNameBesideASignerOfRelease020) {
+  AddSignerOfRelease020();
+  node->GetRouter().GetAdministration().Respond(
+      NameRequest{"farm", CreateHome("farm").certificate.Encode(), /*reserves_name=*/true});
+  // The join needs a majority.
+  Revoke("paris");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Join(Invite(), "farm")), "Join");
+}
+
+// A known issue, which journal/bug_unstarted_offices_blocked_new_mesh.md explains.
+TEST_F(EnrolmentTest, UnstartedOfficeInALedgerThatRelease020SavedIsNotCounted) {
+  const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;
+  EnrolmentLedger ledger;
+  ASSERT_TRUE(ledger.Insert(tokyo, {}) && ledger.Insert(office.certificate, {}));
+  server.reset();
+  node.reset();
+  ASSERT_TRUE(state_store.Save(kLedgerStateName, EncodeStoredLedger(ledger, true)));
+  RestartSigner();
   EXPECT_NONFATAL_FAILURE(
       EXPECT_FALSE(GetDirectory().GetReplica().ListMeshOffices().contains(tokyo.GetId())),
       "ListMeshOffices");

@@ -226,8 +226,8 @@ bool EnrolmentLedger::HasRevokedUser(uint64_t invitation_id,
   });
 }
 
-size_t EnrolmentLedger::CountDependentHomes(std::string_view office,
-                                            const MemberStore& members) const {
+size_t EnrolmentLedger::CountDependentHomes(std::string_view office, const MemberStore& members,
+                                            WallTime now) const {
   // A renewal replaces a record's certificate in the ledger, even if the home never stores it.
   std::vector<Certificate> certificates = ListCertificates();
   for (const auto& [id, record] : members.GetRecords()) {
@@ -236,6 +236,7 @@ size_t EnrolmentLedger::CountDependentHomes(std::string_view office,
   std::set<std::string> homes;
   for (const Certificate& certificate : certificates) {
     if (certificate.role == Role::kHome && certificate.DependsOnOffice(office) &&
+        now - kRenewalGracePeriod < certificate.expires_at &&
         !members.GetRevocations().IsRevoked(certificate) && MayBeInUse(certificate, members)) {
       homes.insert(certificate.name);
     }

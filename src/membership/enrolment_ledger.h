@@ -16,6 +16,9 @@
 
 namespace vantage {
 
+// How long after its expiry a certificate is still renewed, as for a laptop that was off.
+inline constexpr std::chrono::days kRenewalGracePeriod{180};
+
 // A certificate that reserves its name and its use of a token, but that no running node is known to
 // hold. The plain certificate replaces this entry. Until then an office counts in no quorum. With
 // a use of a token it is a claim: its signer has not handed it out, and may withdraw it.
@@ -94,8 +97,10 @@ class EnrolmentLedger {
   uint32_t GetUseCount(uint64_t invitation_id, bool includes_claims = true) const;
   // True if every certificate of some enrolment with the invitation is revoked.
   bool HasRevokedUser(uint64_t invitation_id, const RevocationSet& revocations) const;
-  // Counts the unrevoked homes that may hold a certificate that depends on `office`.
-  size_t CountDependentHomes(std::string_view office, const MemberStore& members) const;
+  // Counts the unrevoked homes that may hold a certificate that depends on `office`, and that is
+  // valid or renewable at `now`.
+  size_t CountDependentHomes(std::string_view office, const MemberStore& members,
+                             WallTime now) const;
 
   // The encoded entries, by their ComputeFingerprint().
   const std::map<uint64_t, Bytes>& GetEntries() const { return entries_; }

@@ -56,7 +56,7 @@ TEST_F(EnrolmentLedgerTest, ContentDoesNotDependOnTheOrderOfInsertion) {
     EXPECT_TRUE(ledger.ListInvitations().at(0).is_cancelled);
     EXPECT_EQ(ledger.GetUseCount(kId), 4);
     EXPECT_EQ(ledger.GetUseCount(kId + 1), 0);
-    EXPECT_EQ(ledger.CountDependentHomes("london", members_), 2);
+    EXPECT_EQ(ledger.CountDependentHomes("london", members_, {}), 2);
   }
   EXPECT_EQ(digests.size(), 1);
 }
@@ -66,8 +66,16 @@ TEST_F(EnrolmentLedgerTest, RequestThatTwoOfficesSignIsOneUseAndDependsOnBoth) {
   ASSERT_TRUE(ledger.Insert(SignUse(london_, "home", 0, WallTime(1h)), {}) &&
               ledger.Insert(SignUse(paris_, "home", 0, WallTime(1h)), {}));
   EXPECT_EQ(ledger.GetUseCount(kId), 1);
-  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
-  EXPECT_EQ(ledger.CountDependentHomes("paris", members_), 1);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_, {}), 1);
+  EXPECT_EQ(ledger.CountDependentHomes("paris", members_, {}), 1);
+}
+
+TEST_F(EnrolmentLedgerTest, HomeDependsOnItsSignerUntilItCanNoLongerRenew) {
+  EnrolmentLedger ledger;
+  ASSERT_TRUE(ledger.Insert(SignUse(london_, "home", 0, WallTime(1h)), {}));
+  const WallTime deadline = WallTime(1h) + kRenewalGracePeriod;
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_, deadline - 1s), 1);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_, deadline), 0);
 }
 
 TEST_F(EnrolmentLedgerTest, LostClaimBeforeAStoredOneSpendsNoUse) {
@@ -92,12 +100,12 @@ TEST_F(EnrolmentLedgerTest, HomeDependsOnARetiredOfficeUntilItsRecordShowsAMove)
       Revocation::Sign(authority_.GetRoot(), {.name = "london", .is_retirement = true})->Encode()));
   add_certificate(london_, 600);
   home.certificate = add_certificate(authority_.GetRoot(), 365);
-  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_, {}), 1);
   ASSERT_TRUE(members_.InsertRecord(MemberRecord::Sign(home, {.version = 1})));
-  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_, {}), 1);
   home.certificate = add_certificate(paris_, 601);
   ASSERT_TRUE(members_.InsertRecord(MemberRecord::Sign(home, {.version = 2})));
-  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 0);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_, {}), 0);
 }
 
 TEST_F(EnrolmentLedgerTest, HomeDependsOnAFormerSignerUntilItStoresItsRenewal) {
@@ -110,10 +118,10 @@ TEST_F(EnrolmentLedgerTest, HomeDependsOnAFormerSignerUntilItStoresItsRenewal) {
   EnrolmentLedger ledger;
   ASSERT_TRUE(ledger.Insert(home.certificate, {}) && ledger.Insert(renewed, {}));
   ASSERT_TRUE(members_.InsertRecord(MemberRecord::Sign(home, {.version = 1})));
-  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 1);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_, {}), 1);
   home.certificate = renewed;
   ASSERT_TRUE(members_.InsertRecord(MemberRecord::Sign(home, {.version = 2})));
-  EXPECT_EQ(ledger.CountDependentHomes("london", members_), 0);
+  EXPECT_EQ(ledger.CountDependentHomes("london", members_, {}), 0);
 }
 
 TEST_F(EnrolmentLedgerTest, HomeThatLeftARevokedOfficeIsNoRevokedUser) {

@@ -6,7 +6,7 @@ import signal
 import time
 
 import pytest
-from cluster import Node, connect, wait_until
+from cluster import Node, connect, format_address, wait_until
 from emulation import requires_emulator
 from hosts import create_host
 from known_bugs import check_promise, mark_known_bug
@@ -31,6 +31,48 @@ def test_signer_that_does_not_answer_has_an_unknown_number_of_homes(cluster, off
     office.stop(signal.SIGKILL)
     assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
     revoke(paris, "london", "--revoke-homes")
+
+
+def test_office_that_never_met_a_signer_does_not_know_its_number_of_homes(cluster, office, paris,
+                                                                          tmp_path):
+    office.start()
+    join(cluster, invite(office), "member")
+    office.stop(signal.SIGKILL)
+    paris.start(waits_until_ready=False)
+    assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
+    revoke(paris, "london", "--out", tmp_path / "file", "--revoke-homes")
+    assert "unknown number" in paris.run("ca", "publish", tmp_path / "file", expected_code=1).stderr
+    paris.run("force-ready")
+    paris.run("ca", "retire", "--dir", cluster.ca_directory, "london", expected_code=None)
+    paris.stop()
+    paris.start(waits_until_ready=False)
+    assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
+    office.start()
+    wait_until_voting(office, paris)
+    office.stop(signal.SIGKILL)
+    assert "1 home(s)" in revoke(paris, "london", expected_code=1).stderr
+
+
+def test_office_waits_for_an_earlier_one_that_may_have_renewed_itself(cluster):
+    cluster.add_node("london", "office", ["--lifetime", "1s", "--renewable"])
+    time.sleep(1)
+    paris = cluster.add_node("paris", "office", seeds=[])
+    paris.start(waits_until_ready=False)
+    assert not is_ready_after_startup(paris)
+    assert "holds no intermediate key" in paris.run("ca", "invite", expected_code=1).stderr
+
+
+def test_office_without_a_key_refers_a_join_to_a_later_signer(cluster, office):
+    rome = cluster.add_node("rome", "office")
+    office.config["seeds"] = [format_address(rome.address)]
+    cluster.start()
+    wait_until_voting(office, rome)
+    token = invite(office)
+    paris = cluster.add_node("paris", "office", ["--intermediate"])
+    paris.start()
+    wait_until_voting(paris)
+    office.stop(signal.SIGKILL)
+    join(cluster, token, "member")
 
 
 def test_new_offices_do_not_make_each_other_ready(cluster, paris):
@@ -253,13 +295,11 @@ def test_commands_answer_correctly_after_a_retirement(cluster, office, paris):
                                       office.state_directory, expected_code=1).stderr
 
 
-@mark_known_bug("the office answers over the link with the lower random ID", is_deterministic=False)
 def test_clone_of_a_running_home_becomes_ready(cluster, office, home):
     cluster.start()
     clone = cluster.add_node("clone")
     shutil.copy(home.state_directory / "identity.key", clone.state_directory)
     for _ in range(5):
         clone.start(waits_until_ready=False)
-        time.sleep(5)
-        check_promise(clone.get_status()["ready"], "the clone is not ready after 5 s")
+        wait_until(lambda: clone.get_status()["ready"], "the clone is ready", timeout=5)
         clone.stop(signal.SIGKILL)

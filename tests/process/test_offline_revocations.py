@@ -81,10 +81,14 @@ def test_replacement_of_the_only_office_keeps_a_home_revoked(cluster, office, ho
     wait_until(lambda: "has been revoked" in home.get_status()["health"], "the home is refused")
 
 
-def test_new_office_does_not_spread_an_unpublished_revocation_of_a_home(cluster, office, home):
+@pytest.mark.parametrize("saves_revocations", [True, False])
+def test_new_office_does_not_spread_an_unpublished_revocation_of_a_home(cluster, office, home,
+                                                                        saves_revocations):
     office.start()
     sign_revocation(office, home.name)
     paris = cluster.add_node("paris", "office")
+    if not saves_revocations:
+        (paris.state_directory / "revocations.state").write_bytes(b"")
     cluster.start()
     wait_until_voting(paris)
     assert home.name in paris.run("members").stdout
@@ -157,6 +161,47 @@ def test_replacement_of_the_only_office_ignores_an_unpublished_revocation(office
     london = replace_office("london", [])
     wait_until_voting(london)
     check_promise(home.name in london.run("members").stdout, "the home was revoked")
+
+
+@mark_known_bug("no office that the new one may rely on can say which revocations were published")
+@pytest.mark.parametrize("is_forced", [True, False], ids=["force_ready", "unresolved_office"])
+def test_further_office_ignores_an_unpublished_revocation(cluster, office, home, is_forced):
+    office.start()
+    sign_revocation(office, home.name)
+    if is_forced:
+        office.stop()
+    else:
+        cluster.add_node("rome", "office").start()
+        sign_revocation(office, "rome")
+    paris = cluster.add_node("paris", "office")
+    paris.start(waits_until_ready=not is_forced)
+    if is_forced:
+        paris.run("force-ready")
+    paris.stop()
+    check_promise(b"home-17" not in (paris.state_directory / "revocations.state").read_bytes(),
+                  "the home was revoked")
+
+
+@pytest.mark.parametrize("is_member", [True, pytest.param(
+    False, marks=mark_known_bug("0.2.0 records a revocation from --out as any other"))])
+def test_new_office_does_not_get_an_unpublished_revocation_of_0_2_0(cluster, office, is_member,
+                                                                    tmp_path):
+    paris = cluster.add_node("paris", "office")
+    cluster.start()
+    revoke(office, "contractor")
+    for name in ("london", "home-17"):
+        sign_revocation(office, name)
+    # Release 0.2.0 wrote neither of these.
+    shutil.rmtree(cluster.ca_directory / "offline")
+    (cluster.ca_directory / "origin").unlink()
+    if not is_member:
+        paris.stop()
+    paris.run("ca", "issue", "--dir", cluster.ca_directory, "--name", "rome", "--role", "office",
+              "--out", tmp_path / "rome")
+    revocations = (tmp_path / "rome/revocations.state").read_bytes()
+    assert b"contractor" in revocations
+    check_promise(b"london" not in revocations and b"home-17" not in revocations,
+                  "the new office would distribute the revocations")
 
 
 def test_unpublished_revocation_keeps_that_of_an_earlier_holder(cluster, office, home):
