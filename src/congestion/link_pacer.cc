@@ -22,6 +22,9 @@ constexpr Duration kOverloadDelay = 25ms;
 // receiver that a relay fills its downlink.
 constexpr Duration kSustainedQueue = 12ms;
 constexpr Duration kOverloadReportDelay = 50ms;
+// The bottleneck bandwidth follows a rise within about 15 trains. Behind a queue it is not too low.
+constexpr Duration kPairInterval = 50ms;
+constexpr Duration kMaxPairQueueDelay = 2ms;
 constexpr Duration kShallowBatchDuration = 250us;
 // A turn on a shared uplink queues at most this much, or this fraction of a long round trip, at the
 // link's narrowest hop. With the packet that overdraws the credit, the largest turn is what one
@@ -222,6 +225,9 @@ Instant LinkPacer::GetInteractiveReleaseTime(Instant now) const {
       return pause.end_time;
     }
   }
+  if (now == pair_start_time_) {
+    return now;
+  }
   const bool is_overtaking = controller_.GetBurstRate() / 2 >
                              controller_.GetPath().bandwidth.mean.value_or(Bandwidth::Unlimited());
   return std::max(
@@ -383,12 +389,26 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Priority priority, size_t si
   } else {
     burst_budget_.Consume(byte_count);
     interactive_queue_.Consume(byte_count);
-    sustained_budget_.Consume(byte_count);
-    sustained_budget_.LimitDebt(kFullPacketSize);
+    ChargeSustainedBudget(now, priority, size);
     interactive_rate_.Add(now, byte_count);
     controller_.HandleInteractiveLoad(interactive_rate_.GetRate(now));
   }
   return mark;
+}
+
+// That budget follows the bottleneck bandwidth, and releases a backlog one packet at a time.
+// Without pairs, no train would show that the bandwidth has risen.
+void LinkPacer::ChargeSustainedBudget(Instant now, Priority priority, size_t size) {
+  const bool ends_pair = std::exchange(pair_start_time_, kDistantPast) == now;
+  sustained_budget_.Consume(static_cast<double>(size));
+  sustained_budget_.LimitDebt((ends_pair ? 2 : 1) * kFullPacketSize);
+  if (ends_pair) {
+    next_pair_time_ = now + kPairInterval;
+  } else if (priority == Priority::kInteractive && size >= kLargePacketSize &&
+             sustained_budget_.GetTokens() < 0 && now >= next_pair_time_ &&
+             controller_.GetQueueDelay() < kMaxPairQueueDelay) {
+    pair_start_time_ = now;
+  }
 }
 
 bool LinkPacer::IsSendingBulk(Instant now) const { return now - last_bulk_time_ < kMaxBulkGap; }

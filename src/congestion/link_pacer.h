@@ -94,6 +94,7 @@ class LinkPacer {
   void Refill(Instant now);
   bool IsFarBelowBandwidth() const;
   void StartTrain(Instant now);
+  void ChargeSustainedBudget(Instant now, Priority priority, size_t size);
   Instant GetInteractiveReleaseTime(Instant now) const;
   Instant GetPacedReleaseTime(Instant now, Priority priority);
   Instant GetLargeMessageReleaseTime(Instant now);
@@ -127,6 +128,9 @@ class LinkPacer {
   // Bulk regularly leaves as a train, which shows the bottleneck bandwidth.
   Instant next_train_time_ = kDistantPast;
   int train_packet_count_ = 0;
+  // An interactive backlog regularly sends a pair, whose second packet may leave at this time.
+  Instant pair_start_time_ = kDistantPast;
+  Instant next_pair_time_ = kDistantPast;
 
   uint32_t skipped_bytes_ = 0;
   // Their times and sizes.

@@ -81,6 +81,43 @@ def test_relay_restores_the_priority_of_lookups_after_a_dip() -> None:
     assert_fast_requests(scenario, max_p95_ratio=3)
 
 
+DIP_UNDER_OPEN_CONNECTIONS = """
+name = "dip_under_open_connections"
+settle_s = 6
+warmup_s = 16
+duration_s = 36
+node = [
+  {name = "home", site = "home", role = "home", up_mbit = 5, down_mbit = 5, buffer_ms = 20},
+  {name = "office", site = "far", role = "office", up_mbit = 200, down_mbit = 200, buffer_ms = 20},
+  {name = "relay", site = "near", role = "office", up_mbit = 200, down_mbit = 200, buffer_ms = 250},
+]
+path = [
+  {between = ["far", "near"], rtt_ms = 10},
+  {between = ["home", "near"], rtt_ms = 20, loss_percent = 3},
+]
+event = [
+  {at_s = 8, action = "set_rate", node = "home", up_mbit = 1.25, down_mbit = 1.25},
+  {at_s = 13, action = "set_rate", node = "home", up_mbit = 5, down_mbit = 5},
+]
+[[interactive]]
+label = "after"
+from = "home"
+to = "office"
+rate_per_s = 9.375
+connection = "persistent"
+pool_size = 40
+request_bytes = 200
+response_bytes = 20000
+"""
+
+
+def test_open_connections_recover_from_a_dip_behind_a_relay() -> None:
+    for seed in range(1, 11):
+        requests = measure_requests(f"seed = {seed}{DIP_UNDER_OPEN_CONNECTIONS}")
+
+        assert decode_number(requests["floor_ratio"]["p50"]) <= 2.5, f"seed={seed}"
+
+
 RELAY_OVERLOAD = replace(
     OFFICE_DROP, home_count=80, rates_mbit={"home": 50, "office": 200, "relay": 20}, low_mbit=20,
     has_bulk=False, location="relay", load=1.8)
