@@ -1,4 +1,4 @@
-# Uploads on open connections starve single homes (open)
+# Uploads on open connections starved single homes
 
 **Found by** the independent, model-run test of the core.
 
@@ -6,7 +6,11 @@
 slowest took 7-29 s; in 0.2.0, 6-8 s. In the simulator, two homes fell to 3% of the others' rate for the rest of the run.
 
 **Cause.** Admission cannot refuse open streams, so only `DeliveryWindow` divided the downlink. It grew and shrank in proportion to its size, and
-was level at a loss of a third. Nothing drew the shares together, and a small window lost more to timeouts.
+was level at a loss of a third. It drained only queues of over 250 ms, so a shorter buffer stayed full, and a link that lost over a third was left
+with one packet.
+
+**Fix.** An own queue that has lasted 3 s is also drained beyond three quarters of the delay at which its buffer has overflowed. The rule
+reacts to delay, so random loss cannot hold the window down. In 40 simulated runs, the slowest message of a light sender fell from over 30 s to 4 s.
 
 **Tried.**
 
@@ -15,5 +19,10 @@ was level at a loss of a third. Nothing drew the shares together, and a small wi
 - Doing that only once the queue had lasted 3 s cut the slowest message to 1.9-5.9 s in seven runs on real daemons. It was undone, because the
   independent, model-run review found that random loss then held the window below a demand that fits. At 20 Mbit/s and 1% loss, the median rose
   from 0.3 to 5 s, and requests failed.
+- Draining the shorter buffer as fast as a long one left the path idle: at 85% load, the median rose from 1.6 to 5.5 times the floor.
+- Starting after 2 s acted while admission drained an overload of new streams, and lowered the served load in one test.
 
-**Test.** `test_uploads_on_open_connections_starve_no_home` is the expected failure.
+**Test.** `test_uploads_on_open_connections_starve_no_home`.
+
+**Cost.** With uploads at 85% of a link with a 50 ms buffer, the median rose from about 1.6 to 1.9 times the floor on 20 Mbit/s with 1% loss,
+and from 3.7 to 4.5 on 5 Mbit/s with 3%.

@@ -1,15 +1,25 @@
-# An overload at a short buffer admits too many requests (open)
+# An overload at a short buffer admitted too many requests
 
 **Found by** the independent, model-run review of [the fix for shared paths](bug_uploads_collapsed_on_a_shared_path.md).
 
-**Symptom.** Eight homes offered twice the rate of an office with a buffer of 20 ms, on real daemons.
+**Symptom.** Eight homes with 8 ms of jitter offered twice the rate of an office with a buffer of 20 ms. On real daemons, the median accepted
+reply or upload took up to 6.7 times its floor.
 
-- With replies, 8 ms of jitter and 3% loss on 5 Mbit/s, the accepted median exceeded 1.5 times the floor in five of nine runs, and reached 6.7.
-  Before that fix it was one of eight.
-- With uploads on 10 Mbit/s, the median was 5-6 times the floor. Release 0.2.0 has about 30 in the simulator.
+| Cause | Fix |
+|---|---|
+| The allowance for jitter hid most of the queue from admission, and the queue's swings raised that allowance | Heavy loss behind a queue freezes the estimate and suspends the allowance, which returns over 2 s |
+| Openers' own refusals for a full buffer kept every backlog too short to count as an overload | Once they have lasted 1 s, they start an overload of the opener's route, and of the responder's downlink if that has an incast |
 
-**Cause.** In the review's simulations, the first went away without `OverflowDetector`, and mostly without its reset of the loss estimate. The
-second is partly the 0.25 s for which uploads wait before their opener refuses; without that wait it was 2.9.
+**Test.** `test_overload_at_a_short_buffer_keeps_accepted_requests_fast`, `test_refusals_at_a_full_buffer_start_a_limit` and
+`test_jitter_does_not_hide_an_overload_by_uploads`.
 
-**State.** No fix has been tried. The detector stays, because the collapse that it ends failed requests, and the wait prevents most false refusals.
-`test_overload_at_a_short_buffer_keeps_accepted_requests_fast` is the expected failure.
+In 16 simulated seeds of the review's cases, the worst median fell from 6.8 to 1.2 times the floor for replies, and from 6.9 to 1.5 for uploads.
+@F@
+
+**Tried.** Counting a full buffer as 50 ms of delay left medians of 2.2. Refusing sooner after a first refusal hid more overloads from the
+responder. Freezing the estimate alone did not help uploads.
+
+**Cost.** For 2 s after an overflow, jitter reads as a queue and slows bulk. @G@
+
+**Still open.** A buffer of about 10 ms holds too short a queue for an incast. The median accepted upload can then take over ten times its floor.
+`test_overload_by_uploads_at_a_tiny_buffer_keeps_accepted_ones_fast` is the expected failure.

@@ -36,6 +36,18 @@ constexpr Duration kMaxGap = 100ms;
 constexpr int kMeanGapCount = 16;
 constexpr int kReorderingMemoryCount = 500;
 
+// A buffer overflows if packets queue beyond the jitter, and more of them follow a lost one than
+// random loss explains.
+struct GapThreshold {
+  double count;
+  double rate;
+};
+constexpr GapThreshold kNewOverflow{6, 0.17};
+constexpr GapThreshold kContinuedOverflow{3, kMaxPlateauGapRate};
+constexpr int kMinQueuedSampleCount = kJitterSampleCount / 3;
+// The allowance returns over this time, which lets admission drain the queue.
+constexpr Duration kOverflowMemory = 2s;
+
 constexpr int kJitterRiseDivisor = 40;
 // Uniform jitter has a spread of four times its roughness, which 12 samples show within a factor
 // of two.
@@ -71,8 +83,8 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   const Duration serialization = EstimateSerialization(state, size);
   state.bandwidth.AddPacket(sample, is_consecutive, state.jitter,
                             sample.delay - state.base - serialization - state.jitter);
-  UpdateJitter(state, sample, sample.delay - serialization);
-  UpdateAllowance(state, sample);
+  AddJitterSample(now, state, sample, sample.delay - serialization, follows_loss);
+  UpdateAllowance(now, state, sample);
   state.latest_delay = sample.delay;
   state.latest_send_time = sample.send_time;
 
@@ -103,31 +115,56 @@ Duration DelayEstimator::EstimateSerialization(const State& state, double size) 
   return state.bandwidth.GetMeanRate().value_or(Bandwidth::Unlimited()).GetTransferTime(size);
 }
 
-// Load only adds to the spread, so the estimate falls quickly and rises slowly.
-void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Duration delay) {
+void DelayEstimator::AddJitterSample(Instant now, State& state, const DelaySample& sample,
+                                     Duration delay, bool follows_loss) {
+  JitterWindow& window = state.jitter_window;
   const Duration gap = sample.send_time - state.latest_send_time;
+  if (gap > kEpochDuration) {
+    window = {};  // Clock drift would count as jitter.
+  }
+  ++window.packet_count;
+  window.gap_count += follows_loss ? 1 : 0;
   if (gap < kJitterSampleGap) {
     return;
   }
-  if (gap > kEpochDuration) {
-    state.jitter_samples = {};  // Clock drift would count as jitter.
-  }
-  state.jitter_values[static_cast<size_t>(state.jitter_samples.count)] = delay;
-  state.jitter_samples.Add(delay);
-  if (state.jitter_samples.count < kJitterSampleCount) {
+  window.values[static_cast<size_t>(window.samples.count)] = delay;
+  window.samples.Add(delay);
+  if (window.samples.count < kJitterSampleCount) {
     return;
   }
+  if (ShowsOverflow(now, state)) {
+    state.overflow_time = now;
+  } else {
+    UpdateJitter(state);
+  }
+  window = {};
+}
+
+bool DelayEstimator::ShowsOverflow(Instant now, const State& state) {
+  const JitterWindow& window = state.jitter_window;
+  const GapThreshold& threshold =
+      now < state.overflow_time + kOverflowMemory ? kContinuedOverflow : kNewOverflow;
+  const auto has_queued = [&](Duration delay) {
+    return delay - state.base > state.jitter + kAmbiguousExcess;
+  };
+  return state.has_jitter && window.gap_count >= threshold.count &&
+         window.gap_count > window.packet_count * threshold.rate &&
+         std::ranges::count_if(window.values, has_queued) >= kMinQueuedSampleCount;
+}
+
+// Load only adds to the spread, so the estimate falls quickly and rises slowly.
+void DelayEstimator::UpdateJitter(State& state) {
   const auto compute_allowance = [](Duration raw_spread) {
     return std::clamp(Scale(raw_spread - kHarmlessSpread, kSpreadGain), Duration::zero(),
                       std::min(raw_spread, kMaxJitter));
   };
   // Jitter keeps packets in order, so beside other links' traffic every sample is near its maximum.
   // A narrow spread therefore lowers the estimate only if it is near the base as well.
-  const Spread& samples = state.jitter_samples;
+  const Spread& samples = state.jitter_window.samples;
   // The highest sample may be a stalled host's. Under jitter the second is about a tenth lower.
   const Duration top = samples.second_max + ((samples.second_max - samples.min) / 10);
   const Duration own_spread = compute_allowance(std::min(
-      top - samples.min, Scale(ComputeRoughness(state.jitter_values), kSpreadPerRoughness)));
+      top - samples.min, Scale(ComputeRoughness(state.jitter_window.values), kSpreadPerRoughness)));
   const Duration height = compute_allowance(top - std::min(state.base, samples.min));
   const Duration spread = std::clamp(state.jitter, own_spread, height);
   if (!state.has_jitter) {
@@ -139,12 +176,11 @@ void DelayEstimator::UpdateJitter(State& state, const DelaySample& sample, Durat
                     kJitterRiseDivisor;
   }
   state.has_jitter = true;
-  state.jitter_samples = {};
 }
 
 // Jitter that keeps packets in order delays all of a fast stream by nearly its maximum. Jitter that
 // reorders them spares some, so a queue shows in their minimum long before it exceeds the jitter.
-void DelayEstimator::UpdateAllowance(State& state, const DelaySample& sample) {
+void DelayEstimator::UpdateAllowance(Instant now, State& state, const DelaySample& sample) {
   const Duration gap = sample.send_time - state.latest_send_time;
   const Duration fall = state.latest_delay - sample.delay;
   const bool is_reordered = gap >= Duration() ? fall > gap : fall <= gap;
@@ -161,6 +197,11 @@ void DelayEstimator::UpdateAllowance(State& state, const DelaySample& sample) {
     const double visible_fraction =
         std::exp(-ToSeconds(std::max(state.mean_gap, kMinGap)) / ToSeconds(kHidingGap));
     state.allowance -= Scale(std::min(state.jitter, state.reordering_jitter), visible_fraction);
+  }
+  // The allowance would hide most of a short buffer's queue, although overflow proves that queue.
+  if (now < state.overflow_time + kOverflowMemory) {
+    state.allowance =
+        Scale(state.allowance, ToSeconds(now - state.overflow_time) / ToSeconds(kOverflowMemory));
   }
 }
 

@@ -59,6 +59,15 @@ class DelayEstimator {
     double gap_count = 0;
   };
 
+  // The packets from which the next estimate of the jitter follows.
+  struct JitterWindow {
+    Spread samples;
+    std::array<Duration, kJitterSampleCount> values{};
+    // Also those between the samples, and how many of all followed a lost one.
+    double packet_count = 0;
+    double gap_count = 0;
+  };
+
   struct State {
     Duration base = kUnknown;
     Duration latest_delay{};
@@ -79,8 +88,9 @@ class DelayEstimator {
 
     Plateau plateau;
 
-    Spread jitter_samples;
-    std::array<Duration, kJitterSampleCount> jitter_values{};
+    JitterWindow jitter_window;
+    // When a window last showed an overflowing buffer.
+    Instant overflow_time = kDistantPast;
     Duration jitter{};
     // The part of `jitter` by which packets have passed each other.
     Duration reordering_jitter{};
@@ -95,8 +105,11 @@ class DelayEstimator {
     return states_[static_cast<size_t>(direction)];
   }
   static Duration EstimateSerialization(const State& state, double size);
-  static void UpdateJitter(State& state, const DelaySample& sample, Duration delay);
-  static void UpdateAllowance(State& state, const DelaySample& sample);
+  static void AddJitterSample(Instant now, State& state, const DelaySample& sample, Duration delay,
+                              bool follows_loss);
+  static bool ShowsOverflow(Instant now, const State& state);
+  static void UpdateJitter(State& state);
+  static void UpdateAllowance(Instant now, State& state, const DelaySample& sample);
   void UpdateBases(Instant now, State& state, State& opposite, Duration delay);
   void FinishEpoch(Instant now, State& state, State& opposite);
   void DetectRouteChange(State& state, State& opposite, bool is_loaded);

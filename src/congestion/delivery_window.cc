@@ -15,6 +15,11 @@ constexpr double kGrowth = 0.5;
 // The same behind an own queue that is longer than a burst's.
 constexpr Duration kCollapseDelay = 250ms;
 constexpr double kShrinkage = 0.5;
+// Admission ends a queue of new streams within this time. An own queue that lasts longer is also
+// drained beyond this part of a shorter buffer. If only loss held the windows level, the link that
+// loses most would be left with one packet.
+constexpr Duration kMaxTransientDuration = 3s;
+constexpr double kMaxBufferFraction = 0.75;
 // One message of 10 KB.
 constexpr double kFlightBytes = 8 * kFullPacketSize;
 // Bulk leaves this fraction of the window to requests, and at most kBurstAllowance.
@@ -25,8 +30,8 @@ constexpr double kUrgentAllowance = 2 * kFullPacketSize;
 }  // namespace
 
 void DeliveryWindow::HandleFeedback(Instant now, const PacketFeedback& feedback,
-                                    double unreported_bytes, bool is_own_queue,
-                                    bool is_buffer_full) {
+                                    double unreported_bytes, const Conditions& conditions) {
+  const bool is_buffer_full = conditions.is_buffer_full;
   const auto size = static_cast<double>(feedback.sample.size);
   if (feedback.is_lost) {
     window_bytes_ = std::max(kFullPacketSize, window_bytes_ - size);
@@ -37,15 +42,33 @@ void DeliveryWindow::HandleFeedback(Instant now, const PacketFeedback& feedback,
         (unreported_bytes * (1 + kGrowth)) + (is_buffer_full ? 0 : kBurstAllowance);
     if (!IsActive(now)) {
       window_bytes_ = max_bytes;
-    } else if (is_own_queue && feedback.queue_delay > kCollapseDelay) {
+      start_time_ = now;
+    } else if (const double shrinkage = GetShrinkage(now, feedback.queue_delay, conditions);
+               shrinkage > 0) {
       window_bytes_ =
           std::max(kFullPacketSize,
-                   std::min(window_bytes_, unreported_bytes + kFlightBytes) - (size * kShrinkage));
+                   std::min(window_bytes_, unreported_bytes + kFlightBytes) - (size * shrinkage));
     } else if (window_bytes_ < max_bytes) {
       window_bytes_ += size * kGrowth;
     }
     expiry_ = now + feedback.queue_delay + kLifetime;
   }
+}
+
+double DeliveryWindow::GetShrinkage(Instant now, Duration queue_delay,
+                                    const Conditions& conditions) const {
+  if (!conditions.is_own_queue) {
+    return 0;
+  }
+  if (queue_delay > kCollapseDelay) {
+    return kShrinkage;
+  }
+  if (!conditions.full_delay || now - start_time_ < kMaxTransientDuration ||
+      queue_delay <= std::max(kLongQueueDelay, Scale(*conditions.full_delay, kMaxBufferFraction))) {
+    return 0;
+  }
+  // Only the queued part of the window shrinks, so that a long path stays busy.
+  return kShrinkage * ToSeconds(queue_delay) / ToSeconds(queue_delay + conditions.base_rtt);
 }
 
 Instant DeliveryWindow::GetReleaseTime(Priority priority, double unreported_bytes) const {

@@ -12,18 +12,29 @@ namespace vantage {
 // link cannot keep sending more than the path delivers, in any priority that carries data.
 class DeliveryWindow {
  public:
-  // `unreported_bytes` include the packet of `feedback`. If `is_own_queue`, no other program would
-  // refill the queue, so a very long one is also drained. See OverflowDetector for
-  // `is_buffer_full`.
+  struct Conditions {
+    Duration base_rtt{};
+    // No other program would refill the queue, so a very long one is also drained.
+    bool is_own_queue = false;
+    // See OverflowDetector.
+    bool is_buffer_full = false;
+    std::optional<Duration> full_delay;
+  };
+
+  // `unreported_bytes` include the packet of `feedback`.
   void HandleFeedback(Instant now, const PacketFeedback& feedback, double unreported_bytes,
-                      bool is_own_queue, bool is_buffer_full);
+                      const Conditions& conditions);
   // Returns when a packet may leave if no further report arrives.
   Instant GetReleaseTime(Priority priority, double unreported_bytes) const;
   // The latest reports show a long queue, so a loss is probably its overflow.
   bool IsActive(Instant now) const { return now < expiry_; }
 
  private:
+  // Returns the bytes that each delivered one takes from the window. It may grow if that is zero.
+  double GetShrinkage(Instant now, Duration queue_delay, const Conditions& conditions) const;
+
   double window_bytes_ = 0;
+  Instant start_time_ = kDistantPast;
   Instant expiry_ = kDistantPast;
 };
 

@@ -38,12 +38,13 @@ bool HasQueued(const PacketFeedback& feedback) {
 void OverflowDetector::AddFeedback(Instant now, const PacketFeedback& feedback) {
   if (!feedback.is_lost) {
     is_behind_queue_ = feedback.queue_delay >= kMaxShallowDepth && now < expiry_ + kMemory;
+    const Duration delay = feedback.unfiltered_delay.delay;
+    latest_delay_ = delay;
     if (!HasQueued(feedback) || feedback.queue_delay > kMaxQueueDelay) {
       period_ = {};
       return;
     }
     // A full buffer delays all packets about equally.
-    const Duration delay = feedback.unfiltered_delay.delay;
     if (delay < period_.max_delay / 2 || delay / 2 > period_.min_delay) {
       period_ = {};
     }
@@ -71,8 +72,13 @@ void OverflowDetector::AddFeedback(Instant now, const PacketFeedback& feedback) 
   }
   if (period_.lost_count > period_.packet_count * kMinLossFraction) {
     expiry_ = now + kLifetime;
+    full_delay_ = period_.max_delay;
   }
   period_ = {};
+}
+
+std::optional<Duration> OverflowDetector::GetFullDelay(Instant now) const {
+  return now < expiry_ + kMemory ? std::optional(full_delay_) : std::nullopt;
 }
 
 }  // namespace vantage

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "congestion/packet_feedback.h"
 
 namespace vantage {
@@ -10,6 +12,12 @@ class OverflowDetector {
  public:
   void AddFeedback(Instant now, const PacketFeedback& feedback);
   bool IsBufferFull(Instant now) const { return now < expiry_; }
+  // Unlike IsBufferFull(), false as soon as a packet has found the buffer half empty.
+  bool IsOverflowing(Instant now) const {
+    return IsBufferFull(now) && latest_delay_ >= full_delay_ / 2;
+  }
+  // Returns the buffer's delay when it was last full, if that was in the last minute.
+  std::optional<Duration> GetFullDelay(Instant now) const;
   // The buffer has been full in the last minute, is not shallow, and has queued the last delivered
   // packet. A loss is then probably its overflow too.
   bool IsBehindQueue() const { return is_behind_queue_; }
@@ -30,6 +38,8 @@ class OverflowDetector {
 
   Period period_;
   Instant expiry_ = kDistantPast;
+  Duration full_delay_{};
+  Duration latest_delay_{};
   bool is_behind_queue_ = false;
 };
 

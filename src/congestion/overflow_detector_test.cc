@@ -31,6 +31,16 @@ TEST_F(OverflowDetectorTest, HeavyLossBehindAStandingQueueIsAFullBufferUntilItEn
   EXPECT_FALSE(detector_.IsBufferFull(now_ + 2s));
 }
 
+TEST_F(OverflowDetectorTest, OverflowEndsWithTheQueue) {
+  ReportPackets("qx");
+  EXPECT_TRUE(detector_.IsOverflowing(now_));
+  ReportPackets("-x");
+
+  EXPECT_FALSE(detector_.IsOverflowing(now_));
+  EXPECT_EQ(detector_.GetFullDelay(now_), 8ms);
+  EXPECT_EQ(detector_.GetFullDelay(now_ + 2min), std::nullopt);
+}
+
 TEST_F(OverflowDetectorTest, RandomLossAndOutagesAreNoFullBuffer) {
   for (const std::string& pattern : {std::string("-x"), std::string("-qxqxqxqx"),
                                      std::string("qqqqqqqqqx"), std::string(60, 'x') + "q"}) {

@@ -242,8 +242,11 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
           link.bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <=
               packet.ip_size);
     }
-    window_.HandleFeedback(now, feedback, unreported_bytes_, pacer_.GetController().HasOwnQueue(),
-                           HasFullBuffer());
+    window_.HandleFeedback(now, feedback, unreported_bytes_,
+                           {.base_rtt = pacer_.GetController().GetPath().base_rtt,
+                            .is_own_queue = pacer_.GetController().HasOwnQueue(),
+                            .is_buffer_full = HasFullBuffer(),
+                            .full_delay = overflow_.GetFullDelay(now)});
     gso_policy_.AddFeedback(feedback, packet.is_policy_gso, pacer_);
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);

@@ -69,6 +69,7 @@ class LinkPath {
   bool HasLongQueue() const;
   // See OverflowDetector.
   bool HasFullBuffer() const { return overflow_.IsBufferFull(context_.runtime.GetNow()); }
+  bool IsBufferOverflowing() const { return overflow_.IsOverflowing(context_.runtime.GetNow()); }
   // Such a packet, as a padded probe is, still waits in a long queue on the path.
   bool IsLargeUrgentPacketQueued() const;
   // `bulk_weight` is the weight of the bulk that the link carries.

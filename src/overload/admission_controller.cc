@@ -316,12 +316,13 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
   const Parameters& parameters = GetParameters(bottleneck_);
   const Duration busy_time = now - busy_start_time_ + wait;
   const bool is_standing = now - long_incast_start_time_ > kMaxLongIncastDuration;
-  if (busy_time < parameters.min_busy_time || wait < parameters.min_wait ||
-      (queued_bytes < kOverloadQueueBytes && !is_standing)) {
+  const bool is_short = busy_time < parameters.min_busy_time || wait < parameters.min_wait ||
+                        (queued_bytes < kOverloadQueueBytes && !is_standing);
+  if (is_short && !arrival.is_overflowing) {
     return;
   }
-  const bool has_outlasted_burst =
-      is_standing || arrival.is_sustained || busy_time > parameters.max_busy_time;
+  const bool has_outlasted_burst = is_standing || arrival.is_sustained || arrival.is_overflowing ||
+                                   busy_time > parameters.max_busy_time;
   const auto has_excess = [&](int bin_count) {
     for (int interval = 0; interval < kExcessIntervalCount; ++interval) {
       if (compute_excess_bytes(interval * bin_count, bin_count) <=

@@ -54,6 +54,8 @@ class AdmissionController {
     double refused_count = 0;
     // Their openers have seen that the demand is no burst.
     bool is_sustained = false;
+    // Their openers keep refusing streams by themselves, so even a short queue is an overload.
+    bool is_overflowing = false;
   };
 
   explicit AdmissionController(Bottleneck bottleneck) : bottleneck_(bottleneck) {}

@@ -372,7 +372,7 @@ Result<> Session::AdmitStream() {
          link != nullptr ? link->GetPath().GetPacer().GetController().GetQueueDelay() : Duration()},
         interactive_->GetUnansweredSince(),
         is_relayed ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration(),
-        interactive_->GetNextHop().HasFullBuffer()};
+        link != nullptr && link->GetPath().IsBufferOverflowing()};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

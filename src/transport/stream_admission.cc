@@ -355,23 +355,35 @@ AdmissionController::Arrival SessionAdmission::CountDemand(uint64_t open_count) 
       .refused_count = AdvanceCount(counted_demand_.refusal_count, reported_demand_.refusal_count)};
 }
 
+void SessionAdmission::HandleRefusalReport() {
+  const Instant now = GetNow();
+  const AdmissionController::Sample sample = node_.SampleDownlink();
+  const Duration incast_delay = node_.GetAnnouncedIncastDelay();
+  // Without a limit, only a full UploadWindow or a full buffer makes an opener refuse.
+  const bool is_limiting = node_.GetOpenLimit().IsLimiting();
+  const bool is_overflowing =
+      !is_limiting && sample.service_rate && node_.incast_refusals_.AddRefusal(now);
+  if (is_overflowing || (!is_limiting && incast_delay > Duration::zero())) {
+    AdmissionController::Arrival arrival = CountDemand(internal_count_);
+    arrival.age = incast_delay;
+    node_.window_refusals_.Add(static_cast<uint64_t>(arrival.refused_count), now,
+                               kRefusalAveragingTime);
+    arrival.is_sustained =
+        node_.window_refusals_.GetValue(now, kRefusalAveragingTime) > kMaxBurstRefusalCount;
+    arrival.is_overflowing = is_overflowing;
+    node_.downlink_.AddArrival(now, arrival, sample);
+  } else if (open_gap_ > kGapReportInterval) {
+    node_.downlink_.AddArrival(now, CountDemand(internal_count_), sample);
+  }
+}
+
 void SessionAdmission::HandleFrames(const PacketFrames& frames) {
   if (!is_opener_) {
     const bool has_new_refusal = frames.demand.refusal_count > reported_demand_.refusal_count;
     reported_demand_ = {std::max(reported_demand_.open_count, frames.demand.open_count),
                         std::max(reported_demand_.refusal_count, frames.demand.refusal_count)};
-    // Without a limit, only a full UploadWindow makes an opener refuse.
-    if (has_new_refusal && node_.GetAnnouncedIncastDelay() > Duration::zero() && !IsOverloaded() &&
-        !node_.GetOpenLimit().IsLimiting()) {
-      AdmissionController::Arrival arrival = CountDemand(internal_count_);
-      arrival.age = node_.GetAnnouncedIncastDelay();
-      node_.window_refusals_.Add(static_cast<uint64_t>(arrival.refused_count), GetNow(),
-                                 kRefusalAveragingTime);
-      arrival.is_sustained =
-          node_.window_refusals_.GetValue(GetNow(), kRefusalAveragingTime) > kMaxBurstRefusalCount;
-      node_.downlink_.AddArrival(GetNow(), arrival, node_.SampleDownlink());
-    } else if (has_new_refusal && open_gap_ > kGapReportInterval && !IsOverloaded()) {
-      node_.downlink_.AddArrival(GetNow(), CountDemand(internal_count_), node_.SampleDownlink());
+    if (has_new_refusal && !IsOverloaded()) {
+      HandleRefusalReport();
     }
     node_.StartUpdates();
   } else if (frames.open_limit || !frames.acks.empty()) {
@@ -476,6 +488,14 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
       (route.is_relay_overdue ||
        upload_window_.TryAdmit(now, outstanding_bytes, route.delivery_rate))) {
     return {};
+  }
+  if (is_first_hop_full) {
+    // These refusals keep the backlog too short for the route's controller to see an overload.
+    route_.AddArrival(now,
+                      {.opened_count = 0,
+                       .refused_count = 1,
+                       .is_overflowing = first_hop_refusals_.AddRefusal(now)},
+                      SampleRoute(route));
   }
   throttle_.RecordRefusal();
   ReportRefusals(kRefusalReportInterval);

@@ -12,6 +12,7 @@
 #include "overload/gap_controller.h"
 #include "overload/open_throttle.h"
 #include "overload/recent_openers.h"
+#include "overload/refusal_period.h"
 #include "overload/relay_admission.h"
 #include "overload/service_rate_meter.h"
 #include "overload/upload_window.h"
@@ -73,6 +74,8 @@ class NodeAdmission {
   GapController downlink_gap_;
   // Counts the streams that openers have refused for their UploadWindow.
   ExponentialMovingSum window_refusals_;
+  // Of the refusals that openers report in an incast, while no limit applies.
+  RefusalPeriod incast_refusals_;
   RecentOpeners openers_;
   // The sessions own these. An entry ends with its last session.
   std::map<NodeId, std::weak_ptr<RelayAdmission>> relays_;
@@ -99,7 +102,7 @@ class SessionAdmission {
     Instant unanswered_since = kDistantFuture;
     // As the first relay reports it for its own downlink, or zero.
     Duration relay_incast_delay{};
-    // Of the first hop. See OverflowDetector.
+    // Of the first hop. See OverflowDetector::IsOverflowing().
     bool has_full_buffer = false;
   };
 
@@ -162,6 +165,8 @@ class SessionAdmission {
   AdmissionController::Sample SampleRoute(const RouteState& route);
   // At the responder: returns the streams since the previous call, of `open_count` in all.
   AdmissionController::Arrival CountDemand(uint64_t open_count);
+  // At the responder: the opener has reported new refusals.
+  void HandleRefusalReport();
   void RecordUploadWait(Duration wait);
   void ReportRefusals(Duration min_interval);
   bool IsLimitedByRelay() const;
@@ -179,6 +184,7 @@ class SessionAdmission {
   // At the opener.
   OpenThrottle throttle_;
   UploadWindow upload_window_;
+  RefusalPeriod first_hop_refusals_;
   Instant refusal_report_time_ = kDistantPast;
   Duration upload_wait_{};
   Instant upload_queue_time_ = kDistantPast;

@@ -14,5 +14,12 @@ TEST(FullBufferTest, BriefOverflowRefusesNoStream) {
   }
 }
 
+// In these seeds uploads waited for a fault that began within 2 s of an overflow.
+TEST(FullBufferTest, FaultAfterAnOverflowRefusesNoStream) {
+  for (const uint64_t seed : {19000025, 19000093, 19000118}) {
+    EXPECT_TRUE(RunContinuousFaults(seed).verdict.violations.empty()) << "seed=" << seed;
+  }
+}
+
 }  // namespace
 }  // namespace vantage::testbed

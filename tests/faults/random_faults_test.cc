@@ -68,18 +68,6 @@ TEST(ContinuousFaultsTest, KeepsEveryPromise) {
   }
 }
 
-// Known bug: in about 1 of 50 seeds, the buffer of a first hop seems full.
-TEST(ContinuousFaultsTest, UploadsThatFitAreNotRefused) {
-  bool has_false_refusal = false;
-  for (uint64_t seed = 19000025; seed < 19000325 && !has_false_refusal; ++seed) {
-    has_false_refusal = std::ranges::any_of(
-        RunContinuousFaults(seed).verdict.violations, [](const checker::Violation& violation) {
-          return violation.message.starts_with("opener got error=overloaded");
-        });
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_false_refusal), "has_false_refusal");
-}
-
 // In these seeds a stream's route and standby fail before its first acknowledgment arrives, and an
 // endpoint's outage begins just after a third route has connected.
 TEST(FailoverBeforeOutageTest, UnansweredStreamDoesNotFailAsUnreachable) {

@@ -190,7 +190,6 @@ def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int,
     assert requests["refused_count"] < 0.1 * requests["time_ms"]["count"]
 
 
-@mark_known_bug("uploads on open connections can starve one home", is_deterministic=False)
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_uploads_on_open_connections_starve_no_home(seed: int) -> None:
     case = replace(OFFICE_DROP, home_count=8, rates_mbit={"home": 50, "office": 10, "other": 50},
@@ -208,8 +207,7 @@ def test_uploads_on_open_connections_starve_no_home(seed: int) -> None:
 
     requests = measure_requests(scenario)
 
-    slowest_ms = decode_number(requests["time_ms"]["max"])
-    check_promise(slowest_ms < 5000, f"slowest_ms={slowest_ms}")
+    assert decode_number(requests["time_ms"]["max"]) < 5000
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
@@ -260,27 +258,53 @@ def test_full_buffer_of_another_program_causes_few_refusals() -> None:
     assert sum(counts) < 40
 
 
-@mark_known_bug("an overload at a short buffer admits too many requests", is_deterministic=False)
+def measure_overloaded_median(case: Case, seed: int, rate_mbit: int, jitter_ms: int,
+                              buffer_ms: int = 20) -> float:
+    """Returns the accepted median / floor while eight homes offer twice the office's rate."""
+    network = check_recovery.format_network(replace(
+        case, home_count=8, rates_mbit={"home": 50, "office": rate_mbit}, buffer_ms=buffer_ms))
+    scenario = (
+        f'name = "short"\nseed = {seed}\nsettle_s = 6\nwarmup_s = 16\nduration_s = 32\n'
+        + network + check_recovery.format_requests(case, "after", rate_mbit * 25 / 8, 0, 32)
+        + format_table("bulk", {"from": "home*", "to": "office*",
+                                "direction": "push" if case.is_upload else "pull"}))
+    requests = check_recovery.get_measured_requests(check_recovery.run_scenario(
+        SIMULATOR, scenario.replace("count = 8\n", f"count = 8\njitter_ms = {jitter_ms}\n")))
+    return decode_number(requests["accepted_floor_ratio"]["p50"])
+
+
+UPLOAD_OVERLOAD = replace(OFFICE_DROP, rtt_ms=60, loss_percent=0.5, has_bulk=False, is_upload=True)
+
+
 @pytest.mark.parametrize(("rate_mbit", "jitter_ms", "case"), [
     (5, 8, replace(OFFICE_DROP, rtt_ms=250, loss_percent=3)),
-    (10, 0, replace(OFFICE_DROP, rtt_ms=60, loss_percent=0.5, has_bulk=False, is_upload=True)),
+    (10, 0, UPLOAD_OVERLOAD),
 ], ids=["replies", "uploads"])
 def test_overload_at_a_short_buffer_keeps_accepted_requests_fast(rate_mbit: int, jitter_ms: int,
                                                                  case: Case) -> None:
     for seed in range(1, 21):
-        network = check_recovery.format_network(
-            replace(case, home_count=8, rates_mbit={"home": 50, "office": rate_mbit}, buffer_ms=20))
-        scenario = (
-            f'name = "short"\nseed = {seed}\nsettle_s = 6\nwarmup_s = 16\nduration_s = 32\n'
-            + network + check_recovery.format_requests(case, "after", rate_mbit * 25 / 8, 0, 32)
-            + format_table("bulk", {"from": "home*", "to": "office*",
-                                    "direction": "push" if case.is_upload else "pull"}))
+        assert measure_overloaded_median(case, seed, rate_mbit, jitter_ms) <= 1.5, f"seed={seed}"
 
-        requests = check_recovery.get_measured_requests(check_recovery.run_scenario(
-            SIMULATOR, scenario.replace("count = 8\n", f"count = 8\njitter_ms = {jitter_ms}\n")))
 
-        ratio = decode_number(requests["accepted_floor_ratio"]["p50"])
-        check_promise(ratio <= 1.5, f"seed={seed}, median_floor_ratio={ratio}")
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_jitter_does_not_hide_an_overload_by_uploads(seed: int) -> None:
+    assert measure_overloaded_median(UPLOAD_OVERLOAD, seed, rate_mbit=10, jitter_ms=8) < 2
+
+
+def test_refusals_at_a_full_buffer_start_a_limit() -> None:
+    case = replace(UPLOAD_OVERLOAD, rtt_ms=20)
+    for seed in range(1, 9):
+        ratio = measure_overloaded_median(case, seed, rate_mbit=5, jitter_ms=3, buffer_ms=50)
+
+        assert ratio < 3, f"seed={seed}"
+
+
+@mark_known_bug("an overload at a tiny buffer admits too many uploads", is_deterministic=False)
+def test_overload_by_uploads_at_a_tiny_buffer_keeps_accepted_ones_fast() -> None:
+    for seed in range(1, 9):
+        ratio = measure_overloaded_median(UPLOAD_OVERLOAD, seed, rate_mbit=5, jitter_ms=3,
+                                          buffer_ms=10)
+        check_promise(ratio < 2, f"seed={seed}, median_floor_ratio={ratio}")
 
 
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,
