@@ -30,6 +30,10 @@ UDP at twice a relay's rate cap also stopped a pull for 10 s, and then got its c
 
 **Cost.** Small messages that fill a link can lose half of it to larger ones.
 
-**Still open.** Hundreds of flows of small datagrams each queue too little to lose the urgent priority. At 7 Mbit/s into 5, the review measured
-waits of up to 2 s for a 20 KB upload, and once 3.04 s. The first version's rule for the whole session halved them, but demoted sparse flows too.
-`ManyFlowsOfSmallDatagramsDelayAnOpenStreamByUnderASecond` is the expected failure.
+## Hundreds of flows
+
+At 7 Mbit/s into 5, the review measured waits of up to 2 s for a 20 KB upload, and once 3.04 s. Within each priority, a stream waited for a turn
+of every flow. While a session has over 48 KB of unsent datagrams, its flows together now take turns with its other streams, by bytes.
+`DatagramOverloadTest` shows it with 900 flows. It runs whole nodes, because only `EgressScheduler` bounds the urgent priority's share.
+
+**Cost.** A burst of datagrams can lose half of the link to backlogged requests.

@@ -9,6 +9,11 @@ namespace {
 
 // The priority of a stream that has lost data or is starved. It precedes every virtual time.
 constexpr uint64_t kFirstSortKey = 0;
+// Added to the keys of a backlog of datagrams. It takes turns with the other streams, which would
+// otherwise wait for each of its flows.
+constexpr uint64_t kDatagramBacklogKey = uint64_t{1} << 62;
+// Neither side of those turns saves more than a packet.
+constexpr int kMaxDatagramLeadBytes = 1500;
 // Large messages are ranked in levels of size, each twice the previous.
 constexpr uint64_t kFirstLevelSize = 80 << 10;
 // A large message waits for at most two such intervals between packets.
@@ -159,6 +164,10 @@ void FrameScheduler::ScheduleData(Stream& stream) {
     stream.priority = *priority;
     stream.level = level;
     stream.sort_key = is_first ? kFirstSortKey : GetSortKey(stream, *priority);
+    if (!is_first && stream.HasOutgoingDatagram() &&
+        datagram_bytes_ > StreamClassifier::kInteractiveAllowance) {
+      stream.sort_key += kDatagramBacklogKey;
+    }
     PriorityQueue& queue = priorities_[GetIndex(*priority)];
     queue.insert(queue.end(), stream);
   }
@@ -186,6 +195,9 @@ uint64_t FrameScheduler::GetSortKey(const Stream& stream, Priority priority) con
 void FrameScheduler::HandleServed(Stream& stream, size_t size) {
   stream.is_starved = false;
   stream.is_waiting_since_check = false;
+  int& lead_bytes = datagram_lead_bytes_[GetIndex(stream.priority)];
+  lead_bytes += static_cast<int>(size) * (stream.sort_key >= kDatagramBacklogKey ? 1 : -1);
+  lead_bytes = std::clamp(lead_bytes, -kMaxDatagramLeadBytes, kMaxDatagramLeadBytes);
   if (stream.priority == Priority::kUrgent || stream.priority == Priority::kBulk ||
       stream.is_expedited) {
     stream.is_expedited = false;
@@ -276,7 +288,16 @@ uint64_t FrameScheduler::GetLargeMessageBytes() const {
 
 Stream* FrameScheduler::GetNextDataStream(Priority priority) {
   PriorityQueue& queue = priorities_[GetIndex(priority)];
-  return queue.empty() ? nullptr : &*queue.begin();
+  if (queue.empty()) {
+    return nullptr;
+  }
+  if (datagram_lead_bytes_[GetIndex(priority)] < 0 &&
+      queue.rbegin()->sort_key >= kDatagramBacklogKey) {
+    return &*queue.lower_bound(kDatagramBacklogKey, [](const Stream& stream, uint64_t key) {
+      return stream.sort_key < key;
+    });
+  }
+  return &*queue.begin();
 }
 
 void FrameScheduler::QueueAbort(uint64_t stream_id, bool is_refusal, const Error& error) {

@@ -114,6 +114,8 @@ class FrameScheduler {
   // StreamClassifier::kInteractiveAllowance.
   uint64_t datagram_bytes_ = 0;
   Instant backlog_start_time_ = kDistantFuture;
+  // By priority: the bytes that a backlog of datagrams has sent ahead of the other streams.
+  std::array<int, kPriorityCount> datagram_lead_bytes_{};
   Instant starvation_check_time_ = kDistantPast;
   std::map<uint64_t, Abort> aborts_;
   std::set<uint64_t> unsent_aborts_;

@@ -1,6 +1,5 @@
 // One kind of traffic must not take all of a session's or a node's resources.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stream/test_stream_pair.h"
@@ -53,13 +52,6 @@ int CountLateMessages(size_t flow_count, size_t datagram_size) {
 TEST(StreamStarvationTest, DatagramsThatExceedTheLinkDelayAnOpenStreamByUnderASecond) {
   EXPECT_EQ(CountLateMessages(1, 350), 0);
   EXPECT_EQ(CountLateMessages(200, 450), 0);
-}
-
-// Known bug: each flow's queue is short enough to stay urgent, so only EgressScheduler, which this
-// test lacks, bounds their share.
-TEST(StreamStarvationTest, ManyFlowsOfSmallDatagramsDelayAnOpenStreamByUnderASecond) {
-  const int late_count = CountLateMessages(200, 350);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
 TEST(StreamStarvationTest, SparseDatagramsPassBackloggedStreamsAndFlows) {
