@@ -24,5 +24,5 @@ reacts to delay, so random loss cannot hold the window down. In 40 simulated run
 
 **Test.** `test_uploads_on_open_connections_starve_no_home`.
 
-**Cost.** With uploads at 85% of a link with a 50 ms buffer, the median rose from about 1.6 to 1.9 times the floor on 20 Mbit/s with 1% loss,
-and from 3.7 to 4.5 on 5 Mbit/s with 3%.
+**Cost.** With uploads at 85% of a link with a 50 ms buffer, the median rose from about 1.6 to 1.8 times the floor on 20 Mbit/s with 1% loss,
+and from 3.7 to 4.8 on 5 Mbit/s with 3%.

@@ -23,3 +23,12 @@ with an early p99 above twice the floor.
 **Tried for many uploaders.** About 375 streams, which are 3.3 s of the link, open in the first 0.25 s, before an announcement has an
 effect. An `UploadWindow` of 10-40 KB, by the opener's usual rate, cut the slowest outcome from 6.7-7.4 s to 5.8-6.1 s, and on 3 Mbit/s
 from 5 s to 3.6-4.3 s. It is not included: it still misses 3 s, and would refuse a client's few parallel requests behind 50 ms of queue.
+
+**Tried: a standing queue instead of its size.** Five bottlenecks ran with twelve seeds each. At 0.7 of the rate, chance alone keeps such a queue,
+so the rule exchanges this bug for a worse one.
+
+| A queue of 50 ms is an overload | Runs at 1.2 with an early p99 above 1.5 | Runs at 0.7 with refusals |
+|---|---|---|
+| With 200 KB that grow, as now | 5 | 4 |
+| Also after 400 ms | 2 | 39 |
+| Also after 200 ms | 0 | 53 |

@@ -34,5 +34,12 @@ first 781. An earlier attempt that raised the shaper's rate without returning ha
 **Cost.** In 70 lasting drops below the demand, the geometric mean of the accepted p99 rose from 1.9 to 2.2 times the floor, and that of the
 median from 1.05 to 1.07.
 
-**Still open.** Each step of the limit takes a round trip, so at 180 ms a few dozen requests are still refused late. In seed 1453,
-relayed uploads can have 300 late refusals. `test_refusals_end_within_three_seconds_of_a_dip` is the expected failure.
+## The usual delay of bulk
+
+In seed 1453, pushes refilled the relay after the dip. Their usual delay of 16 ms exceeded the limit's target of 5 ms, so half of the uploads were
+refused for as long as the pushes lasted. While bulk refills a downlink after a drop, the target now allows for the usual delay. In 16 seeds, late
+refusals fell from 2,509 to 434 (`test_usual_delay_of_bulk_does_not_hold_the_limit_down_after_a_dip`). The accepted p99 of 70 lasting drops stayed at 2.0.
+
+**Still open.** Each step of the limit takes a round trip, so at 180 ms a few dozen requests are still refused late. Letting the limit return to
+the usual rate without regard to the carried rate cut the late refusals of 100 dips from 103 to 70, but raised that p99 to 2.6. It is not included.
+`test_refusals_end_within_three_seconds_of_a_dip` is the expected failure.

@@ -23,10 +23,16 @@ floor in 7 of 24 runs before, and in 1 now.
 
 **Cost.** Behind such a queue, timeouts are up to 0.5 s longer, as for any late peer.
 
+**Expedited bulk.** Stalled transfers resend a packet at interactive priority, and admission charged those bytes to new streams. In seed 69, a
+reply of 10 KB counted as 50 KB. They no longer count (`StreamStarvationTest.ExpeditedBulkIsNoInteractiveDemand`), which cut that case's late
+refusals in four runs from 210 to 168.
+
 **Still open.**
 
 - With 50-150 pulls on 5 Mbit/s, the median recovers but the tail needs 1-2 s more, or requests are refused (seeds 69, 104, 200).
-  `test_many_transfers_recover_from_a_deep_drop_within_three_seconds` is an expected failure.
+  `test_many_transfers_recover_from_a_deep_drop_within_three_seconds` is an expected failure. Reports are sparse, so the office
+  sends at its old rate for 0.2-0.5 s and queues 1.6 s. What its timeouts then send doubles the time to drain. Expediting no stalled stream left
+  all three misses. Expediting no lost packet either ended the refusals of seed 69, but raised its p99 from 1.5 to over 20 times the floor.
 - [Uploads no longer collapse](bug_uploads_collapsed_behind_a_relay.md), but beside dozens of pushes their median stays at 1.6-3.7 times
   the floor (`test_uploads_recover_from_a_deep_drop_of_a_relay_rate`). With under about 40 kbit/s per push, the pushes' lowest rates and
   their control packets keep the queue full: the median is 10-50, and a few streams can fail

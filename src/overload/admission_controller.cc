@@ -394,7 +394,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   if (now - period_start_time_ < period) {
     return;
   }
-  const Duration target = GetTargetDelay(sample.rtt);
+  const Duration target = GetPeriodTargetDelay(now, sample);
   const bool is_beyond_capacity =
       limit_ >= capacity_ * kMaxLimit && last_queue_time_ < period_start_time_;
   const Parameters& parameters = GetParameters(bottleneck_);
@@ -505,9 +505,24 @@ bool AdmissionController::IsCongested(Instant now, double queued_bytes) const {
           GetCarriedRate().GetTransferTime(queued_bytes) > kLongQueueWait);
 }
 
-bool AdmissionController::MayDropHaveEnded(Duration delay, Duration target_delay) const {
+bool AdmissionController::HasCapacityDropped() const {
   return drain_rate_ < usual_rate_ * kMaxDroppedCapacityRatio &&
-         limit_ < usual_rate_ * kRestoredLimitRatio &&
+         limit_ < usual_rate_ * kRestoredLimitRatio;
+}
+
+// Bulk that refills a downlink after a dip brings the usual delay back. If that is above the
+// target, it would hold the limit down for as long as the bulk lasts.
+Duration AdmissionController::GetPeriodTargetDelay(Instant now, const Sample& sample) const {
+  const Bandwidth total_rate =
+      Bandwidth::FromBytes(sample.total_bytes - period_start_bytes_, now - period_start_time_);
+  const bool is_refilled = bottleneck_ == Bottleneck::kDownlink && HasCapacityDropped() &&
+                           total_rate > std::max(drain_rate_, GetCarriedRate());
+  return std::max(GetTargetDelay(sample.rtt),
+                  is_refilled ? Scale(usual_delay_, kUsualDelayTolerance) : Duration());
+}
+
+bool AdmissionController::MayDropHaveEnded(Duration delay, Duration target_delay) const {
+  return HasCapacityDropped() &&
          delay < std::min(target_delay, Scale(usual_delay_, kUsualDelayTolerance) +
                                             (target_delay / kIdleDelayDivisor));
 }

@@ -102,6 +102,10 @@ class AdmissionController {
   void AdaptLimit(Instant now, const Sample& sample);
   void RaiseLimit(double growth, bool has_random_arrivals);
 
+  // The overload began with a drop in capacity, and the limit has not been restored.
+  bool HasCapacityDropped() const;
+  // Returns the mean delay of the period that ends now above which the limit decreases.
+  Duration GetPeriodTargetDelay(Instant now, const Sample& sample) const;
   // The overload began with a drop in capacity, and `delay` is as short as it was before that.
   bool MayDropHaveEnded(Duration delay, Duration target_delay) const;
   bool ExceedsCapacity(Instant now) const;

@@ -104,7 +104,7 @@ class StreamMultiplexer {
   // Returns the bytes that could be sent on the urgent and interactive priorities now.
   uint64_t GetInteractiveBacklogBytes() const { return scheduler_.GetInteractiveBytes(); }
   // Returns what losses have added to that backlog since the previous call, less what late
-  // acknowledgments have removed.
+  // acknowledgments have removed. Bulk that was sent at interactive priority counts too.
   int64_t TakeRequeuedBytes() { return std::exchange(requeued_bytes_, 0); }
   uint64_t GetLargeMessageBacklogBytes() const { return scheduler_.GetLargeMessageBytes(); }
   // At an opener, counts the streams that have left and those that wait. At an acceptor, counts

@@ -90,6 +90,7 @@ bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentF
       break;
     }
     ends_message = frame->ends_message && priority != Priority::kBulk;
+    requeued_bytes_ += stream->is_expedited ? static_cast<int64_t>(frame->data_size) : 0;
     MarkFrameSent(*stream);
     scheduler_.HandleServed(*stream, frame->data_size);
     table_.Update(*stream);

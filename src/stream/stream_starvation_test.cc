@@ -28,6 +28,20 @@ TEST(StreamStarvationTest, InteractiveWriterPassesBulkWritersThatWaitForMemory) 
   EXPECT_TRUE(pair.RunUntil([&] { return pair.GetAccepted(499).read > 0; }, 30s));
 }
 
+TEST(StreamStarvationTest, ExpeditedBulkIsNoInteractiveDemand) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
+  pair.Open("test", StreamClass::kBulk).Send(kDownloadSize);
+  pair.RunFor(1s);
+  pair.options.loss = 1;
+  pair.RunFor(2s);
+
+  const auto expedited_bytes =
+      static_cast<double>(pair.client.sent_bytes[GetIndex(Priority::kInteractive)]);
+  ASSERT_GT(expedited_bytes, 0);
+  EXPECT_NEAR(static_cast<double>(pair.client.multiplexer->TakeRequeuedBytes()), expedited_bytes,
+              expedited_bytes / 20);
+}
+
 // Returns how many of eight messages take over 1 s beside 2,500 datagrams a second, on 5 Mbit/s.
 int CountLateMessages(size_t flow_count, size_t datagram_size) {
   TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});

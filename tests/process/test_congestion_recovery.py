@@ -413,6 +413,16 @@ def test_refusals_end_after_a_dip(seed: int) -> None:
     assert measure_requests(scenario)["failed_count"] == 0
 
 
+def test_usual_delay_of_bulk_does_not_hold_the_limit_down_after_a_dip() -> None:
+    case = check_recovery.generate_case(1453)
+
+    counts = [measure_requests(check_recovery.format_scenario(
+        replace(case, seed=case.seed + offset), is_disturbed=True))["refused_count"]
+        for offset in range(16)]
+
+    assert sum(counts) < 1000
+
+
 @pytest.mark.parametrize("seed", [208, 962, 5161])
 def test_requests_recover_from_a_dip(seed: int) -> None:
     assert not check_recovery.check_case(SIMULATOR, check_recovery.generate_case(seed))
