@@ -441,7 +441,7 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
     const Duration step = std::max(target, stream_time);
     const double gain = is_chance_delay ? kChanceGain : parameters.increase_gain;
     const double growth = std::min(1.0, step_factor_ * gain * ToSeconds(step) / ToSeconds(period));
-    RaiseLimit(growth, has_random_arrivals);
+    RaiseLimit(growth, sample, has_random_arrivals);
     limit_ = std::max(limit_, std::max(proven_rate, GetCarriedRate()) * kMinTotalFraction);
     // The margin keeps the limit at its bound despite rounding.
     capacity_ =
@@ -450,10 +450,14 @@ void AdmissionController::AdaptLimit(Instant now, const Sample& sample) {
   StartPeriod(now, sample);
 }
 
-void AdmissionController::RaiseLimit(double growth, bool has_random_arrivals) {
+void AdmissionController::RaiseLimit(double growth, const Sample& sample,
+                                     bool has_random_arrivals) {
   const Bandwidth previous_limit = limit_;
+  // The gaps of hundreds of openers last seconds, in which a higher limit is not used yet.
+  const Bandwidth max_unused_limit =
+      capacity_ * (sample.open_gap > kAveragingTime ? kRandomAccelerationLimit : kMaxLimit);
   limit_ = std::min(limit_ * (1 + growth),
-                    std::max({limit_, capacity_ * kMaxLimit, GetCarriedRate() * kMaxCarriedRatio}));
+                    std::max({limit_, max_unused_limit, GetCarriedRate() * kMaxCarriedRatio}));
   if (const Bandwidth threshold = capacity_ * kRandomAccelerationLimit;
       has_random_arrivals && step_factor_ > 1 && previous_limit < threshold && limit_ > threshold) {
     limit_ = threshold;

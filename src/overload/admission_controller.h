@@ -43,6 +43,8 @@ class AdmissionController {
     double total_bytes = 0;
     // What has been deducted from `service_rate` for the later data of open streams.
     Bandwidth open_stream_rate;
+    // See GapController. Zero if openers get no gaps.
+    Duration open_gap{};
   };
 
   // The streams that one arrival stands for.
@@ -100,7 +102,7 @@ class AdmissionController {
                      double queued_bytes);
   void StartPeriod(Instant now, const Sample& sample);
   void AdaptLimit(Instant now, const Sample& sample);
-  void RaiseLimit(double growth, bool has_random_arrivals);
+  void RaiseLimit(double growth, const Sample& sample, bool has_random_arrivals);
 
   // The overload began with a drop in capacity, and the limit has not been restored.
   bool HasCapacityDropped() const;

@@ -110,7 +110,8 @@ NodeAdmission::Sample NodeAdmission::SampleDownlink() const {
                 .has_random_arrivals = ArePeersOpeningMost(),
                 .total_bytes =
                     kUsableDownlinkFraction * static_cast<double>(context_.counters.bytes_received),
-                .open_stream_rate = later_data_rate_.GetRate(now)};
+                .open_stream_rate = later_data_rate_.GetRate(now),
+                .open_gap = ArePeersOpeningMost() ? downlink_gap_.GetGap() : Duration()};
   if (const std::optional<Bandwidth> rate = monitor.GetIncastRate(now)) {
     sample.service_rate = (*rate * kPayloadFraction) - sample.open_stream_rate;
     sample.queued_bytes = rate->GetBytesIn(monitor.GetIncastDelay(now));

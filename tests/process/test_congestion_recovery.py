@@ -360,8 +360,9 @@ def test_deep_drop_of_a_relay_rate_fails_no_upload(seed: int) -> None:
     assert check_recovery.get_measured_requests(metrics)["accepted_floor_ratio"]["p95"] < 12
 
 
-def test_overload_by_hundreds_of_uploaders_does_not_recur() -> None:
-    case = check_recovery.generate_case(107)
+@pytest.mark.parametrize("seed", [107, 108, 109])
+def test_overload_by_hundreds_of_uploaders_does_not_recur(seed: int) -> None:
+    case = replace(check_recovery.generate_case(107), seed=seed)
 
     requests = measure_requests(check_recovery.format_scenario(case, is_disturbed=True))
 

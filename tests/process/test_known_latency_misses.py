@@ -55,6 +55,14 @@ def test_studio_with_busy_offices_keeps_p4(scenario):
     check_promise(ratio <= 1.5, f"p99_floor_ratio={ratio}")
 
 
+@mark_miss("offices refuse streams while all homes of a studio first connect")
+def test_cold_start_of_a_studio_refuses_no_stream():
+    metrics = run_simulator(SCENARIO_DIRECTORY / "studio/cold_start.toml", "--scale=0.01",
+                            "--cpu-us=400", "--single-core")
+    refused_count = sum(label["refused_count"] for label in metrics["labels"])
+    check_promise(refused_count == 0, f"refused_count={refused_count}")
+
+
 @mark_miss("some meshes of the supported range miss P4")
 @pytest.mark.parametrize("seed", [30012, 30021, 30171])
 def test_generated_mesh_keeps_p4(seed):
