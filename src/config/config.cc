@@ -11,6 +11,7 @@
 
 #include "base/text.h"
 #include "config/table_reader.h"
+#include "config/toml_text.h"
 #include "congestion/circuit_controller.h"
 #include "crypto/hash.h"
 #include "io/durable_file.h"
@@ -338,10 +339,6 @@ class ConfigParser {
   std::map<std::pair<Protocol, uint16_t>, std::vector<SocketAddress>> listen_addresses_;
 };
 
-bool IsUtf16(std::string_view text) {
-  return text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff");
-}
-
 std::string ComputeSettingsDigest(toml::table document) {
   document.erase("state_dir");
   document.erase("socket");
@@ -368,13 +365,12 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
   }
   toml::table document;
   try {
-    document = toml::parse(text, path.string());
+    document = ParseToml(text, path);
   } catch (const toml::parse_error& error) {
-    // Such as a string without quotes, or with those of a word processor.
-    const bool is_unknown_value = error.description().ends_with("could not determine value type");
-    return MakeError(ErrorCode::kInvalidArgument, "{}:{}: {} (column {}){}", path.string(),
-                     error.source().begin.line, error.description(), error.source().begin.column,
-                     is_unknown_value ? R"(; a string needs ASCII quotes, as in "text")" : "");
+    return MakeError(
+        ErrorCode::kInvalidArgument, "{}:{}: {} (column {}){}", path.string(),
+        error.source().begin.line, error.description(), error.source().begin.column,
+        IsQuotingError(error, text) ? R"(; a string needs ASCII quotes, as in "text")" : "");
   }
   std::vector<std::string> errors;
   Config config =
@@ -387,21 +383,17 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
 }
 
 std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path) {
-  std::string text(AsText(ReadBoundedFile(path, kMaxFileSize).value_or(Bytes())));
-  if (IsUtf16(text)) {
-    // This converts the lines that have only ASCII characters.
-    std::erase(text.erase(0, 2), '\0');
-  }
-  std::istringstream lines(text);
+  const Bytes content = ReadBoundedFile(path, kMaxFileSize).value_or(Bytes());
+  std::istringstream lines(NarrowUtf16(AsText(content)));
   toml::table document;
   std::string valid_text;
   // The top-level keys precede the first table. A line that does not parse is skipped.
   for (std::string line; std::getline(lines >> std::ws, line) && !line.starts_with('[');) {
     line += '\n';
     try {
-      if (const toml::table keys = toml::parse(line);
+      if (const toml::table keys = ParseToml(line, path);
           keys.contains("state_dir") || keys.contains("socket")) {
-        document = toml::parse(valid_text + line, path.string());
+        document = ParseToml(valid_text + line, path);
         valid_text += line;
       }
     } catch (const toml::parse_error&) {

@@ -122,10 +122,25 @@ TEST(ConfigTest, ErrorsNameFileLineAndKey) {
   }
 }
 
+TEST(ConfigTest, RejectsAKeyThatWouldOverflowTheStack) {
+  std::string key = "a";
+  while (key.size() < 1'000'000) {
+    key += "." + key;
+    EXPECT_FALSE(ParseConfig(fmt::format("[tuning.{0}]\n{0} = 1", key), "node.toml"));
+  }
+}
+
+TEST(ConfigTest, MasksControlCharactersOfATuningKey) {
+  EXPECT_EQ(ParseConfig("state_dir = 's'\ntuning.\"a\\nb\" = 1", "node.toml").error().message,
+            R"(node.toml:2: tuning: unknown tuning field "a?b")");
+}
+
 TEST(ConfigTest, NamesTheCauseOfAnEditorsChanges) {
   for (const auto& [text, expected] : std::vector<std::pair<std::string, std::string>>{
            {"state_dir = \u201cstate\u201d", "(column 13); a string needs ASCII quotes"},
            {"state_dir = /var/lib/vantage", "a string needs ASCII quotes"},
+           {"\nstate_dir = \"state\u201d\n", "a string needs ASCII quotes"},
+           {std::string("s\0t\0", 4), "the file is UTF-16"},
            {"\xff\xfes", "the file is UTF-16"}}) {
     const std::string message = ParseConfig(text, "node.toml").error().message;
     EXPECT_NE(message.find(expected), std::string::npos) << message;

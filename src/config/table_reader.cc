@@ -179,7 +179,7 @@ void TableReader::VisitFreeFormTable(
     const std::string value =
         node.value_or(fmt::format("{}", fmt::streamed(toml::node_view(node))));
     if (const Result<> result = visitor(name.str(), value); !result) {
-      AddError(key, node, result.error().message);
+      AddError(key, node, MaskUnprintable(result.error().message));
     }
   }
 }
