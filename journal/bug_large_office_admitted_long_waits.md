@@ -26,7 +26,8 @@ but the first cut its slowest refusal from 149-298 ms beyond the round trip to 1
 
 - With those 150 pulls, a stall lasts 2.6-5.0 s.
 - At 1.4 times the capacity and a round trip of 100 ms, the accepted p99 is 1.5-1.7 times the floor. At 4.8 times, 6 of 48 seeds
-  serve under 255 lookups a second or exceed 1.5, for a cause that was not traced.
+  serve under 255 lookups a second or exceed 1.5. There the throttle ends after 2 s without a refusal, at a fraction of 0.3-0.4,
+  and the overload repeats. Holding it longer was not tried: its slow rise would prolong the refusals of a faster office.
 
 The [failed requests](bug_simulated_clock_hid_cpu_wait.md) and the [late refusals](bug_throttle_outlasted_cpu_overload.md) are fixed.
 These attempts at the rest were undone:
