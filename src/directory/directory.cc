@@ -401,6 +401,13 @@ void Directory::CompareLedger(NodeId peer, const StatusMessage& status, bool has
     next_ledger_synchronization_time_ = now;
   } else if (!synchronizer_.IsBusy() &&
              now >= next_ledger_synchronization_time_ + (has_same_records ? 0s : kMaxLedgerDelay)) {
+    // The digest of release 0.2.0 can differ for good, and the nearest office always answers first.
+    if (!catch_up_.IsLedgerCurrent() && !catch_up_.NeedsLedgerComparison(peer)) {
+      if (now < next_repeated_synchronization_time_) {
+        return;
+      }
+      next_repeated_synchronization_time_ = now + kLedgerSynchronizationInterval;
+    }
     next_ledger_synchronization_time_ =
         now + (catch_up_.IsLedgerCurrent() ? kLedgerSynchronizationInterval : 0s);
     synchronizer_.Synchronize(peer, DirectoryScope::kLedger);

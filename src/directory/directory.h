@@ -98,6 +98,7 @@ class Directory {
   Instant next_record_comparison_time_ = kDistantPast;
   Instant next_record_synchronization_time_ = kDistantPast;
   Instant next_ledger_synchronization_time_;
+  Instant next_repeated_synchronization_time_ = kDistantPast;
   Instant next_relayed_synchronization_time_ = kDistantPast;
   // Public records that an office has not yet sent to its homes.
   std::set<NodeId> unannounced_members_;

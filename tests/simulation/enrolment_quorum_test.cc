@@ -389,6 +389,24 @@ TEST(RolloutTest, OtherSignersShareALimitOnTheJoinsThatTheyRepeat) {
   }
 }
 
+// Release 0.2.0 rejects a reservation, as every release does this entry of another CA.
+TEST(DivergedLedgerTest, NearestOfficeDoesNotPreventTheComparisonWithTheOther) {
+  EnrolmentMesh mesh(
+      MakeTestScenario(FormatNode("london", 200, 200) + FormatNode("paris", 200, 200) +
+                           FormatNode("rome", 200, 200) + FormatPath("london", "paris", 80) +
+                           FormatPath("rome", "*", 100),
+                       "settle_s = 6\nduration_s = 10"),
+      1);
+  ASSERT_TRUE(mesh.GetDirectory("london").GetReplica().GetLedger().InsertAndSave(
+      TestAuthority(99).CreateIdentity("stranger").certificate));
+  for (int start_count = 0; start_count < 5; ++start_count) {
+    mesh.simulator.RunFor(1s);
+    mesh.simulator.Restart(GetIndex(mesh.simulator, "london"));
+    mesh.simulator.RunFor(15s);
+    EXPECT_TRUE(mesh.IsVoter("london")) << start_count;
+  }
+}
+
 TEST(NewMeshTest, FortyOfficesThatStartTogetherVoteWithinTwentySeconds) {
   EnrolmentMesh mesh(40);
   mesh.simulator.RunFor(14s);  // The constructor has run the first 6 s.
