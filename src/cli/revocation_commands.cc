@@ -106,6 +106,18 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
   return {};
 }
 
+Result<> CheckHomesRevoked(const Revocation& revocation, const json::value& inspection) {
+  const double home_count = GetNumber(inspection, "dependent_home_count");
+  if (home_count > 0 && !revocation.is_retirement && inspection.at("member") == false) {
+    return MakeError(ErrorCode::kDenied,
+                     "{} is revoked, but the offices that run release 0.2.0 still admit {} of its "
+                     "homes, which another office has renewed. Upgrade those offices, or revoke "
+                     "those homes by name",
+                     revocation.name, home_count);
+  }
+  return {};
+}
+
 // An office whose clock is ahead of the CA's may have issued a certificate that `revocation`
 // misses. The CA covers its own earlier certificates, so a later one of those is a replacement. An
 // office may also know another one that the storage `report` lacks.
@@ -146,7 +158,7 @@ Result<> CheckCoverage(const Config& config, const Revocation& revocation,
                            "this node did not know all of the offices {}; repeat the command",
                            JoinTexts(inspection.at("offices")));
         }
-        return {};
+        return CheckHomesRevoked(revocation, inspection);
       });
 }
 

@@ -202,7 +202,8 @@ NameResponse Administration::Respond(const NameRequest& request) {
   });
   if (std::ranges::count(certificates, Role::kOffice, &Certificate::role) > 0) {
     response.dependent_home_count = static_cast<uint32_t>(ledger.Get().CountDependentHomes(
-        request.name, context_.members, context_.runtime.GetWallTime()));
+        request.name, context_.members, context_.runtime.GetWallTime(),
+        directory_.GetReplica().HasOfficeOfRelease020()));
   }
   for (const auto& [id, office] : directory_.GetReplica().ListMeshOffices()) {
     response.offices.push_back(office.Encode());

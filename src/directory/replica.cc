@@ -200,6 +200,12 @@ bool Replica::HasOtherSigner(NodeId excluded) const {
                              [&](NodeId id) { return id != excluded && IsSigner(id); });
 }
 
+bool Replica::HasOfficeOfRelease020() const {
+  return std::ranges::any_of(offices_, [this](NodeId office) {
+    return context_.members.FindRecord(office)->IsRelease020();
+  });
+}
+
 bool Replica::HasSignerOfRelease020() const {
   return std::ranges::any_of(offices_, [this](NodeId office) {
     const MemberRecordPtr record = context_.members.FindRecord(office);

@@ -53,6 +53,7 @@ class Replica {
   // True if an office other than `excluded`, which may be this node, can sign certificates.
   bool HasOtherSigner(NodeId excluded) const;
   bool HasSignerOfRelease020() const;
+  bool HasOfficeOfRelease020() const;
 
   // Revocations come first.
   std::vector<uint64_t> ListFingerprints(DirectoryScope scope) const;

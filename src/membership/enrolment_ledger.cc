@@ -227,17 +227,23 @@ bool EnrolmentLedger::HasRevokedUser(uint64_t invitation_id,
 }
 
 size_t EnrolmentLedger::CountDependentHomes(std::string_view office, const MemberStore& members,
-                                            WallTime now) const {
+                                            WallTime now, bool has_older_office) const {
   // A renewal replaces a record's certificate in the ledger, even if the home never stores it.
   std::vector<Certificate> certificates = ListCertificates();
   for (const auto& [id, record] : members.GetRecords()) {
     certificates.push_back(record->GetCertificate());
   }
+  const auto is_admitted = [&](Certificate certificate) {
+    if (has_older_office) {
+      certificate.former_signers.clear();
+    }
+    return !members.GetRevocations().IsRevoked(certificate);
+  };
   std::set<std::string> homes;
   for (const Certificate& certificate : certificates) {
     if (certificate.role == Role::kHome && certificate.DependsOnOffice(office) &&
-        now - kRenewalGracePeriod < certificate.expires_at &&
-        !members.GetRevocations().IsRevoked(certificate) && MayBeInUse(certificate, members)) {
+        now - kRenewalGracePeriod < certificate.expires_at && is_admitted(certificate) &&
+        MayBeInUse(certificate, members)) {
       homes.insert(certificate.name);
     }
   }

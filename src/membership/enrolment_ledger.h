@@ -98,9 +98,10 @@ class EnrolmentLedger {
   // True if every certificate of some enrolment with the invitation is revoked.
   bool HasRevokedUser(uint64_t invitation_id, const RevocationSet& revocations) const;
   // Counts the unrevoked homes that may hold a certificate that depends on `office`, and that is
-  // valid or renewable at `now`.
-  size_t CountDependentHomes(std::string_view office, const MemberStore& members,
-                             WallTime now) const;
+  // valid or renewable at `now`. With `has_older_office`, the revocation of a former signer revokes
+  // no home, as in release 0.2.0.
+  size_t CountDependentHomes(std::string_view office, const MemberStore& members, WallTime now,
+                             bool has_older_office = false) const;
 
   // The encoded entries, by their ComputeFingerprint().
   const std::map<uint64_t, Bytes>& GetEntries() const { return entries_; }
