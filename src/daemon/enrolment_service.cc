@@ -217,7 +217,9 @@ void EnrolmentService::HandleRenewalResult(const Result<Certificate>& certificat
   Identity renewed = identity_;
   const Result<> result = certificate.and_then([&](const Certificate& value) {
     renewed.certificate = value;
-    return UpdateIdentity(daemon_.config.state_directory, renewed);
+    Result<> saved = UpdateIdentity(daemon_.config.state_directory, renewed);
+    daemon_.state_store.RecordSaveResult("identity.key", saved);
+    return saved;
   });
   if (!result) {
     spdlog::error("certificate renewal failed: {}", result.error().message);

@@ -156,6 +156,14 @@ std::optional<Error> FileStateStore::FindSaveError() {
   return save_errors_.empty() ? std::nullopt : std::optional(save_errors_.begin()->second);
 }
 
+void FileStateStore::RecordSaveResult(const std::string& file_name, const Result<>& result) {
+  const std::scoped_lock lock(mutex_);
+  save_errors_.erase(file_name);
+  if (!result) {
+    save_errors_.emplace(file_name, result.error());
+  }
+}
+
 std::string FileStateStore::GetLocation(std::string_view name) const {
   return directory_ / fmt::format("{}.state", name);
 }

@@ -42,6 +42,8 @@ class FileStateStore final : public StateStore {
 
   // The error of a background save that has yet to succeed, if there is one.
   std::optional<Error> FindSaveError();
+  // Sets or clears such an error for a file of the directory that the caller writes and retries.
+  void RecordSaveResult(const std::string& file_name, const Result<>& result);
 
  private:
   struct PendingValue {
