@@ -20,6 +20,18 @@ Bytes EncodeRevocations(const std::vector<Revocation>& revocations) {
   return items.Encode();
 }
 
+// No other office can then name the homes that have joined, and they are still members.
+bool ReplacesExpiredOffice(const OfficeOrigin& origin) {
+  return origin.is_first_office &&
+         std::ranges::any_of(origin.certificates, [&](const Certificate& office) {
+           return office.role == Role::kOffice &&
+                  std::ranges::none_of(origin.revocations, [&](const Revocation& revocation) {
+                    return revocation.name == office.name &&
+                           office.issued_at <= revocation.issued_until;
+                  });
+         });
+}
+
 }  // namespace
 
 Result<OfficeState> OfficeState::Decode(ByteView encoded) {
@@ -67,7 +79,10 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
                    : create_value(OfflineRevocations::kStateName,
                                   EncodeRevocations(origin.offline_revocations));
       })
-      .and_then([&] { return create_value(kLedgerStateName, EncodeStoredLedger(ledger, true)); })
+      .and_then([&] {
+        return create_value(kLedgerStateName,
+                            EncodeStoredLedger(ledger, !ReplacesExpiredOffice(origin)));
+      })
       .and_then([&] {
         return reservations.GetEntries().empty()
                    ? Result<>()

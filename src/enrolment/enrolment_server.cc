@@ -61,7 +61,9 @@ void EnrolmentServer::CreateInvitation(InvitationTerms terms,
         return outcome.CheckMajority(outcome.synchronized).has_value();
       },
       [this, secret, id = invitation->id, callback = std::move(callback)](const Outcome& outcome) {
-        const Result<> stored = outcome.CheckMajority(outcome.synchronized);
+        const Result<> stored = outcome.CheckMajority(outcome.synchronized).and_then([&] {
+          return CheckOfficesKnown();
+        });
         if (!stored) {
           CancelInvitation(id, [](const Result<Outcome>&) {});
         }
@@ -188,6 +190,15 @@ Result<> EnrolmentServer::CheckLedger() const {
         office);
   }
   return {};
+}
+
+// With a new or lost ledger, this office knows the others only once it is ready.
+Result<> EnrolmentServer::CheckOfficesKnown() const {
+  const CatchUpMonitor& catch_up = directory_.GetCatchUpMonitor();
+  const ReplicaHealth health = catch_up.GetHealth();
+  const bool may_lack_office = (health.is_new || !health.has_intact_ledger) &&
+                               (!health.is_ready || catch_up.HasUnknownOffice());
+  return may_lack_office ? CheckLedger() : Result<>();
 }
 
 Result<Invitation> EnrolmentServer::AuthenticateJoin(const JoinRequest& request) const {

@@ -57,6 +57,7 @@ class EnrolmentServer {
   bool CanWithdraw() const;
   bool CanStoreClaim(const Outcome& outcome) const;
   Result<> CheckLedger() const;
+  Result<> CheckOfficesKnown() const;
   Result<Invitation> AuthenticateJoin(const JoinRequest& request) const;
   // Stores `entry`, unless it is empty, at the offices and reads their entries for `join`.
   // Finishes the join instead of running `callback` if no majority has done so.
@@ -78,7 +79,7 @@ class EnrolmentServer {
   Directory& directory_;
   LedgerReplica& ledger_;
   LedgerClient& client_;
-  JoinStepBatcher batcher_{members_, directory_.GetReplica(), client_};
+  JoinStepBatcher batcher_{directory_.GetReplica(), client_};
   CertificateSigner signer_;
   std::map<VerifyingKey, PendingJoin> joins_;
   std::vector<PendingJoin*> waiting_joins_;

@@ -302,6 +302,27 @@ TEST_F(EnrolmentTest, RenewalDoesNotOutlastTheRevocationOfAFormerSigner) {
   EXPECT_FALSE(node->GetMembers().FindRecord("home-17"));
 }
 
+TEST_F(EnrolmentTest, HomeOfARevokedFormerSignerCountsWhileAnOfficeRunsRelease020) {
+  Identity home = CreateHome("home-17");
+  home.certificate =
+      IssueCertificate(authority.CreateIntermediate("paris"), home.certificate).value();
+  Certificate renewed = Renew(home).value();
+  PublishRecord(authority.CreateIdentity("paris", Role::kOffice));
+  Revoke("paris");
+  const auto count_homes = [&] {
+    return node->GetRouter().GetAdministration().Respond(NameRequest{"paris"}).dependent_home_count;
+  };
+  EXPECT_EQ(count_homes(), 0);
+  PublishRecord(authority.CreateIdentity("rome", Role::kOffice), {.software_version = "0.2.0"});
+  EXPECT_EQ(count_homes(), 1);
+  // A known issue, which journal/bug_older_office_admitted_renewed_home.md explains.
+  renewed.former_signers.clear();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(renewed)),
+                          "IsRevoked");
+  Revoke("home-17");
+  EXPECT_EQ(count_homes(), 0);
+}
+
 TEST_F(EnrolmentTest, IssuedOfficeStateHasOnlyValuesThatRelease020Reads) {
   MemoryStateStore store;
   ASSERT_TRUE(InitializeOfficeState(
@@ -314,7 +335,7 @@ TEST_F(EnrolmentTest, IssuedOfficeStateHasOnlyValuesThatRelease020Reads) {
     });
     return value;
   };
-  EXPECT_EQ(load_value(kLedgerStateName), EncodeStoredLedger(EnrolmentLedger(), true));
+  EXPECT_EQ(load_value(kLedgerStateName), EncodeStoredLedger(EnrolmentLedger(), false));
   const Bytes state = load_value(OfficeState::kStateName);
   // The value follows the version (1) and the checksum (8).
   EXPECT_EQ(OfficeState::Peers{state.at(9)}, OfficeState::Peers::kNotIssued);

@@ -53,11 +53,7 @@ bool JoinStepBatcher::CanSendRequest(const Queue& queue) const {
 }
 
 // An office of release 0.2.0 cannot vote on a batch.
-bool JoinStepBatcher::CanBatch() const {
-  return std::ranges::none_of(replica_.GetOffices(), [this](NodeId office) {
-    return members_.FindRecord(office)->IsRelease020();
-  });
-}
+bool JoinStepBatcher::CanBatch() const { return !replica_.HasOfficeOfRelease020(); }
 
 void JoinStepBatcher::SendWaitingSteps(uint64_t invitation_id) {
   Queue& queue = queues_[invitation_id];

@@ -12,8 +12,8 @@ namespace vantage {
 // request, so a step's read never begins before it arrives.
 class JoinStepBatcher {
  public:
-  JoinStepBatcher(const MemberStore& members, const Replica& replica, LedgerClient& client)
-      : members_(members), replica_(replica), client_(client) {}
+  JoinStepBatcher(const Replica& replica, LedgerClient& client)
+      : replica_(replica), client_(client) {}
 
   // As LedgerClient::SendRequest(), for which a majority of current offices is sufficient.
   void SendStep(LedgerRequest request, LedgerClient::Callback callback);
@@ -37,7 +37,6 @@ class JoinStepBatcher {
   bool CanBatch() const;
   void SendWaitingSteps(uint64_t invitation_id);
 
-  const MemberStore& members_;
   const Replica& replica_;
   LedgerClient& client_;
   // Has an entry for each invitation with a request in progress.

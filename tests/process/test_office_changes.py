@@ -62,6 +62,37 @@ def test_office_waits_for_an_earlier_one_that_may_have_renewed_itself(cluster):
     assert "holds no intermediate key" in paris.run("ca", "invite", expected_code=1).stderr
 
 
+def test_replacement_of_an_expired_only_office_does_not_assume_that_names_are_free(cluster):
+    cluster.add_node("london", "office", ["--lifetime", "1s"])
+    time.sleep(1)
+    paris = cluster.add_node("paris", "office")
+    paris.start()
+    assert not json.loads(paris.run("ca", "invitations", "--json").stdout)["complete"]
+    assert "force-ready" in paris.run("doctor", expected_code=1).stdout
+    paris.run("force-ready")
+    join(cluster, invite(paris), "member")
+
+
+def test_new_office_that_has_reached_no_other_creates_no_token(office, paris):
+    paris.start(waits_until_ready=False)
+    assert "has not compared" in paris.run("ca", "invite", expected_code=1).stderr
+    office.start()
+    paris.wait_until_ready()
+    invite(paris)
+
+
+def test_home_reports_a_renewal_that_it_cannot_save(cluster, office):
+    home = cluster.add_node("farm", "home", ["--lifetime", "1h", "--renewable"])
+    home.start(waits_until_ready=False)
+    path = home.state_directory / "identity.key"
+    content = path.read_bytes()
+    path.write_bytes(b"")
+    office.start()
+    wait_until(lambda: "identity.key" in home.get_status()["health"], "it reports the file")
+    path.write_bytes(content)
+    wait_until(lambda: home.get_status()["health"] == "ok", "it has saved the renewal")
+
+
 def test_office_without_a_key_refers_a_join_to_a_later_signer(cluster, office):
     rome = cluster.add_node("rome", "office")
     office.config["seeds"] = [format_address(rome.address)]
