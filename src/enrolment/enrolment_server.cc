@@ -141,7 +141,7 @@ void EnrolmentServer::HandleRequest(const RenewalRequest& request, const ReplyCa
 // A machine that gets no answer asks several signers at once, and each repeats the whole join. They
 // share one limit, because their calls would otherwise time each other out.
 bool EnrolmentServer::CanAdmitFallback(const JoinRequest& request) const {
-  if (!request.accepts_any_office || IsRetired()) {
+  if (!request.accepts_any_office || IsRetired() || !directory_.CheckOwnMembership()) {
     return false;
   }
   const Replica& replica = directory_.GetReplica();

@@ -164,6 +164,16 @@ TEST_F(EnrolmentTest, RefusesUnknownAlteredAndExpiredTokens) {
   EXPECT_THAT(GetRefusal(Join(secret, "home-17")), HasSubstr("expired"));
 }
 
+TEST_F(EnrolmentTest, FormerOfficeIgnoresTheJoinsOfAnother) {
+  Revoke("london");
+  const JoinRequest request{
+      .office = GetNodeId("paris"), .accepts_any_office = true, .name = "home"};
+  server->HandleRequest(JoinRequest::Sign(Secret{}, request), [](const CertificateReply& reply) {
+    ADD_FAILURE() << GetRefusal(reply.certificate);
+  });
+  AdvanceTime(3s);
+}
+
 TEST_F(EnrolmentTest, NameIsTakenUntilItIsRevoked) {
   const Secret secret = Invite({.max_use_count = 2});
   // More members than there are saved records.
