@@ -14,6 +14,9 @@ constexpr uint64_t kFirstSortKey = 0;
 constexpr uint64_t kDatagramBacklogKey = uint64_t{1} << 62;
 // Neither side of those turns saves more than a packet.
 constexpr int kMaxDatagramLeadBytes = 1500;
+// That of a message that bypasses the backlog, which must exceed kMinBypassedBytes.
+constexpr uint64_t kBypassSortKey = 1;
+constexpr uint64_t kMinBypassedBytes = 256 << 10;
 // Large messages are ranked in levels of size, each twice the previous.
 constexpr uint64_t kFirstLevelSize = 80 << 10;
 // A large message waits for at most two such intervals between packets.
@@ -167,6 +170,8 @@ void FrameScheduler::ScheduleData(Stream& stream) {
     if (!is_first && stream.HasOutgoingDatagram() &&
         datagram_bytes_ > StreamClassifier::kInteractiveAllowance) {
       stream.sort_key += kDatagramBacklogKey;
+    } else if (!is_first && priority == Priority::kInteractive && TryBypassBacklog(stream)) {
+      stream.sort_key = kBypassSortKey;
     }
     PriorityQueue& queue = priorities_[GetIndex(*priority)];
     queue.insert(queue.end(), stream);
@@ -192,6 +197,20 @@ uint64_t FrameScheduler::GetSortKey(const Stream& stream, Priority priority) con
   return virtual_time + std::min<uint64_t>(burst_bytes, StreamClassifier::kMaxBurstBytes);
 }
 
+// All deadlines of a burst soon precede that of any later message, which would wait for the whole
+// burst. A message may take only half of the credit, so that some always remains for shorter ones.
+bool FrameScheduler::TryBypassBacklog(Stream& stream) {
+  const uint64_t size =
+      std::min<uint64_t>(GetInteractiveSize(stream), StreamClassifier::kInteractiveAllowance);
+  if (interactive_bytes_ <= kMinBypassedBytes || size == 0 || 2 * size > bypass_credit_) {
+    return false;
+  }
+  bypass_credit_ -= size;
+  // Its turn ends after the bytes that it has been charged.
+  stream.turn_bytes = static_cast<uint16_t>(StreamClassifier::kInteractiveAllowance - size);
+  return true;
+}
+
 void FrameScheduler::HandleServed(Stream& stream, size_t size) {
   stream.is_starved = false;
   stream.is_waiting_since_check = false;
@@ -212,6 +231,9 @@ void FrameScheduler::HandleServed(Stream& stream, size_t size) {
     return;
   }
   stream.is_mid_message = true;
+  if (stream.sort_key != kBypassSortKey) {
+    bypass_credit_ = std::min(bypass_credit_ + size, kMaxBypassCredit);
+  }
   // A stream that stays backlogged gets a new deadline after each interactive allowance.
   if (stream.turn_bytes + size >= StreamClassifier::kInteractiveAllowance) {
     LeavePriority(stream);

@@ -71,6 +71,8 @@ class FrameScheduler {
   uint64_t GetLargeMessageBytes() const;
 
  private:
+  static constexpr uint64_t kMaxBypassCredit = 2 * StreamClassifier::kInteractiveAllowance;
+
   struct Abort {
     bool is_refusal = false;
     ErrorCode code = ErrorCode::kReset;
@@ -96,6 +98,7 @@ class FrameScheduler {
   void ScheduleFrames(Stream& stream);
   void ScheduleData(Stream& stream);
   uint64_t GetSortKey(const Stream& stream, Priority priority) const;
+  bool TryBypassBacklog(Stream& stream);
   void LeavePriority(Stream& stream);
   void NotifyReadyPriorities();
   bool HasUrgentResetCapacity() const;
@@ -109,6 +112,8 @@ class FrameScheduler {
   size_t urgent_end_count_ = 0;
   // The bytes sent at each priority that has deadlines, which are its virtual time.
   std::array<uint64_t, kPriorityCount> served_bytes_{};
+  // The bytes that may still bypass a long interactive backlog. The other messages earn them.
+  uint64_t bypass_credit_ = kMaxBypassCredit;
   uint64_t interactive_bytes_ = 0;
   // The datagrams among those, and since when they have exceeded
   // StreamClassifier::kInteractiveAllowance.

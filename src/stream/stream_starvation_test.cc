@@ -88,6 +88,41 @@ TEST(StreamStarvationTest, SparseDatagramsPassBackloggedStreamsAndFlows) {
   EXPECT_EQ(pair.GetAccepted(0).datagrams.size(), 300);
 }
 
+TEST(StreamStarvationTest, LaterMessagesAndDatagramsPassABurstOfRequests) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
+  TestApplication& dialogue = pair.Open();
+  const StreamHandle flow = pair.Open().handle;
+  pair.RunFor(1s);
+  for (int index = 0; index < 500; ++index) {
+    pair.Open().Send(20'000);
+  }
+  for (uint64_t count = 1; count <= 50; ++count) {
+    dialogue.Send(1000);
+    ASSERT_TRUE(pair.client.host.SendDatagram(flow, Bytes(1000)));
+    pair.RunFor(200ms);
+    ASSERT_EQ(pair.GetAccepted(0).read, 1000 * count);
+    ASSERT_EQ(pair.GetAccepted(1).datagrams.size(), count);
+  }
+}
+
+// The burst alone needs 3.3 s.
+TEST(StreamStarvationTest, BurstKeepsHalfOfTheLinkBesideLaterRequests) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
+  for (int index = 0; index < 100; ++index) {
+    pair.Open();
+  }
+  pair.RunFor(1s);
+  for (const auto& application : pair.client.applications) {
+    application->Send(20'000);
+  }
+  for (int index = 0; index < 3500; ++index) {
+    pair.Open().Send(2000);
+    pair.RunFor(2ms);
+  }
+
+  EXPECT_EQ(pair.GetAccepted(99).read, 20'000);
+}
+
 TEST(StreamStarvationTest, BurstOfManyFlowsLosesNoDatagram) {
   TestStreamPair pair({.rate = Bandwidth::FromMbps(20)});
   for (int index = 0; index < 100; ++index) {
