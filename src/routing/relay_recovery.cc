@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kMinRetryInterval = 3s;
 constexpr Duration kMaxRetryInterval = 10min;
 constexpr Duration kScanInterval = 30s;
+// A member with a public record is asked only for this long after it has stopped relaying. The
+// offices spread its next record, but repair the loss of that message only after about 20 s.
+constexpr Duration kPublicRetryTime = 10min;
 // Of the measurement of a home that has never answered. Most of those are behind NAT.
 constexpr Duration kUnreachableLifetime = 10min;
 
@@ -34,6 +37,10 @@ void RelayRecovery::HandleLinkDown(NodeId peer) {
 
 void RelayRecovery::HandleRecordChange(const MemberRecordPtr& previous,
                                        const MemberRecordPtr& current) {
+  if (previous && current && previous->relay_enabled && !current->relay_enabled &&
+      links_.FindMeasurement(current->GetId()) != nullptr) {
+    AddExclusion(current->GetId());
+  }
   // The offices spread only public records to homes.
   if (previous && current && current->GetId() == context_.self && !IsPublic(*current) &&
       previous->relay_enabled != current->relay_enabled) {
@@ -67,9 +74,12 @@ void RelayRecovery::HandleMissingRoute() {
 bool RelayRecovery::IsExcluded(NodeId member) const {
   const LinkMap::Measurement* measurement = links_.FindMeasurement(member);
   const MemberRecordPtr record = context_.members.FindRecord(member);
+  const auto exclusion = exclusions_.find(member);
+  const bool is_recent = exclusion != exclusions_.end() &&
+                         context_.GetNow() < exclusion->second.start_time + kPublicRetryTime;
   return measurement != nullptr && record &&
          (!measurement->is_reachable ||
-          (!record->relay_enabled && !context_.is_office && !IsPublic(*record)));
+          (!record->relay_enabled && !context_.is_office && (is_recent || !IsPublic(*record))));
 }
 
 void RelayRecovery::AddExclusion(NodeId member) {

@@ -94,6 +94,21 @@ TEST(RefusedCircuitTest, RequestsSucceedOnceTheOnlyUsableRelayIsEnabledAgain) {
   EXPECT_GT(ExpectNoViolation(harness).completed_count, 100);
 }
 
+TEST(RefusedCircuitTest, RequestsSucceedIfTheRecordThatEnablesTheOnlyRelayIsLost) {
+  FaultHarness harness(MakeRelayedScenario());
+  Simulator& simulator = harness.GetSimulator();
+  harness.AddWorkload(kClient, {kServer}, kRequests);
+  simulator.RunFor(5s);
+  harness.InjectFault(kRelay, Fault::kDisableRelay, 3s);
+  simulator.RunFor(2900ms);
+  harness.InjectFault(kClient, Fault::kCutInbound, 1500ms);
+  simulator.RunFor(1500ms);
+  harness.CutPath(kRelays[1], kServer, 1min);
+  harness.CutPath(kRelays[2], kServer, 1min);
+  simulator.RunFor(20s);
+  ExpectNoViolation(harness);
+}
+
 // Only small packets have passed, so the stream has not been verified.
 TEST(OutageRecoveryTest, StreamSurvivesAnOutageThatBeginsJustAfterItsAccept) {
   for (const FaultHarness::Options& options : {FaultHarness::Options{}, GetLargeMeshOptions()}) {
