@@ -136,6 +136,9 @@ void CircuitTable::Refresh() {
           std::ranges::find(circuits_, metrics.roles.interactive, &TrackedCircuit::number);
       current != circuits_.end()) {
     DetectSlowRelay(*current);
+    if (current->IsWorking()) {
+      ranker_.RecordLimits(current->route, current->base_rtt, metrics.route_limits);
+    }
   }
   refresh_time_ = context_.GetNow();
 }

@@ -43,6 +43,8 @@ constexpr Duration kOfficeLoadMemory = 30s;
 // as quickly.
 constexpr Duration kFirstLoadMemory = 4s;
 constexpr size_t kMaxOverloadCount = 64;
+// Admission control uses more than this fraction of an access link that is the bottleneck.
+constexpr double kMinAccessUtilization = 0.3;
 
 Duration ComputeQueueCost(const LinkMetrics& link) {
   return kQueueWeight * std::max(link.inbound_queue_delay - kNormalQueueDelay, Duration());
@@ -66,6 +68,7 @@ bool RouteCostModel::DecayingPeak::Raise(Instant now, double value) {
 RouteCostModel::RouteCostModel(const RoutingContext& context, NodeId peer)
     : context_(context),
       peer_(peer),
+      saturation_(context.control),
       interactive_rate_(kLoadAveragingTime),
       peak_interactive_rate_(kHomeLoadMemory) {}
 
@@ -90,7 +93,8 @@ Duration RouteCostModel::ComputeLoadCost(const Route& route) const {
   for (const NodeId relay : route) {
     overload_cost = std::max(overload_cost, GetOverloadCost(relay));
   }
-  return overload_cost + ComputeHomeCost(route) + ComputeNarrowPathCost(route);
+  return overload_cost + ComputeHomeCost(route) + ComputeNarrowPathCost(route) +
+         saturation_.GetCost(FindFirstRemoteNode(route));
 }
 
 Duration RouteCostModel::GetOverloadCost(NodeId node) const {
@@ -205,6 +209,22 @@ bool RouteCostModel::ChargeOverload(NodeId node, Duration delay, Duration recurr
     overload.delay = DecayingPeak(recurrence_memory);
   }
   return overload.delay.Raise(now, ToSeconds(delay));
+}
+
+bool RouteCostModel::RecordLimits(const Route& route, Duration rtt, const RouteLimits& limits) {
+  const bool is_inbound = limits.is_inbound_limited;
+  if (!is_inbound && !limits.is_outbound_limited) {
+    return false;
+  }
+  const std::optional<LinkMetrics> link =
+      context_.control.FindLink(route.empty() ? peer_ : route.front());
+  if (!link) {
+    return false;
+  }
+  const Bandwidth rate = is_inbound ? link->receive_rate : link->send_rate;
+  const NodeLoad& load = context_.links.GetOwnLoad();
+  return rate < (is_inbound ? load.downlink : load.uplink).capacity * kMinAccessUtilization &&
+         saturation_.RecordRefusals(FindFirstRemoteNode(route), rate, rtt);
 }
 
 bool RouteCostModel::ForgetOverload(const Route& route) {

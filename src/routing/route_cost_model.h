@@ -5,6 +5,8 @@
 
 #include "base/rate_meter.h"
 #include "routing/routing_context.h"
+#include "routing/saturation_tracker.h"
+#include "transport/route_policy.h"
 #include "wire/route.h"
 
 namespace vantage {
@@ -33,6 +35,8 @@ class RouteCostModel {
   // A circuit on `route` delays requests by `delay`. The relays at fault keep that cost for a
   // while, on every route, because the overload ends when the session leaves.
   bool RecordOverload(const Route& route, Duration delay);
+  // `route` is in use, and has a base round trip of `rtt`. Returns true if a cost has changed.
+  bool RecordLimits(const Route& route, Duration rtt, const RouteLimits& limits);
   // Returns true if a relay of `route` had been charged.
   bool ForgetOverload(const Route& route);
 
@@ -72,6 +76,7 @@ class RouteCostModel {
   NodeId peer_;
   // By relay. The entry of `peer_` is that of a narrow direct path.
   std::map<NodeId, Overload> overloads_;
+  SaturationTracker saturation_;
   Instant direct_queue_start_time_ = kDistantFuture;
   RateMeter interactive_rate_;
   // In bytes per second.

@@ -152,6 +152,12 @@ void RouteRanker::RecordOverload(const Route& route, Duration delay) {
   }
 }
 
+void RouteRanker::RecordLimits(const Route& route, Duration rtt, const RouteLimits& limits) {
+  if (costs_.RecordLimits(route, rtt, limits)) {
+    ranking_expiry_ = kDistantPast;
+  }
+}
+
 void RouteRanker::ForgetOverload(const Route& route) {
   if (costs_.ForgetOverload(route)) {
     ranking_expiry_ = kDistantPast;

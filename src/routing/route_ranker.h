@@ -57,6 +57,7 @@ class RouteRanker {
   // See RouteCostModel.
   void RecordInteractiveBytes(uint64_t byte_count);
   void RecordOverload(const Route& route, Duration delay);
+  void RecordLimits(const Route& route, Duration rtt, const RouteLimits& limits);
   void ForgetOverload(const Route& route);
   // `cost` is a result of ComputeCost() from the same moment.
   void RecordMeasurement(const Route& route, Duration rtt, Duration cost);

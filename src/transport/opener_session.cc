@@ -63,6 +63,15 @@ PeerAvailability OpenerSession::GetAvailability() const {
           is_relayed ? interactive_->GetMinRtt() : Duration()};
 }
 
+SessionMetrics OpenerSession::GetMetrics() const {
+  SessionMetrics metrics = GetSessionMetrics();
+  if (!metrics.is_endpoint_overloaded) {
+    metrics.route_limits = {.is_outbound_limited = GetAdmission().IsOverloaded(),
+                            .is_inbound_limited = GetAdmission().GetOpenFraction({}) < 1};
+  }
+  return metrics;
+}
+
 bool OpenerSession::StartHandshake(const DhPublicKey& setup_key) {
   Result<NoiseInitiator> handshake =
       context_.handshakes.Initiate(setup_key, BuildSessionPrologue(keys_.opener, keys_.responder));

@@ -34,7 +34,7 @@ class OpenerSession final : public Session, public RoutedSession {
                     const IncomingPayload& payload) override;
 
   NodeId GetPeer() const override { return GetPeerId(); }
-  SessionMetrics GetMetrics() const override { return GetSessionMetrics(); }
+  SessionMetrics GetMetrics() const override;
   std::optional<CircuitNumber> AddCircuit(const Route& route) override;
   void RemoveCircuit(CircuitNumber number) override;
   void SetRoles(const CircuitRoles& roles) override;

@@ -61,6 +61,12 @@ struct CircuitMetrics {
   PacketCounts outbound_packets;
 };
 
+// The directions in which a session's route, rather than an endpoint, causes refusals.
+struct RouteLimits {
+  bool is_outbound_limited = false;
+  bool is_inbound_limited = false;
+};
+
 struct SessionMetrics {
   NodeId peer{};
   bool is_opener = false;
@@ -69,6 +75,8 @@ struct SessionMetrics {
   bool is_stalled = false;
   // An endpoint's access link or CPU causes refusals, as it would on any route.
   bool is_endpoint_overloaded = false;
+  // Only in RoutedSession::GetMetrics().
+  RouteLimits route_limits;
   size_t stream_count = 0;
   // When a stream was last opened, or one of its frames sent or received. Now, if one waits.
   Instant last_activity_time;

@@ -1,0 +1,59 @@
+// Requests leave a route that cannot carry them, if another can.
+
+#include <gtest/gtest-spi.h>
+
+#include "anycast_mesh.h"
+#include "network/test_scenarios.h"
+
+namespace vantage::testbed {
+namespace {
+
+constexpr checker::Script kUpload = {.request_size = 10'000, .response_size = 200};
+
+// The direct path takes 40 ms and carries 8 Mbit/s. An idle relay adds 30 ms.
+std::string MakeNarrowDirectScenario() {
+  return "name = 'saturated'\nsettle_s = 20\nduration_s = 1\nwarmup_s = 0\n" +
+         FormatNode("home", 50, 50) + FormatNode("server", 100, 100) +
+         FormatNode("relay", 100, 100) + FormatPath("*", "*", 35) +
+         FormatPath("home", "server", 40, "rate_mbit = 8\nbuffer_ms = 200");
+}
+
+// Opens `script` every `interval` for `duration`, and returns how many streams fail meanwhile.
+size_t CountFailures(FaultHarness& harness, const checker::Script& script, Duration interval,
+                     Duration duration) {
+  const size_t first_index = harness.GetHistory().size();
+  for (Duration elapsed{}; elapsed < duration; elapsed += interval) {
+    harness.OpenStream(kClient, kServer, script);
+    harness.GetSimulator().RunFor(interval);
+  }
+  return std::ranges::count(std::span(harness.GetHistory()).subspan(first_index),
+                            checker::EventType::kError, &checker::Event::type);
+}
+
+TEST(SaturatedRouteTest, RequestsLeaveADirectPathThatTheyOverload) {
+  for (const checker::Script& script : {kLookup, kUpload}) {
+    SCOPED_TRACE(script.request_size);
+    FaultHarness harness(MakeNarrowDirectScenario());
+    EXPECT_GT(CountFailures(harness, script, 7ms, 15s), 0);
+    EXPECT_EQ(CountFailures(harness, script, 7ms, 10s), 0);
+  }
+}
+
+TEST(SaturatedRouteTest, RequestsReturnAfterTheirDemandHasFallen) {
+  FaultHarness harness(MakeNarrowDirectScenario());
+  CountFailures(harness, kLookup, 7ms, 10s);
+  ASSERT_NE(harness.FindInteractiveRoute(kClient, kServer), Route());
+  CountFailures(harness, kLookup, 200ms, 70s);
+  EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
+}
+
+// Known bug: only the requests themselves show whether the route is still too narrow for them.
+TEST(SaturatedRouteTest, RequestsDoNotReturnWhileTheirDemandLasts) {
+  FaultHarness harness(MakeNarrowDirectScenario());
+  CountFailures(harness, kLookup, 7ms, 20s);
+  const size_t failure_count = CountFailures(harness, kLookup, 7ms, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+}  // namespace
+}  // namespace vantage::testbed
