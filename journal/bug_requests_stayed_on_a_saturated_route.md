@@ -1,0 +1,19 @@
+# Requests stayed on a route that could not carry them (partly open)
+
+**Found by** the independent, model-run test of the core.
+
+**Symptom.** A display of 10 Mbit/s overloaded a direct path of 8 Mbit/s, and 353 of 359 lookups were refused, beside two idle relays. So were
+three quarters of the uploads on a direct path that had dropped to 1 Mbit/s in their direction.
+
+**Cause.** Refusals never reached routing. The direct path had a load cost only under 4 Mbit/s, and only inbound.
+
+**Fix.** A route that causes refusals for 3 s, at a steady rate far below that of the node's own link, gets a cost for a while. If the next route is no
+wider, the bottleneck is common to both, and the session returns. On real daemons, 55 of 359 lookups were then refused.
+
+**Cost.** After a dip of the node's own link that ends 3-11 s into its refusals, a session can stay on a slower route for about 40 s.
+
+**What stays open.** Only the requests themselves show whether the route has widened. So they return after about 40 s, 160 s and then every 8 minutes,
+and are refused for 5-15 s each time.
+
+**Tests.** `SaturatedRouteTest.RequestsLeaveADirectPathThatTheyOverload` failed without the fix. `RequestsDoNotReturnWhileTheirDemandLasts` is an
+expected failure.
