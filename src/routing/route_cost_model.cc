@@ -103,12 +103,19 @@ Duration RouteCostModel::GetOverloadCost(NodeId node) const {
                                       : FromSeconds(overload->second.delay.Get(context_.GetNow()));
 }
 
+// A reported capacity is only a lower bound, so an overload must have confirmed it.
+bool RouteCostModel::IsTooNarrow(NodeId relay) const {
+  return overloads_.contains(relay) &&
+         context_.links.FindCapacity(relay).value_or(Bandwidth::Unlimited()) <
+             Bandwidth::FromBytesPerSecond(peak_interactive_rate_.Get(context_.GetNow()));
+}
+
 // Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue. A home that
 // has not reported its capacity is assumed to have an office's, so that it gets a trial.
 Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
   Bandwidth narrowest = Bandwidth::Unlimited();
   for (const NodeId relay : route) {
-    if (!context_.control.IsOffice(relay)) {
+    if (!context_.control.IsOffice(relay) || IsTooNarrow(relay)) {
       narrowest =
           std::min(narrowest, context_.links.FindCapacity(relay).value_or(kAssumedOfficeCapacity));
     }

@@ -68,6 +68,8 @@ class RouteCostModel {
   // Returns true if the cost of `node` has risen.
   bool ChargeOverload(NodeId node, Duration delay, Duration recurrence_memory);
   Duration GetOverloadCost(NodeId node) const;
+  bool IsTooNarrow(NodeId relay) const;
+  // Also applies to an office for which IsTooNarrow().
   Duration ComputeHomeCost(const Route& route) const;
   // The neighbour whose link shows the bandwidth of the first long hop of `route`.
   NodeId FindFirstRemoteNode(const Route& route) const;

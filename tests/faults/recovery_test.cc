@@ -95,16 +95,22 @@ TEST(RefusedCircuitTest, RequestsSucceedOnceTheOnlyUsableRelayIsEnabledAgain) {
 }
 
 TEST(RefusedCircuitTest, RequestsSucceedIfTheRecordThatEnablesTheOnlyRelayIsLost) {
-  FaultHarness harness(MakeRelayedScenario());
+  FaultHarness harness(std::string(kHeader) + FormatNode("home-client", 10, 10) +
+                           FormatNode("server", 10, 10) + FormatNode("home-relay", 50, 50) +
+                           FormatNode("home-other", 50, 50) + FormatNode("office", 50, 50) +
+                           FormatPath("*", "home-relay", 60) + FormatPath("*", "home-other", 40) +
+                           FormatPath("*", "office", 60),
+                       {.configure = [](NodeIndex node, NodeConfig& config) {
+                         constexpr NodeIndex kOffice = 4;
+                         config.relay_enabled = config.relay_enabled && node != kOffice;
+                       }});
   Simulator& simulator = harness.GetSimulator();
   harness.AddWorkload(kClient, {kServer}, kRequests);
   simulator.RunFor(5s);
-  harness.InjectFault(kRelay, Fault::kDisableRelay, 3s);
-  simulator.RunFor(2900ms);
+  harness.InjectFault(kRelay, Fault::kDisableRelay, 10s);
+  simulator.RunFor(9900ms);
   harness.InjectFault(kClient, Fault::kCutInbound, 1500ms);
-  simulator.RunFor(1500ms);
-  harness.CutPath(kRelays[1], kServer, 1min);
-  harness.CutPath(kRelays[2], kServer, 1min);
+  harness.InjectFault(harness.GetIndex("home-other"), Fault::kCut, 1min);
   simulator.RunFor(20s);
   ExpectNoViolation(harness);
 }

@@ -47,11 +47,32 @@ TEST(SaturatedRouteTest, RequestsReturnAfterTheirDemandHasFallen) {
   EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
 }
 
+TEST(SaturatedRouteTest, RequestsDoNotReturnToAnOfficeRelayThatIsTooNarrow) {
+  FaultHarness harness(MakeNarrowDirectScenario() + FormatNode("narrow", 5, 5) +
+                       FormatPath("narrow", "*", 20) + FormatPath("home", "server", 200));
+  CountFailures(harness, kLookup, 12ms, 30s);
+  EXPECT_EQ(CountFailures(harness, kLookup, 12ms, 100s), 0);
+}
+
 // Known bug: only the requests themselves show whether the route is still too narrow for them.
 TEST(SaturatedRouteTest, RequestsDoNotReturnWhileTheirDemandLasts) {
   FaultHarness harness(MakeNarrowDirectScenario());
   CountFailures(harness, kLookup, 7ms, 20s);
   const size_t failure_count = CountFailures(harness, kLookup, 7ms, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+// Known bug: at such a rate, no steady limit of the route emerges.
+TEST(SaturatedRouteTest, UploadsLeaveADirectPathWhoseRateHasCollapsed) {
+  FaultHarness harness(MakeNarrowDirectScenario());
+  Simulator& simulator = harness.GetSimulator();
+  CountFailures(harness, kUpload, 200ms, 15s);
+  const std::vector<NodeSpec>& nodes = simulator.GetScenario().nodes;
+  simulator.ApplyEvent({.action = EventAction::kSetPath,
+                        .site_pairs = {{nodes[kClient].site, nodes[kServer].site}},
+                        .path_rate = Bandwidth::FromMbps(0.25)});
+  CountFailures(harness, kUpload, 200ms, 20s);
+  const size_t failure_count = CountFailures(harness, kUpload, 200ms, 10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
