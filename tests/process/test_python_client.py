@@ -162,6 +162,15 @@ def test_argument_error_of_an_open_stream_is_not_safe_to_retry(streams):
             call()
 
 
+@pytest.mark.parametrize("traffic_class", [3, "bulk"])
+def test_invalid_traffic_class_fails_only_its_own_call(client, traffic_class):
+    with expect_error("invalid_argument", match="traffic_class="):
+        client.connect(ADDRESS, traffic_class=traffic_class)
+    with expect_error("invalid_argument", match="traffic_class="):
+        client.listen("other", ["*"], traffic_class)
+    assert client.call("status", timeout=TIMEOUT)["ready"]
+
+
 def test_listener_needs_an_allow_list_and_a_free_name(office_client, listener):
     with expect_error("invalid_argument", match="needs an allow list"):
         office_client.listen("other")

@@ -250,13 +250,14 @@ class Protocol:
     def connect(self, address: str, early_data: bytes, traffic_class: TrafficClass) -> Channel:
         _check_size("early_data", len(early_data), MAX_EARLY_DATA_SIZE)
         channel = self._open_channel(
-            FrameType.CONNECT, bytes([traffic_class]) + _frames.encode_texts([address]))
+            FrameType.CONNECT, _encode_class(traffic_class) + _frames.encode_texts([address]))
         channel.try_write(early_data)
         return channel
 
     def listen(self, service: str, allow: Sequence[str], traffic_class: TrafficClass) -> Channel:
         return self._open_channel(
-            FrameType.LISTEN, bytes([traffic_class]) + _frames.encode_texts([service, *allow]))
+            FrameType.LISTEN,
+            _encode_class(traffic_class) + _frames.encode_texts([service, *allow]))
 
     def call(self, command: str, request: Mapping[str, Any] | None) -> Channel:
         return self._open_channel(
@@ -315,6 +316,14 @@ class Protocol:
 def _make_usage_error(message: str) -> VantageError:
     """Returns the error for a bad call on an existing stream, whose data may have arrived."""
     return VantageError(ErrorCode.INVALID_ARGUMENT, message, peer_may_have_data=True)
+
+
+def _encode_class(traffic_class: TrafficClass) -> bytes:
+    # The daemon would end the whole connection.
+    if traffic_class not in list(TrafficClass):
+        raise VantageError(
+            ErrorCode.INVALID_ARGUMENT, f"traffic_class={traffic_class!r} is not a TrafficClass")
+    return bytes([traffic_class])
 
 
 def _check_size(name: str, size: int, max_size: int) -> None:
