@@ -10,6 +10,9 @@ tree, which then deletes the file.
 **Fix.** A get also names its destination by device and path within that file system. The daemon translates that, makes the get wait
 for a running put, and fails the earlier puts that are interrupted or delayed.
 
+At first every later get failed a resumed put. The independent, model-run review showed that for a get which excluded the put's tree
+(`test_put_resumes_after_a_get_that_excludes_its_tree`), so translated gets now have their own records.
+
 **Still open,** each with an expected failure.
 
 - The fix does not order gets that reach a tree from different mount namespaces. They write without the daemon, and neither one's

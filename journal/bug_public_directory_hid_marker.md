@@ -7,10 +7,10 @@ overwrote another user's later get.
 
 **Cause.** A third user's unlocked staging directory was ignored there, so that nobody could block all transfers below `/tmp`.
 
-**Fix.** It counts for a source that this user can write, judging by owner, group and mode. A resumed put fails if the daemon's history
+**Fix.** It counts for a source that this user can write, judging by owner, group and mode. A resumed put to such a root fails if the daemon's history
 has a later download to its path.
 
 **Cost.** A put to such a root fails instead of resuming after a reboot, which empties the history.
 
 **Test.** `test_third_users_marker_in_a_public_directory_covers_what_it_can_write`, and for the history
-`test_get_in_a_container_cancels_an_interrupted_put`.
+`test_get_cancels_an_interrupted_put_in_a_share_that_it_cannot_search`.

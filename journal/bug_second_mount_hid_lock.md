@@ -12,7 +12,9 @@ transfer deletes. Partial data is copied to a new inode before its reuse on such
 staged name before each write was tried first, but a pause can fall between the check and the write.
 
 **Cost.** Resuming on such a mount needs room for a second copy of one partial file, which is otherwise sent again.
-A killed get on such a mount blocks other users' overlapping transfers, as an interrupted put does.
+A killed get on such a mount blocks other users' overlapping transfers through other mounts, as an interrupted put does. The
+independent, model-run review showed that it did so on the same mount too, where the lock proves its end. It now names its mount
+(`test_killed_get_blocks_no_other_user_of_its_mount`).
 
 **Still open,** each with an expected failure.
 

@@ -287,6 +287,7 @@ Result<> Destination::AcquireLock(bool takes_ownership) {
     return IsDiskFull(error) ? staging_->TrimStagedFiles().and_then(set_owner)
                              : tl::unexpected(error);
   }));
+  static_cast<void>(owner_id_ != options_.upload_id ? staging_->BindOwnerToLock() : Result<>());
   has_download_marker_ = owner_id_.empty() && staging_->CreateDownloadMarker();
   return IsTree() && was_empty_ ? staging_->MarkIncomplete() : Result<>();
 }

@@ -222,7 +222,7 @@ class PutHandler {
     }
     // A download may have been unable to revoke the ownership.
     if (options_.is_resumed_upload &&
-        attempt.HasLaterDownload(/*includes_unknown=*/destination_->MayMissRevocation())) {
+        attempt.MayHaveMissedDownload(destination_->MayMissRevocation())) {
       RETURN_IF_ERROR(RevokeStagingOwner(destination_->GetStaging().GetDirectory(), ""));
       return destination_->CheckWriteAccess();
     }

@@ -23,6 +23,7 @@ constexpr const char* kOwnerName = "owner";
 // While it exists, the owner of a lone file counts only as long as the staged file exists.
 constexpr const char* kCommittingName = "committing";
 constexpr const char* kDownloadName = "download";
+constexpr std::string_view kMountMarkerPrefix = "mount-";
 // In the order in which they can be deleted.
 constexpr std::array kStateNames = {kOwnerName, kCommittingName, kDownloadName, kChangeLogName,
                                     kIntactName};
@@ -130,6 +131,12 @@ Result<> DeleteStagedContent(const Directory& staging) {
   }
   return DeleteChildren(staging, "",
                         ExcludeList({kIntactName, kChangeLogName, kCommittedName, kDownloadName}));
+}
+
+// Equal for the processes that see each other's locks of `staging`.
+Result<std::string> GetMountMarkerName(const Directory& staging) {
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(staging.Get(), staging.GetDisplayPath()));
+  return fmt::format("{}{}-{}", kMountMarkerPrefix, GetBootId(), status.st_dev);
 }
 
 // As far as the two statuses tell.
@@ -316,6 +323,11 @@ Result<> StagingDirectory::SetOwner(std::string_view transfer_id) const {
   return WriteFileRange(file, 0, AsBytes(transfer_id), directory_.GetDisplayPath(kOwnerName));
 }
 
+Result<> StagingDirectory::BindOwnerToLock() const {
+  ASSIGN_OR_RETURN(const std::string name, GetMountMarkerName(directory_));
+  return directory_.OpenFile(name, O_WRONLY | O_CREAT).map([](const Descriptor&) {});
+}
+
 Result<> StagingDirectory::CreateDownloadMarker() const {
   return directory_.OpenFile(kDownloadName, O_WRONLY | O_CREAT).map([](const Descriptor&) {});
 }
@@ -432,8 +444,18 @@ Result<> RevokeStagingOwner(const Directory& base, const std::string& staging_pa
   if (!has_owner) {
     return {};
   }
+  // These go first, so that none can apply to a later owner.
+  static_cast<void>(VisitChildren(*staging, [&](const TreeEntry& child) {
+    if (child.path.starts_with(kMountMarkerPrefix)) {
+      unlinkat(staging->Get(), child.path.c_str(), 0);
+    }
+    return Result<>();
+  }));
   if (unlinkat(staging->Get(), kOwnerName, 0) != 0 && errno != ENOENT) {
-    return MakeFileError("cancel the interrupted upload in", staging->GetDisplayPath());
+    const Result<> error =
+        MakeFileError("cancel the interrupted upload in", staging->GetDisplayPath());
+    ASSIGN_OR_RETURN(const std::string marker_name, GetMountMarkerName(*staging));
+    return HasMarker(*staging, marker_name).value_or(false) ? Result<>() : error;
   }
   return staging->Sync();
 }

@@ -70,6 +70,9 @@ class StagingDirectory {
 
   // Revokes any other owner. An empty `transfer_id` leaves none.
   Result<> SetOwner(std::string_view transfer_id) const;
+  // Tells the other users of this mount that the ownership ends with the lock, as a download's
+  // does.
+  Result<> BindOwnerToLock() const;
   // A weaker ownership. RevokeStagingOwner() deletes this marker if it may, so that of a killed
   // download blocks no other user.
   Result<> CreateDownloadMarker() const;

@@ -23,6 +23,7 @@ constexpr uint8_t kFileVersion = 1;
 constexpr size_t kMaxContentSize = size_t{8} << 20;
 constexpr const char* kRootPath = "/";
 constexpr const char* kDownloadPrefix = "download ";
+constexpr const char* kTranslatedPrefix = "translated ";
 constexpr const char* kArrivalPrefix = "arrival ";
 constexpr const char* kGenerationKey = "generation";
 
@@ -142,6 +143,14 @@ Instant UploadHistory::GetLatestUploadTime(const PathSet& paths) const {
 
 Instant UploadHistory::GetLatestDownloadTime(const PathSet& paths) const {
   return GetLatestTime(kDownloadPrefix, paths);
+}
+
+void UploadHistory::AddTranslatedRecord(const std::string& path, Instant start_time) {
+  AddRecord(kTranslatedPrefix + path, start_time);
+}
+
+Instant UploadHistory::GetLatestTranslatedTime(const PathSet& paths) const {
+  return GetLatestTime(kTranslatedPrefix, paths);
 }
 
 Instant UploadHistory::GetUnknownTime() const { return start_times_.at(kRootPath); }

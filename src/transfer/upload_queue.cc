@@ -109,11 +109,13 @@ bool UploadQueue::Attempt::HasEarlierDownload() const {
   return upload_->ticket && upload_->ticket->HasPredecessor();
 }
 
-bool UploadQueue::Attempt::HasLaterDownload(bool includes_unknown) const {
+bool UploadQueue::Attempt::MayHaveMissedDownload(bool may_miss_any_download) const {
   const std::lock_guard lock(queue_.mutex_);
-  const Instant time = queue_.history_.GetLatestDownloadTime(upload_->destination);
-  return time > upload_->start_time &&
-         (includes_unknown || time > queue_.history_.GetUnknownTime());
+  const UploadHistory& history = queue_.history_;
+  return may_miss_any_download
+             ? history.GetLatestDownloadTime(upload_->destination) > upload_->start_time
+             : history.GetLatestTranslatedTime(upload_->destination) >
+                   std::max(upload_->start_time, history.GetUnknownTime());
 }
 
 Instant UploadQueue::Attempt::GetOrderTime() const {
@@ -313,6 +315,9 @@ Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
   };
   if (download.is_translated && std::ranges::any_of(uploads_, is_writing)) {
     return MakeError(ErrorCode::kOverloaded, "another transfer is writing a tree around it");
+  }
+  if (download.is_translated) {
+    history_.AddTranslatedRecord(download.path, download.start_time);
   }
   history_.AddDownloadRecord(download.path, download.start_time);
   RETURN_IF_ERROR(history_.EnsureFileIsNotStale());

@@ -65,9 +65,9 @@ class UploadQueue {
     bool IsSuperseded() const;
     // True while an earlier download has yet to lock its destination. Call it after HasTurn().
     bool HasEarlierDownload() const;
-    // True if a later download has begun to write an overlapping path. With `includes_unknown`,
-    // also if the history cannot tell.
-    bool HasLaterDownload(bool includes_unknown) const;
+    // True if a later download in another mount namespace has begun to write an overlapping path.
+    // With `may_miss_any_download`, true unless the history rules out every later download.
+    bool MayHaveMissedDownload(bool may_miss_any_download) const;
     // Call it before telling the client to wait.
     void SavePosition();
     // Call it if this upload has resumed as the owner of its destination. No later transfer has

@@ -242,3 +242,11 @@ def test_symlink_arrives_where_its_time_cannot_be_set(office, share, view):
                "--inject=utimensat:error=ENOENT"]
     Transfer("get", office, share, view, wrapper).run("game", "copy")
     assert os.readlink(share / "copy/link") == "asset"
+
+
+def test_killed_get_blocks_no_other_user_of_its_mount(office, share, view):
+    with Transfer("get", office, share, view).start_paused(12_000_000,
+                                                           paths=["build/asset", "game/"]):
+        [staging] = (view / "game").glob(STAGING_PATTERN)
+    os.chown(staging, 1500, 1500)
+    Transfer("get", office, share, view, WITHOUT_CAPABILITIES).run("build", "game")

@@ -193,3 +193,15 @@ def test_get_without_a_ticket_file_does_not_undo_a_later_one(office, share, tmp_
         exit_code, stderr = resume_command(process)
     check_promise((directory / "file").read_text() == "third", "the earlier get won")
     assert exit_code == 1 and "a later transfer has written" in stderr
+
+
+def test_put_resumes_after_a_get_that_excludes_its_tree(office, home, share, tmp_path):
+    upload = Transfer("put", home, share, prepare_sources(office, tmp_path))
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    write_texts(share, {"build/note": "note"})
+    with upload.start_paused(1_000_000, "--quiet", paths=["game", "project/game"]) as command:
+        upload.wait_for_partial_file()
+        Transfer("get", office, share, share).run("build", "project", options=["--exclude=/game"])
+        command.disconnect()
+        command.finish()
+    assert describe_tree(share / "project/game") == describe_tree(upload.source)
