@@ -25,6 +25,8 @@ constexpr Duration kMinOverloadHoldDown = 50ms;
 // Each attempt at a UDP server that is down loses datagrams.
 constexpr Duration kMinDatagramHoldDown = 10s;
 constexpr int kMaxHoldDownFactor = 32;
+// Exceeds the 5 s for which an office tries to connect to its server.
+constexpr Duration kMaxTrialTime = 6s;
 constexpr size_t kMaxHoldDownCount = 4096;
 // For this long after a stream opened, a new record outdates an office's `unknown_service`.
 constexpr Duration kMaxRelistingTime = 2s;
@@ -128,7 +130,11 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
   if (!is_usable && !is_waiting) {
     return MakeError(ErrorCode::kUnreachable, "no other office serves \"{}\"", service);
   }
-  return is_usable ? std::optional(best.office) : std::nullopt;
+  if (!is_usable) {
+    return std::nullopt;
+  }
+  StartTrial(best.office, service);
+  return best.office;
 }
 
 void OfficeSelector::AvoidRefusingOffices(const DispatchRequest& request,
@@ -284,7 +290,8 @@ void OfficeSelector::HandleFailure(NodeId peer, const std::string& service, Erro
     }
   } else if (code == ErrorCode::kPeerRestarted) {
     health_.SetState(peer, ServingState::kStopping);
-  } else if (context_.IsOffice(peer) && FindHoldDown(peer, service) == nullptr) {
+  } else if (const HoldDown* hold_down = FindHoldDown(peer, service);
+             context_.IsOffice(peer) && (hold_down == nullptr || hold_down->is_trial)) {
     StartHoldDown(peer, service, code,
                   code == ErrorCode::kOverloaded ? kMinOverloadHoldDown : kMinHoldDown);
   }
@@ -296,6 +303,15 @@ void OfficeSelector::HandleDatagramReset(NodeId peer, const std::string& service
     StartHoldDown(peer, service, ErrorCode::kConnectionRefused, kMinDatagramHoldDown);
   }
   hold_downs_.at({peer, service}).reset_time = context_.GetNow();
+}
+
+void OfficeSelector::StartTrial(NodeId office, const std::string& service) {
+  if (const auto entry = hold_downs_.find({office, service});
+      entry != hold_downs_.end() && entry->second.code == ErrorCode::kUnreachable &&
+      FindHoldDown(office, service) == nullptr) {
+    entry->second.expiry = context_.GetNow() + kMaxTrialTime;
+    entry->second.is_trial = true;
+  }
 }
 
 void OfficeSelector::StartHoldDown(NodeId office, const std::string& service, ErrorCode code,

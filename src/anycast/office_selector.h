@@ -80,6 +80,8 @@ class OfficeSelector final : public DestinationPolicy {
     ErrorCode code{};
     // The latest reset of a stream of datagrams, if one began this hold-down.
     std::optional<Instant> reset_time;
+    // StartTrial() has extended `expiry`.
+    bool is_trial = false;
   };
 
   Result<std::optional<NodeId>> SelectOffice(const DispatchRequest& request,
@@ -92,6 +94,9 @@ class OfficeSelector final : public DestinationPolicy {
   // Best first.
   std::vector<Candidate> ListCandidates(const DispatchRequest& request, const std::string& service);
   Candidate CreateCandidate(NodeId office, const std::string& service);
+  // An office takes seconds to find its server unreachable. So the first stream after such a
+  // hold-down extends it for the others, until that stream is accepted or refused.
+  void StartTrial(NodeId office, const std::string& service);
   void StartHoldDown(NodeId office, const std::string& service, ErrorCode code, Duration minimum);
   // Returns null if there is none or it has expired.
   const HoldDown* FindHoldDown(NodeId office, const std::string& service) const;

@@ -112,6 +112,39 @@ TEST(AnycastRecoveryTest, StreamsPassFourFullOffices) {
   }
 }
 
+TEST(AnycastRecoveryTest, OneStreamAtATimeTriesAnOfficeWhoseServerWasUnreachable) {
+  struct Listener final : StreamListener {
+    void HandleIncomingStream(const IncomingStream& stream) override {
+      streams.push_back(stream.handle);
+    }
+    std::vector<StreamHandle> streams;
+  } listener;
+  FaultHarness harness(MakeScenario());
+  const auto get_host = [&](NodeIndex node) -> StreamHost& {
+    return harness.GetSimulator().WakeNode(node)->GetStreams();
+  };
+  // Returns how many of them reach kNear.
+  const auto open_streams = [&](int count) {
+    listener.streams.clear();
+    for (int index = 0; index < count; ++index) {
+      EXPECT_TRUE(get_host(kHome).Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}));
+      harness.GetSimulator().RunFor(200ms);
+    }
+    return listener.streams.size();
+  };
+  get_host(kNear).StopListening(ScriptedApplication::kService);
+  ASSERT_TRUE(get_host(kNear).Listen(ScriptedApplication::kService, listener));
+  ASSERT_EQ(open_streams(1), 1);
+  for (int trial = 0; trial < 2; ++trial) {
+    get_host(kNear).Refuse(listener.streams.front(), {ErrorCode::kUnreachable});
+    harness.GetSimulator().RunFor(200ms);
+    ASSERT_EQ(open_streams(20), 1);
+  }
+  get_host(kNear).Accept(listener.streams.front(), {});
+  harness.GetSimulator().RunFor(200ms);
+  EXPECT_EQ(open_streams(5), 5);
+}
+
 // Accepts each stream, as the daemon does for a UDP service, and resets it if its server is down.
 struct DatagramListener final : StreamListener {
   void HandleIncomingStream(const IncomingStream& stream) override {
