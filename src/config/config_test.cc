@@ -130,6 +130,27 @@ TEST(ConfigTest, RejectsAKeyThatWouldOverflowTheStack) {
   }
 }
 
+TEST(ConfigTest, LimitsTheDotsOfNestedKeysButNotThoseOfStringsAndComments) {
+  std::string key = "a";
+  while (key.size() < 4000) {
+    key += ".a";
+  }
+  std::string nested = "1";
+  for (int depth = 0; depth < 100; ++depth) {
+    nested = fmt::format("[\n{{{} = {}}}]", key, nested);
+  }
+  for (const char* value : {R"("\"{}")", R"('{}\')", R"("""a"{}"""")", "'s' # it's {}"}) {
+    const std::string text =
+        "state_dir = " + fmt::format(fmt::runtime(value), std::string(9000, '.'));
+    EXPECT_TRUE(ParseConfig(text, "node.toml")) << value;
+    EXPECT_NE(ParseConfig(fmt::format("{}\nx = {}", text, nested), "node.toml")
+                  .error()
+                  .message.find("8192 dots"),
+              std::string::npos)
+        << value;
+  }
+}
+
 TEST(ConfigTest, MasksControlCharactersOfATuningKey) {
   EXPECT_EQ(ParseConfig("state_dir = 's'\ntuning.\"a\\nb\" = 1", "node.toml").error().message,
             R"(node.toml:2: tuning: unknown tuning field "a?b")");

@@ -10,7 +10,7 @@ namespace vantage {
 namespace {
 
 // toml++ recurses for each part of a dotted key, and would overflow the stack.
-constexpr int kMaxDotsPerLine = 4096;
+constexpr size_t kMaxUnquotedDotCount = 8192;
 
 bool HasUtf16Mark(std::string_view text) {
   return text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff");
@@ -24,6 +24,22 @@ std::string_view GetLine(std::string_view text, size_t line_number) {
     }
   }
   return {};
+}
+
+// Returns the offset after the string, comment or other character that starts at `offset`.
+size_t SkipToken(std::string_view text, size_t offset) {
+  const char first = text[offset];
+  if (first != '"' && first != '\'') {
+    return first == '#' ? text.find('\n', offset) : offset + 1;
+  }
+  const bool is_multiline = text.substr(offset).starts_with(std::string(3, first));
+  const std::string_view delimiter = text.substr(offset, is_multiline ? 3 : 1);
+  offset += delimiter.size();
+  while (offset < text.size() && !text.substr(offset).starts_with(delimiter)) {
+    offset += first == '"' && text[offset] == '\\' ? 2 : 1;
+  }
+  // The content of a multiline string may end with quotes.
+  return is_multiline ? text.find_first_not_of(first, offset) : offset + 1;
 }
 
 }  // namespace
@@ -41,13 +57,15 @@ std::string NarrowUtf16(std::string_view text) {
 }
 
 toml::table ParseToml(std::string_view text, const std::filesystem::path& path) {
-  toml::source_position position{.line = 1, .column = 1};
-  for (const auto line : std::views::split(text, '\n')) {
-    if (std::ranges::count(line, '.') > kMaxDotsPerLine) {
-      throw toml::parse_error(fmt::format("the line has over {} dots", kMaxDotsPerLine).c_str(),
-                              position);
+  size_t dot_count = 0;
+  for (size_t offset = 0; offset < text.size(); offset = SkipToken(text, offset)) {
+    if (text[offset] == '.' && ++dot_count > kMaxUnquotedDotCount) {
+      const toml::source_index line = 1 + std::ranges::count(text.substr(0, offset), '\n');
+      throw toml::parse_error(fmt::format("the file has over {} dots outside strings and comments",
+                                          kMaxUnquotedDotCount)
+                                  .c_str(),
+                              toml::source_position{.line = line, .column = 1});
     }
-    ++position.line;
   }
   return toml::parse(text, path.string());
 }
