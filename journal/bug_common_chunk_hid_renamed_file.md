@@ -9,6 +9,7 @@
 **Fix.** It continues while most of that segment is missing. For a new name, files of exactly its size are searched while any chunk of
 any segment is. The same case now transfers no data.
 
-**Cost.** More of the destination's files may be hashed, each at most once more.
+**Cost.** Up to 32 more files are hashed for a new one. Without that bound, the independent, model-run review measured 1.6 GB of
+reads for one new frame among 400 of its size.
 
 **Test.** `test_renamed_files_with_a_common_header_are_not_sent`.

@@ -11,7 +11,8 @@ tree, which then deletes the file.
 for a running put, and fails the earlier puts that are interrupted or delayed.
 
 At first every later get failed a resumed put. The independent, model-run review showed that for a get which excluded the put's tree
-(`test_put_resumes_after_a_get_that_excludes_its_tree`), so translated gets now have their own records.
+(`test_put_resumes_after_a_get_that_excludes_its_tree`), so translated gets now have their own records. Such a get also
+kept its lock while it waited, and so passed a waiting put (`test_get_in_a_container_waits_for_an_earlier_waiting_put`). It now releases it.
 
 **Still open,** each with an expected failure.
 

@@ -29,6 +29,7 @@ void ChunkIndex::SelectBasis(const std::string& path) {
   basis_path_ = path;
   basis_.reset();
   alignment_.reset();
+  remaining_candidate_count_ = kSearchFactor;
   if (Result<ChunkReader> reader = ChunkReader::Open(destination_.GetDirectory(), path, &cache_)) {
     basis_ = std::move(*reader);
     basis_->RequireFreshHashes(destination_.GetOptions().command_id);
@@ -150,6 +151,11 @@ void ChunkIndex::IndexFilesOfSimilarSize(const Segment& segment, uint64_t offset
   // Unrelated files can share some chunks, such as headers and padding.
   const auto is_mostly_missing = [&] { return GetMissingSize(segment) > segment.GetSize() / 2; };
   while (basis_ ? is_mostly_missing() : GetMissingSize(segment) != 0) {
+    const bool has_match = offset != 0 || GetMissingSize(segment) != segment.GetSize();
+    if (has_match && remaining_candidate_count_ == 0) {
+      return;
+    }
+    remaining_candidate_count_ -= has_match ? 1 : 0;
     if (!std::exchange(has_listed_files_, true)) {
       ListFiles();
     }

@@ -53,6 +53,8 @@ class ChunkIndex {
   const Destination& destination_;
   TransferCache& cache_;
   Database database_;
+  // Limits the current file's search after its first segment, or once a chunk has been found.
+  uint64_t remaining_candidate_count_ = 0;
   bool has_listed_files_ = false;
   std::string basis_path_;
   std::optional<ChunkReader> basis_;

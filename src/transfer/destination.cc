@@ -282,14 +282,26 @@ Result<> Destination::AcquireLock(bool takes_ownership) {
   was_empty_ = !has_partial_data && !has_old_data;
   RETURN_IF_ERROR(has_overlap ? VisitOverlappingStaging(*this, target_path_, RevokeStagingOwner)
                               : Result<>());
-  const auto set_owner = [this] { return staging_->SetOwner(owner_id_); };
-  RETURN_IF_ERROR(set_owner().or_else([&](const Error& error) {
-    return IsDiskFull(error) ? staging_->TrimStagedFiles().and_then(set_owner)
-                             : tl::unexpected(error);
-  }));
-  static_cast<void>(owner_id_ != options_.upload_id ? staging_->BindOwnerToLock() : Result<>());
-  has_download_marker_ = owner_id_.empty() && staging_->CreateDownloadMarker();
+  RETURN_IF_ERROR(TakeOwnership());
   return IsTree() && was_empty_ ? staging_->MarkIncomplete() : Result<>();
+}
+
+Result<> Destination::TakeOwnership() {
+  Result<> status = staging_->SetOwner(owner_id_);
+  const bool is_download = options_.upload_id.empty();
+  if (!status && IsDiskFull(status.error())) {
+    // A download must be able to free the disk, and its marker needs no data block.
+    if (is_download) {
+      owner_id_.clear();
+    }
+    RETURN_IF_ERROR(is_download ? Result<>() : staging_->TrimStagedFiles());
+    status = staging_->SetOwner(owner_id_);
+  }
+  if (status && is_download) {
+    static_cast<void>(owner_id_.empty() ? Result<>() : staging_->BindOwnerToLock());
+    has_download_marker_ = owner_id_.empty() && staging_->CreateDownloadMarker();
+  }
+  return status;
 }
 
 bool Destination::MayMissRevocation() const {

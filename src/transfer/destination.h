@@ -86,6 +86,7 @@ class Destination {
 
  private:
   Result<> AcquireLock(bool takes_ownership);
+  Result<> TakeOwnership();
   Result<> CheckOwnership() const;
 
   const DestinationOptions& options_;
@@ -95,7 +96,7 @@ class Destination {
   const bool requires_file_syncs_;
   // The ID in the staging directory. A download has one only on a remote file system, where other
   // machines cannot see its lock.
-  const std::string owner_id_;
+  std::string owner_id_;
   ExcludeList excludes_;
   bool was_empty_ = false;
   bool has_download_marker_ = false;

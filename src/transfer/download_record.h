@@ -12,6 +12,8 @@ namespace vantage::transfer {
 // What a download tells its own daemon after locking its destination and before writing there.
 struct DownloadRecord {
   static constexpr const char* kCommandName = "record_download";
+  // Ends the daemon's refusal if the download must release its lock for an earlier upload.
+  static constexpr std::string_view kWaitMessage = "another transfer is writing there first";
   // As `start_time`, it records nothing, and only checks that the daemon could record `path`.
   static constexpr Instant kProbeTime{};
 

@@ -524,6 +524,11 @@ Result<> PruneEnclosingLog(const Directory& tree, const Directory& subdirectory,
   constexpr int kMaxAttemptCount = 5s / kRetryDelay;
   ASSIGN_OR_RETURN(const Directory staging,
                    tree.OpenDirectory(StagingDirectory::GetDirectoryName("")));
+  // Its owner could not read a log that root has replaced.
+  ASSIGN_OR_RETURN(const struct stat status, InspectFile(staging.Get(), staging.GetDisplayPath()));
+  if (status.st_uid != geteuid()) {
+    return {};
+  }
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     if (LockStaging(staging, LOCK_EX, tree.GetDisplayPath())) {
       return PruneSubdirectoryChanges(tree, staging, subdirectory, is_replaced);

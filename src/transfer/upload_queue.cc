@@ -310,11 +310,13 @@ Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
                      "command in {}; check the destination before repeating it",
                      ticket_path_.string());
   }
-  const auto is_writing = [&](const std::shared_ptr<Upload>& upload) {
-    return upload->is_running && upload->destination.Overlaps(destination);
+  const auto is_predecessor = [&](const std::shared_ptr<Upload>& upload) {
+    return (upload->is_running ||
+            (upload->attempt_count != 0 && upload->start_time < download.start_time)) &&
+           upload->destination.Overlaps(destination);
   };
-  if (download.is_translated && std::ranges::any_of(uploads_, is_writing)) {
-    return MakeError(ErrorCode::kOverloaded, "another transfer is writing a tree around it");
+  if (download.is_translated && std::ranges::any_of(uploads_, is_predecessor)) {
+    return MakeError(ErrorCode::kOverloaded, "{}", DownloadRecord::kWaitMessage);
   }
   if (download.is_translated) {
     history_.AddTranslatedRecord(download.path, download.start_time);

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 from cluster import TIMEOUT, wait_until
-from disks import create_ext4_disk, mount_after_power_loss, mount_directory, requires_loop_devices
+from disks import (create_ext4_disk, fill_disk, mount_after_power_loss, mount_directory,
+                   requires_loop_devices)
 from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, STAGING_PATTERN, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer,
                     add_share, crash_before_receipt, describe_tree, overwrite_bytes,
@@ -250,3 +251,12 @@ def test_killed_get_blocks_no_other_user_of_its_mount(office, share, view):
         [staging] = (view / "game").glob(STAGING_PATTERN)
     os.chown(staging, 1500, 1500)
     Transfer("get", office, share, view, WITHOUT_CAPABILITIES).run("build", "game")
+
+
+def test_get_frees_a_full_disk_through_bindfs(home, share, tmp_path):
+    (share / "game").mkdir()
+    with mount_directory(["mount", "-ttmpfs", "-osize=1m", "none"], tmp_path / "disk") as disk, \
+            mount_directory(["bindfs", disk], tmp_path / "view") as view:
+        fill_disk(write_texts(disk, {"game/extra": ""}) / "game/extra")
+        Transfer("get", home, share, view).run(options=["--delete"])
+        assert not (disk / "game/extra").exists()

@@ -160,3 +160,13 @@ def test_transfer_to_a_subdirectory_of_a_marked_tree_repairs_only_it(home, share
     assert download.run("game/bin")["file_count"] == 1
     for path in ("game", "game/bin2"):
         assert "is incomplete" in download.run_failing(path)
+
+
+@requires_root
+def test_transfer_to_a_subdirectory_keeps_another_users_change_log(transfer):
+    staging = write_texts(transfer.destination / TREE_STAGING_NAME, {"changes": "bin/tool\0"})
+    for path in (staging, staging / "changes"):
+        os.chown(path, 1500, 1500)
+    write_texts(transfer.source, {"tool": "new"})
+    transfer.run("game", "game/bin")
+    assert (staging / "changes").stat().st_uid == 1500

@@ -205,3 +205,17 @@ def test_put_resumes_after_a_get_that_excludes_its_tree(office, home, share, tmp
         command.disconnect()
         command.finish()
     assert describe_tree(share / "project/game") == describe_tree(upload.source)
+
+
+@requires_loop_devices
+def test_get_in_a_container_waits_for_an_earlier_waiting_put(create_container_transfer, home, share,
+                                                             tmp_path):
+    upload = Transfer("put", home, share, tmp_path / "local")
+    with upload.start_paused(1_000_000, "--quiet") as command, \
+            upload.start_waiting("second/file", "game/data/asset"), \
+            create_container_transfer("get").start_paused(0, paths=["note", "asset"]) as download:
+        download.remove_limit()
+        assert any("another transfer is writing" in line for line in download.process.stderr)
+        command.finish()
+        download.finish()
+    assert (share / "game/data/asset").read_text() == "later"
