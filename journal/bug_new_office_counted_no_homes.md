@@ -10,7 +10,12 @@ count of 0, also after `force-ready`.
 
 **Cost.** Such an office needs `--revoke-homes` even for an office that has never run.
 
-**Limit.** Further offices that catch up from a forced one trust it, as `force-ready` declares. Once they are half of all offices, their count is
-taken as complete.
+The independent, model-run review of membership found that the first version missed an office whose certificate from the CA had expired. It also
+refused for good after one of two offices was replaced, so a new office now vouches once it has merged a voter's ledger
+(`test_dead_office_is_revoked_after_its_replacement_has_caught_up`). And it kept a forced office from reserving the replaced name.
+
+**Still open.** Further offices that catch up from a forced one trust it, as `force-ready` declares. Once they are half of all offices, their count is
+taken as complete. Passing the list on needs a protocol extension, which was not attempted.
+`test_office_that_caught_up_from_a_forced_one_does_not_know_the_number_of_homes` is expected to fail.
 
 **Test.** `test_office_that_never_met_a_signer_does_not_know_its_number_of_homes`.

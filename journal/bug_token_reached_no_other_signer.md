@@ -7,6 +7,9 @@
 **Fix.** Once the machine accepts any office, such an office refers it to up to three linked signers. Reordering the token's addresses
 would miss a signer that was added later.
 
+The independent, model-run review of membership found that a referral to a private address replaced a working one. The machine now keeps each
+office's referral, and the signers' other addresses fill a referral's free entries. Only that review's script covers these two changes.
+
 **Cost.** None. `vantage join` of 0.2.0 follows no referral.
 
 **Test.** `test_office_without_a_key_refers_a_join_to_a_later_signer`.

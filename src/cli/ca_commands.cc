@@ -54,18 +54,26 @@ Result<IssueOptions> BuildIssueOptions(const CaOptions& options) {
   });
 }
 
-// After the first failed call, the result returns false without one.
-std::function<bool(const Revocation&)> CreatePublicationCheck(const Config& config) {
-  return
-      [socket_path = config.socket_path, has_failed = false](const Revocation& revocation) mutable {
-        if (has_failed) {
-          return false;
-        }
-        const Result<boost::json::object> report = CallDaemon(
-            socket_path, "check_revocation", {{"revocation", EncodeHex(revocation.Encode())}});
-        has_failed = !report;
-        return report && report->at("unpublished") == true;
-      };
+// After the first failed call, the result warns, and returns false without further calls.
+std::function<bool(const Revocation&)> CreatePublicationCheck(const Result<Config>& config) {
+  return [config, has_failed = false](const Revocation& revocation) mutable {
+    if (has_failed) {
+      return false;
+    }
+    const Result<boost::json::object> report = config.and_then([&](const Config& value) {
+      return CallDaemon(value.socket_path, "check_revocation",
+                        {{"revocation", EncodeHex(revocation.Encode())}});
+    });
+    if (!report) {
+      has_failed = true;
+      fmt::print(
+          stderr,
+          "vantage: warning: cannot check which revocations of an earlier release were published: "
+          "{}. The new office will distribute all of them, including those from --out\n",
+          report.error().message);
+    }
+    return report && report->at("unpublished") == true;
+  };
 }
 
 // An earlier `ca issue` into `state_directory` wrote what the CA knew then. The state of an office
@@ -73,7 +81,7 @@ std::function<bool(const Revocation&)> CreatePublicationCheck(const Config& conf
 Result<> RemoveUnusedOfficeState(const std::filesystem::path& state_directory) {
   FileStateStore state_store(state_directory);
   Result<> result;
-  if (CheckIdentityAbsent(state_directory) && !state_store.IsAssigned()) {
+  if (!state_store.IsAssigned()) {
     for (const std::string_view name : ListUnusedOfficeValues(state_store)) {
       result = result.and_then([&] { return state_store.RemoveValue(name); });
     }
@@ -83,14 +91,18 @@ Result<> RemoveUnusedOfficeState(const std::filesystem::path& state_directory) {
 
 // An office starts with the CA's revocations and names, so that it can later tell a new disk from
 // one that has lost them.
-Result<IssuedOffice> IssueOffice(const CaOptions& options, const IssueOptions& issue_options) {
+Result<IssuedOffice> IssueOffice(const CaOptions& options, IssueOptions issue_options) {
   SystemRandom random;
-  return RemoveUnusedOfficeState(options.state_directory)
-      .and_then([&] {
-        // Invitations and renewals need one signing office; each further one is a further risk.
-        return IssueOfficeIdentity(options.directory, issue_options, !options.without_intermediate,
-                                   options.state_directory, ReadWallClock(), random);
-      })
+  // This runs after every other check, so a refused command removes nothing.
+  issue_options.check_name = [&, check_name = issue_options.check_name](
+                                 const Certificate& certificate, WallTime time) {
+    return check_name(certificate, time).and_then([&] {
+      return RemoveUnusedOfficeState(options.state_directory);
+    });
+  };
+  // Invitations and renewals need one signing office; each further one is a further risk.
+  return IssueOfficeIdentity(options.directory, issue_options, !options.without_intermediate,
+                             options.state_directory, ReadWallClock(), random)
       .and_then([&](const IssuedOffice& office) {
         FileStateStore state_store(options.state_directory,
                                    FileStateStore::CopyDetection::kDisabled);
@@ -137,7 +149,7 @@ Result<> RunIssue(const CaOptions& options, const std::string& config_path) {
           return config ? CheckNameInMesh(config->socket_path, certificate, time) : Result<>();
         };
         if (issue_options.role == Role::kOffice) {
-          issue_options.is_unpublished = config ? CreatePublicationCheck(*config) : nullptr;
+          issue_options.is_unpublished = CreatePublicationCheck(config);
           return IssueOffice(options, issue_options).map([&](const IssuedOffice& office) {
             is_first_office = office.is_first && !office.is_ca_copy;
             return office.identity;

@@ -307,13 +307,18 @@ std::vector<SocketAddress> EnrolmentService::ListSignerAddresses() const {
 std::vector<SocketAddress> EnrolmentService::ListFallbackAddresses(NodeId token_office) const {
   const Replica& replica = daemon_.node.GetRouter().GetDirectory().GetReplica();
   std::vector<SocketAddress> addresses;
+  // A link's address can be a private one.
+  std::vector<SocketAddress> other_addresses;
   for (const NodeId office : replica.GetOffices()) {
     const std::optional<LinkMetrics> link = daemon_.node.GetRouter().GetContext().FindLink(office);
-    if (link && office != token_office && replica.IsSigner(office) &&
-        addresses.size() < CertificateReply::kMaxReferralCount) {
+    if (link && office != token_office && replica.IsSigner(office)) {
       addresses.push_back(link->address.remote);
+      std::ranges::remove_copy(daemon_.node.GetMembers().FindRecord(office)->addresses,
+                               std::back_inserter(other_addresses), link->address.remote);
     }
   }
+  addresses.insert(addresses.end(), other_addresses.begin(), other_addresses.end());
+  addresses.resize(std::min(addresses.size(), CertificateReply::kMaxReferralCount));
   return addresses;
 }
 

@@ -119,17 +119,20 @@ Result<json::object> CheckRevocation(const DaemonView& daemon, const json::objec
   const MemberStore& members = daemon.node.GetMembers();
   Directory& directory = daemon.node.GetRouter().GetDirectory();
   const CatchUpMonitor& catch_up = directory.GetCatchUpMonitor();
+  if (!catch_up.IsReady() || !catch_up.GetLease().IsFromOffice() ||
+      !directory.CheckOwnMembership()) {
+    return MakeError(
+        ErrorCode::kUnreachable,
+        "this node is not a ready member, or \"vantage force-ready\" has run since its start");
+  }
   return DecodeHexField(request, "revocation")
       .and_then([&](const Bytes& encoded) {
         return Revocation::Verify(encoded, members.GetCaKey(), members.GetCache());
       })
       .map([&](const Revocation& revocation) {
-        const WallTime time = revocation.issued_until;
+        // In the CA directory, it may have replaced a published revocation of its name.
         return json::object{
-            {"unpublished",
-             catch_up.IsReady() && catch_up.GetLease().IsFromOffice() &&
-                 directory.CheckOwnMembership() &&
-                 members.GetRevocations().GetNextIssueTime(revocation.name, time) == time}};
+            {"unpublished", !members.GetRevocations().HasRevokedName(revocation.name)}};
       });
 }
 

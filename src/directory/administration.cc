@@ -188,8 +188,11 @@ NameResponse Administration::Respond(const NameRequest& request) {
   if (const MemberRecordPtr record = context_.members.FindRecord(request.name)) {
     certificates.push_back(record->GetCertificate());
   }
-  NameResponse response{.has_intact_ledger =
-                            directory_.GetCatchUpMonitor().KnowsHomesOf(GetNodeId(request.name))};
+  // A request with a certificate needs no count of homes.
+  NameResponse response{.has_intact_ledger = request.certificate.empty()
+                                                 ? directory_.GetCatchUpMonitor().KnowsHomesOf(
+                                                       GetNodeId(request.name))
+                                                 : ledger.IsIntact()};
   for (const Certificate& certificate : certificates) {
     response.has_unrevoked_certificate |= !revocations.IsRevoked(certificate);
     response.latest_issued_at = std::max(response.latest_issued_at, certificate.issued_at);
@@ -312,10 +315,10 @@ void Administration::FinishNameQuery(NameJob& job) const {
                           !context_.members.GetRevocations().IsRetired(
                               FormerSigner{GetNodeId(name), office->second.issued_at});
     report.is_home_count_complete &= !may_sign || job.intact_offices.contains(name);
-  } else if (!report.has_answer) {
-    // A new office cannot tell whether one that its CA issued has run.
-    report.is_office =
-        directory_.GetCatchUpMonitor().ListRevocationSources().contains(GetNodeId(name));
+  } else if (directory_.GetCatchUpMonitor().ListRevocationSources().contains(GetNodeId(name))) {
+    // This office knows that one only from the CA, so it may have run or renewed.
+    report.is_office = true;
+    report.is_home_count_complete = false;
   }
   std::exchange(job.callback, {})(report);
 }

@@ -37,13 +37,18 @@ CatchUpMonitor::CatchUpMonitor(const ControlContext& context, Replica& replica,
       update_timer_(context.runtime, [this] { UpdateState(); }),
       save_retry_timer_(context.runtime, [this] { SaveOfficeState(); }) {}
 
+CatchUpMonitor::~CatchUpMonitor() {
+  if (save_retry_timer_.IsArmed()) {
+    SaveOfficeState();
+  }
+}
+
 void CatchUpMonitor::Start(std::function<void()> startup_callback) {
   startup_callback_ = std::move(startup_callback);
   state_store_.Load(OfficeState::kStateName, [this](ByteView saved) {
     return OfficeState::Decode(saved).map(
         [this](const OfficeState& state) { office_state_ = state; });
   });
-  uncompared_offices_.Load();
   if (office_state_.peers == Peers::kIssued) {
     offline_revocations_.Load(state_store_);
     needs_offline_revocations_ = offline_revocations_.HasUnresolved();
@@ -98,8 +103,17 @@ bool CatchUpMonitor::NeedsLedgerComparison(NodeId office) const {
          (comparison == ledger_comparisons_.end() || comparison->second != DiskState::kIntact);
 }
 
+// An office that cannot vote yet may still have merged the ledger of one that does.
+bool CatchUpMonitor::KnowsJoinedHomes() const {
+  return HasEstablishedLedger(GetHealth()) ||
+         std::ranges::any_of(ledger_comparisons_, [](const auto& comparison) {
+           return comparison.second == DiskState::kIntact;
+         });
+}
+
 bool CatchUpMonitor::KnowsHomesOf(NodeId office) const {
-  return HasEstablishedLedger(GetHealth()) && !uncompared_offices_.ContainsOffice(office);
+  return replica_.GetLedger().IsIntact() && KnowsJoinedHomes() &&
+         !replica_.GetUncomparedOffices().ContainsOffice(office);
 }
 
 // The disk of a new office holds only what the CA knew when it issued that office. A copy of the CA
@@ -191,7 +205,7 @@ void CatchUpMonitor::HandleIdenticalReplica(NodeId peer, const ReplicaHealth& pe
 
 void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health) {
   if (HasEstablishedLedger(peer_health)) {
-    uncompared_offices_.RemoveOffice(peer);
+    replica_.GetUncomparedOffices().RemoveOffice(peer);
   }
   if (NeedsLedgerComparison(peer) && !offline_revocations_.IsUnresolved(peer)) {
     const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kIntact;
@@ -201,10 +215,17 @@ void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& pe
 }
 
 void CatchUpMonitor::ForceReady() {
-  if (context_.is_office && !HasEstablishedLedger(GetHealth())) {
-    OfficeSet offices = ListRevocationSources();
+  if (context_.is_office && !KnowsJoinedHomes()) {
+    std::set<NodeId> offices;
+    for (const auto& [id, certificate] : replica_.ListMeshOffices()) {
+      offices.insert(id);
+    }
+    // These include the expired ones, whose homes can still renew.
+    for (const auto& [key, certificate] : replica_.GetLedger().Get().GetReservedOffices()) {
+      offices.insert(key.first);
+    }
     offices.erase(context_.self);
-    uncompared_offices_.AddOffices(offices);
+    replica_.GetUncomparedOffices().AddOffices(offices);
   }
   // This office cannot tell which of the CA's other offices have run.
   if (IsNew()) {

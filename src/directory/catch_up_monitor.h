@@ -9,7 +9,6 @@
 #include "directory/office_state.h"
 #include "directory/offline_revocations.h"
 #include "directory/replica.h"
-#include "directory/uncompared_offices.h"
 
 namespace vantage {
 
@@ -48,6 +47,8 @@ class CatchUpMonitor {
   // `ready_callback` runs once, when IsReady() becomes true.
   CatchUpMonitor(const ControlContext& context, Replica& replica, StateStore& state_store,
                  std::function<void()> ready_callback);
+  // Records a save of the revocations that has completed since the last check.
+  ~CatchUpMonitor();
 
   // Call after Replica::Load(). `startup_callback` runs once, when IsStarting() becomes false.
   void Start(std::function<void()> startup_callback);
@@ -114,6 +115,7 @@ class CatchUpMonitor {
   OfficeCounts CountOffices(const Comparisons& comparisons, const OfficeSet& offices) const;
   // True if no comparison can show that the revocation of an unresolved office is unpublished.
   bool MayHaveLostOfficeRevocation() const;
+  bool KnowsJoinedHomes() const;
   bool IsNew() const;
   bool IsFirst() const;
   bool IsReplacementFromCopy() const;
@@ -157,7 +159,6 @@ class CatchUpMonitor {
   // While IsReplacementFromCopy(): the ready homes that may know an office that this one does not.
   std::set<NodeId> unverified_homes_;
   Comparisons ledger_comparisons_;
-  UncomparedOffices uncompared_offices_{state_store_};
   bool is_collection_complete_ = false;
   bool is_ready_ = false;
   bool is_ledger_compared_ = false;

@@ -56,6 +56,7 @@ Replica::~Replica() {
 }
 
 void Replica::Load() {
+  uncompared_offices_.Load();
   if (context_.is_office) {
     ledger_.Load();
   }
@@ -155,21 +156,22 @@ uint64_t Replica::GetDigest(DirectoryScope scope) const {
 
 OfficeSet Replica::ListMeshOffices(bool includes_reserved) const {
   OfficeSet offices;
-  const auto add_office = [&](NodeId id, const Certificate& certificate) {
-    if (context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime())) {
+  // Neither the CA nor an office that has not compared its ledger knows of a renewal.
+  const auto add_office = [&](NodeId id, const Certificate& certificate,
+                              bool may_lack_renewal = false) {
+    const bool ignores_expiry = may_lack_renewal && certificate.is_renewable;
+    if (context_.members.CheckCertificate(
+            certificate, ignores_expiry ? WallTime() : context_.runtime.GetWallTime())) {
       offices.try_emplace(id, certificate);
     }
   };
   for (const auto& [key, certificate] : ledger_.Get().GetOfficeCertificates()) {
-    add_office(key.first, certificate);
+    add_office(key.first, certificate,
+               uncompared_offices_.ContainsOffice(key.first) && !context_.IsOffice(key.first));
   }
   if (includes_reserved) {
     for (const auto& [key, certificate] : ledger_.Get().GetReservedOffices()) {
-      add_office(key.first, certificate);
-      // The CA, from which a reservation comes, does not learn of renewals.
-      if (certificate.is_renewable && !context_.members.GetRevocations().IsRevoked(certificate)) {
-        offices.try_emplace(key.first, certificate);
-      }
+      add_office(key.first, certificate, !context_.IsOffice(key.first));
     }
   }
   for (const NodeId id : public_members_) {

@@ -9,6 +9,7 @@
 #include "base/state_store.h"
 #include "directory/control_context.h"
 #include "directory/ledger_replica.h"
+#include "directory/uncompared_offices.h"
 #include "membership/stored_items.h"
 #include "wire/directory_message.h"
 
@@ -54,6 +55,7 @@ class Replica {
   bool HasOtherSigner(NodeId excluded) const;
   bool HasSignerOfRelease020() const;
   bool HasOfficeOfRelease020() const;
+  UncomparedOffices& GetUncomparedOffices() { return uncompared_offices_; }
 
   // Revocations come first.
   std::vector<uint64_t> ListFingerprints(DirectoryScope scope) const;
@@ -75,6 +77,7 @@ class Replica {
   const ControlContext& context_;
   StateStore& state_store_;
   LedgerReplica ledger_;
+  UncomparedOffices uncompared_offices_{state_store_};
   std::set<NodeId> offices_;
   std::set<NodeId> public_members_;
   uint64_t public_digest_ = 0;

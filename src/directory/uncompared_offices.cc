@@ -21,10 +21,8 @@ void UncomparedOffices::Load() {
   is_unreadable_ = state_store_.Load(kStateName, parse) == LoadOutcome::kUnreadable;
 }
 
-void UncomparedOffices::AddOffices(const OfficeSet& offices) {
-  for (const auto& [office, certificate] : offices) {
-    offices_.insert(office);
-  }
+void UncomparedOffices::AddOffices(const std::set<NodeId>& offices) {
+  offices_.insert(offices.begin(), offices.end());
   if (!offices.empty()) {
     Save();
   }

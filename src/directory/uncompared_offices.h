@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/state_store.h"
-#include "directory/replica.h"
+#include "membership/certificate.h"
 
 namespace vantage {
 
@@ -14,7 +14,7 @@ class UncomparedOffices {
   explicit UncomparedOffices(StateStore& state_store) : state_store_(state_store) {}
 
   void Load();
-  void AddOffices(const OfficeSet& offices);
+  void AddOffices(const std::set<NodeId>& offices);
   void RemoveOffice(NodeId office);
   // True for every office if the saved set is unreadable.
   bool ContainsOffice(NodeId office) const { return is_unreadable_ || offices_.contains(office); }

@@ -254,6 +254,18 @@ TEST_F(EnrolmentTest, UseThatCannotBeSavedIsNotGranted) {
   }
 }
 
+TEST_F(EnrolmentTest, OverrideOutlastsAStopThatDirectlyFollowsItsSave) {
+  state_store.GetDisk().erase(std::string(kRevocationsStateName));
+  RestartSigner();
+  ASSERT_FALSE(GetDirectory().IsReady());
+  state_store.SetDiskFull(true);
+  GetDirectory().GetCatchUpMonitor().ForceReady();
+  state_store.SetDiskFull(false);
+  Revoke("contractor");
+  RestartSigner();
+  EXPECT_TRUE(GetDirectory().IsReady());
+}
+
 TEST_F(EnrolmentTest, UnknownExtensionsAreSkippedAndSurviveRenewal) {
   const Extensions extensions = {{100, {1, 2, 3}}};
   const Secret secret = Invite();

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
 #include <optional>
+#include <set>
 
 #include "enrolment/messages.h"
 #include "io/host_resolver.h"
@@ -60,7 +62,11 @@ class JoinClient {
         socket_.SendCopy({.remote = address}, datagram);
       }
     }
-    for (const SocketAddress& address : referrals_) {
+    std::set<SocketAddress> signers;
+    for (const auto& [source, addresses] : referrals_) {
+      signers.insert(addresses.begin(), addresses.end());
+    }
+    for (const SocketAddress& address : signers) {
       socket_.SendCopy({.remote = address}, datagram);
     }
     socket_.Flush();
@@ -83,7 +89,9 @@ class JoinClient {
       return;
     }
     if (!reply->referrals.empty()) {
-      referrals_ = reply->referrals;
+      if (referrals_.size() < JoinToken::kMaxAddressCount || referrals_.contains(source)) {
+        referrals_[source] = reply->referrals;
+      }
       return;
     }
     if (!reply->certificate && reply->certificate.error().code == ErrorCode::kUnreachable) {
@@ -123,8 +131,8 @@ class JoinClient {
   JoinRequest request_;
   MeshSocket socket_;
   std::list<HostResolver> resolvers_;
-  // The signers that an office that cannot sign last named.
-  std::vector<SocketAddress> referrals_;
+  // The signers that each office that cannot sign last named.
+  std::map<SocketAddress, std::vector<SocketAddress>> referrals_;
   Timer retransmission_timer_{loop_.GetRuntime(), [this] { SendRequests(); }};
   std::optional<uint8_t> incompatible_version_;
   std::optional<Error> transient_error_;

@@ -41,6 +41,11 @@ std::filesystem::path GetOfflineMarkerPath(const std::filesystem::path& ca_direc
   return ca_directory / "offline" / name;
 }
 
+// For a revocation that a later one of its name has replaced.
+std::string GetEarlierFileName(const Revocation& revocation) {
+  return fmt::format("{}.{}", revocation.name, revocation.issued_until.time_since_epoch().count());
+}
+
 // The CA directory does not learn of renewals.
 bool MayBeUnexpired(const Certificate& certificate, WallTime now) {
   return certificate.is_renewable || certificate.CheckExpiry(now);
@@ -148,8 +153,7 @@ class CaEntry {
       return {};
     }
     return ReadRevocationFile(path).and_then([&](const Revocation& earlier) {
-      const std::string name =
-          fmt::format("{}.{}", name_, earlier.issued_until.time_since_epoch().count());
+      const std::string name = GetEarlierFileName(earlier);
       if (IsExistingPath(path.parent_path() / name)) {
         return Result<>();
       }
@@ -256,22 +260,6 @@ Result<CaContents> LoadCaContents(const std::filesystem::path& ca_directory) {
       .map([&] { return std::move(contents); });
 }
 
-// Releases until 0.2.0 wrote neither an origin file nor the marker of an offline revocation.
-Result<> MarkUnpublishedRevocations(const std::filesystem::path& ca_directory,
-                                    const CaContents& contents, const IssueOptions& options) {
-  if (!options.is_unpublished || !IsMissingPath(GetOriginPath(ca_directory))) {
-    return {};
-  }
-  Result<> result;
-  for (const Revocation& revocation : contents.revocations) {
-    if (result && options.is_unpublished(revocation)) {
-      result = WriteDurableFile(GetOfflineMarkerPath(ca_directory, revocation.name), {},
-                                ExistingFile::kReplace);
-    }
-  }
-  return result;
-}
-
 // Adds the distributed revocations that an offline one has replaced.
 Result<> ReadEarlierRevocations(const std::filesystem::path& ca_directory,
                                 std::vector<Revocation>& revocations) {
@@ -282,6 +270,29 @@ Result<> ReadEarlierRevocations(const std::filesystem::path& ca_directory,
                               IsNormalizedName(name.substr(0, index)) &&
                               IsMissingPath(GetOfflineMarkerPath(ca_directory, name));
                      });
+}
+
+// Releases until 0.2.0 wrote neither an origin file nor the marker of an offline revocation.
+Result<> MarkUnpublishedRevocations(const std::filesystem::path& ca_directory,
+                                    const CaContents& contents, const IssueOptions& options) {
+  if (!options.is_unpublished || !IsMissingPath(GetOriginPath(ca_directory))) {
+    return {};
+  }
+  std::vector<Revocation> earlier_revocations;
+  Result<> result = ReadEarlierRevocations(ca_directory, earlier_revocations);
+  const auto mark_file = [&](const std::string& file_name, const Revocation& revocation) {
+    const std::filesystem::path marker = GetOfflineMarkerPath(ca_directory, file_name);
+    if (result && IsMissingPath(marker) && options.is_unpublished(revocation)) {
+      result = WriteDurableFile(marker, {}, ExistingFile::kReplace);
+    }
+  };
+  for (const Revocation& revocation : contents.revocations) {
+    mark_file(revocation.name, revocation);
+  }
+  for (const Revocation& revocation : earlier_revocations) {
+    mark_file(GetEarlierFileName(revocation), revocation);
+  }
+  return result;
 }
 
 Result<Identity> IssueEntry(CaEntry& entry, const IssueOptions& options,
@@ -381,8 +392,14 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
       }
       const bool is_first = !published.HasValidOffice(now);
       const bool is_ca_copy = IsCaCopy(ca_directory);
-      return (is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {}))
-          .and_then([&] { return ReadEarlierRevocations(ca_directory, published.revocations); })
+      // A refused name must leave the origin file absent, for MarkUnpublishedRevocations().
+      options.check_name = [&, check_name = options.check_name](const Certificate& certificate,
+                                                                WallTime time) {
+        return (check_name ? check_name(certificate, time) : Result<>()).and_then([&] {
+          return is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {});
+        });
+      };
+      return ReadEarlierRevocations(ca_directory, published.revocations)
           .and_then([&] { return IssueEntry(entry, options, state_directory, now, random); })
           .map([&](const Identity& identity) {
             // No other office can tell a first office which revocations were published.

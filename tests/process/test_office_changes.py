@@ -53,6 +53,16 @@ def test_office_that_never_met_a_signer_does_not_know_its_number_of_homes(cluste
     assert "1 home(s)" in revoke(paris, "london", expected_code=1).stderr
 
 
+def test_dead_office_is_revoked_after_its_replacement_has_caught_up(cluster, office):
+    paris = cluster.add_node("paris", "office")
+    cluster.start()
+    wait_until_voting(office, paris)
+    paris.stop(signal.SIGKILL)
+    cluster.add_node("rome", "office").start()
+    wait_until(lambda: revoke(office, "paris", expected_code=None).returncode == 0,
+               "the number of homes is known")
+
+
 def test_office_waits_for_an_earlier_one_that_may_have_renewed_itself(cluster):
     cluster.add_node("london", "office", ["--lifetime", "1s", "--renewable"])
     time.sleep(1)
@@ -60,6 +70,13 @@ def test_office_waits_for_an_earlier_one_that_may_have_renewed_itself(cluster):
     paris.start(waits_until_ready=False)
     assert not is_ready_after_startup(paris)
     assert "holds no intermediate key" in paris.run("ca", "invite", expected_code=1).stderr
+    paris.run("force-ready")
+    result = revoke(paris, "member", expected_code=1)
+    assert "london" in result.stdout + result.stderr
+    rome = cluster.add_node("rome", "office", seeds=[paris.address])
+    rome.start()
+    wait_until_voting(rome)
+    assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
 
 
 def test_replacement_of_an_expired_only_office_does_not_assume_that_names_are_free(cluster):
@@ -71,6 +88,24 @@ def test_replacement_of_an_expired_only_office_does_not_assume_that_names_are_fr
     assert "force-ready" in paris.run("doctor", expected_code=1).stdout
     paris.run("force-ready")
     join(cluster, invite(paris), "member")
+    assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
+    revoke(paris, "london", "--revoke-homes")
+    assert paris.run("ca", "issue", "--dir", cluster.ca_directory, "--name", "london",
+                     "--out", cluster.directory / "reissued").stderr == ""
+
+
+@mark_known_bug("an office that catches up from a forced one takes its ledger for complete")
+def test_office_that_caught_up_from_a_forced_one_does_not_know_the_number_of_homes(cluster):
+    cluster.add_node("london", "office", ["--lifetime", "1s"])
+    time.sleep(1)
+    paris = cluster.add_node("paris", "office")
+    paris.start()
+    paris.run("force-ready")
+    rome = cluster.add_node("rome", "office", seeds=[paris.address])
+    rome.start()
+    wait_until_voting(rome)
+    check_promise("unknown number" in revoke(rome, "london", expected_code=None).stderr,
+                  "london was revoked without --revoke-homes")
 
 
 def test_new_office_that_has_reached_no_other_creates_no_token(office, paris):

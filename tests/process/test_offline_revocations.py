@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from cluster import wait_until
+from cluster import run_vantage, wait_until
 from known_bugs import check_promise, mark_known_bug
 from members import (add_joined_node, invite, is_ready_after_startup, open_stream, revoke,
                      wait_until_voting)
@@ -189,11 +189,15 @@ def test_new_office_does_not_get_an_unpublished_revocation_of_0_2_0(cluster, off
     paris = cluster.add_node("paris", "office")
     cluster.start()
     revoke(office, "contractor")
-    for name in ("london", "home-17"):
+    for name in ("london", "home-17", "home-17"):
         sign_revocation(office, name)
-    # Release 0.2.0 wrote neither of these.
+    revoke(office, "contractor", "--out", tmp_path / "later", "--issued-until", 4_000_000_000)
+    # Release 0.2.0 wrote none of these.
+    next(cluster.ca_directory.glob("revoked/contractor.*")).unlink()
     shutil.rmtree(cluster.ca_directory / "offline")
     (cluster.ca_directory / "origin").unlink()
+    run_vantage("ca", "issue", "--dir", cluster.ca_directory, "--name", "paris", "--role", "office",
+                "--out", tmp_path / "refused", "--config", tmp_path / "absent", expected_code=2)
     if not is_member:
         paris.stop()
     paris.run("ca", "issue", "--dir", cluster.ca_directory, "--name", "rome", "--role", "office",

@@ -196,6 +196,14 @@ def test_office_that_is_issued_again_into_one_directory_gets_the_later_revocatio
     wait_until(lambda: "has been revoked" in home.get_status()["health"], "it is refused")
 
 
+def test_refused_issue_keeps_the_state_in_its_output_directory(cluster, office):
+    (office.state_directory / "identity.key").unlink()
+    disk = copy_disk(office)
+    office.run("ca", "issue", "--dir", cluster.ca_directory, "--name", "london", "--role", "office",
+               "--out", office.state_directory, expected_code=2)
+    assert copy_disk(office) == disk
+
+
 def test_office_that_is_issued_again_keeps_the_state_of_one_that_has_run(cluster, office, tmp_path):
     office.start()
     join(cluster, invite(office), "member")
