@@ -1,6 +1,5 @@
 """A DNS server for tests in a network namespace."""
 
-import contextlib
 import socket
 import struct
 import threading
@@ -19,16 +18,21 @@ class NameServer:
         self.failure_count = 0
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.bind(("127.0.0.1", 53))
-        threading.Thread(target=self._answer_queries, daemon=True).start()
+        self._thread = threading.Thread(target=self._answer_queries, daemon=True)
+        self._thread.start()
 
     def close(self) -> None:
+        """Ends the thread first, or it could read a later socket that reuses the descriptor."""
+        self._socket.sendto(b"", self._socket.getsockname())
+        self._thread.join()
         self._socket.close()
 
     def _answer_queries(self) -> None:
-        with contextlib.suppress(OSError):
-            while True:
-                query, source = self._socket.recvfrom(512)
-                self._socket.sendto(self._format_response(query), source)
+        while True:
+            query, source = self._socket.recvfrom(512)
+            if not query:
+                return
+            self._socket.sendto(self._format_response(query), source)
 
     def _format_response(self, query: bytes) -> bytes:
         question = query[12:query.index(0, 12) + 5]
