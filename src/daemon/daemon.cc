@@ -105,6 +105,9 @@ class Daemon {
     if (const Result<> status = CheckListenAddresses(config_); !status) {
       spdlog::warn("{}; it works once it is", status.error().message);
     }
+    if (const Result<> status = RestrictIdentityAccess(config_.state_directory); !status) {
+      spdlog::warn("{}", status.error().message);
+    }
     systemd_.emplace(loop_.GetRuntime());
     RequestShortTimeSlices();
     loop_.Run([this] { return RunTurn(); });
@@ -435,10 +438,6 @@ Result<> RunDaemon(const std::filesystem::path& config_path, const Config& confi
   Result<Identity> identity = LoadIdentity(config.state_directory);
   if (!identity) {
     return MakeError(ErrorCode::kInvalidArgument, "state_dir: {}", identity.error().message);
-  }
-  // An administrator may provide the identity in a file that this user cannot change.
-  if (const Result<> restricted = RestrictIdentityAccess(config.state_directory); !restricted) {
-    spdlog::warn("{}", restricted.error().message);
   }
   Result<std::optional<Descriptor>> lock = TryLockFile(config.state_directory / "lock");
   if (!lock) {

@@ -1,6 +1,11 @@
 #include "identity/state_directory.h"
 
+#include <sys/stat.h>
+
+#include <cerrno>
+
 #include "identity/tagged_file.h"
+#include "io/descriptor.h"
 #include "membership/common_fields.h"
 #include "wire/byte_io.h"
 
@@ -68,15 +73,16 @@ Result<Identity> LoadIdentity(const std::filesystem::path& state_directory) {
 }
 
 Result<> RestrictIdentityAccess(const std::filesystem::path& state_directory) {
-  using std::filesystem::perms;
   const std::filesystem::path path = GetIdentityPath(state_directory);
-  std::error_code error;
-  const perms mode = std::filesystem::status(path, error).permissions();
-  if (!error && (mode & ~perms::owner_all) != perms::none) {
-    std::filesystem::permissions(path, mode & perms::owner_all, error);
-  }
-  if (error) {
-    return MakeError(ErrorCode::kIo, "cannot make {} private: {}", path.string(), error.message());
+  struct stat directory_status{};
+  struct stat file_status{};
+  const bool is_exposed = stat(state_directory.c_str(), &directory_status) == 0 &&
+                          stat(path.c_str(), &file_status) == 0 &&
+                          file_status.st_uid == directory_status.st_uid &&
+                          (file_status.st_mode & (S_IRWXG | S_IRWXO)) != 0;
+  if (is_exposed && chmod(path.c_str(), file_status.st_mode & S_IRWXU) != 0) {
+    const int error_number = errno;
+    return MakeSystemError(fmt::format("cannot make {} private", path.string()), error_number);
   }
   return {};
 }

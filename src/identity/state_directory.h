@@ -13,7 +13,8 @@ namespace vantage {
 // Loads and validates the identity. The caller checks expiry with Certificate::CheckExpiry().
 Result<Identity> LoadIdentity(const std::filesystem::path& state_directory);
 
-// Removes other users' permissions from the identity file, which a copy may have added.
+// Removes other users' permissions from the identity file, which a copy may have added. Leaves a
+// file that the directory's owner does not own, because that user needs those permissions.
 Result<> RestrictIdentityAccess(const std::filesystem::path& state_directory);
 
 // Fails if the directory holds an identity, valid or not.
