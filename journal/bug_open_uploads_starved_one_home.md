@@ -1,4 +1,4 @@
-# Uploads on open connections starved single homes
+# Uploads on open connections starved single homes (partly fixed)
 
 **Found by** the independent, model-run test of the core.
 
@@ -9,8 +9,11 @@ slowest took 7-29 s; in 0.2.0, 6-8 s. In the simulator, two homes fell to 3% of 
 was level at a loss of a third. It drained only queues of over 250 ms, so a shorter buffer stayed full, and a link that lost over a third was left
 with one packet.
 
-**Fix.** An own queue that has lasted 3 s is also drained beyond three quarters of the delay at which its buffer has overflowed. The rule
-reacts to delay, so random loss cannot hold the window down. In 40 simulated runs, the slowest message of a light sender fell from over 30 s to 4 s.
+On real daemons, some links also took the lasting queue for a longer path. They then saw a tenth of it, and kept their rate.
+
+**Fix.** An own queue that has lasted 3 s is also drained beyond three quarters of its peak, and each window regains a packet per round trip. The
+rule reacts to delay, so random loss cannot hold the window down. A link assumes no route change while its neighbour reports an incast.
+In 64 simulated runs, the slowest message of a light sender took 4.2 s, where some had not finished at all.
 
 **Tried.**
 
@@ -21,8 +24,12 @@ reacts to delay, so random loss cannot hold the window down. In 40 simulated run
   from 0.3 to 5 s, and requests failed.
 - Draining the shorter buffer as fast as a long one left the path idle: at 85% load, the median rose from 1.6 to 5.5 times the floor.
 - Starting after 2 s acted while admission drained an overload of new streams, and lowered the served load in one test.
+- Taking the buffer's depth from `OverflowDetector` missed buffers of about 250 ms.
 
-**Test.** `test_uploads_on_open_connections_starve_no_home`.
+**Test.** `test_uploads_on_open_connections_starve_no_home` and `DelayEstimatorTest.LevelQueueThatTheNeighborConfirmsIsNotARouteChange`.
 
 **Cost.** With uploads at 85% of a link with a 50 ms buffer, the median rose from about 1.6 to 1.8 times the floor on 20 Mbit/s with 1% loss,
 and from 3.7 to 4.8 on 5 Mbit/s with 3%.
+
+**Still open.** In six runs on real daemons, the slowest message took 6.0-7.8 s. Four of them ran at once on an overloaded machine; their pulls
+paused for 3.3-4.5 s, and two had `unreachable`. That did not recur in the other two. `test_uploads_on_open_connections_delay_no_home_by_three_seconds` is the expected failure.

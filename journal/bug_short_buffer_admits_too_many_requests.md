@@ -14,11 +14,12 @@ reply or upload took up to 6.7 times its floor.
 `test_jitter_does_not_hide_an_overload_by_uploads`.
 
 In 16 simulated seeds of the review's cases, the worst median fell from 6.8 to 1.2 times the floor for replies, and from 6.9 to 1.5 for uploads.
+Three runs of each on real daemons had 1.25 and 1.52 at most. In 250 generated overloads at buffers of 10-50 ms, medians above 5 fell from 30 to 12.
 
 **Tried.** Counting a full buffer as 50 ms of delay left medians of 2.2. Refusing sooner after a first refusal hid more overloads from the
 responder. Freezing the estimate alone did not help uploads.
 
-**Cost.** For 2 s after an overflow, jitter reads as a queue and slows bulk.
+**Cost.** For 2 s after an overflow, jitter reads as a queue and slows bulk. At such buffers, bulk beside requests that fit lost 4% of its goodput in 250 cases.
 
 **Still open.** A buffer of about 10 ms holds too short a queue for an incast. The median accepted upload can then take over ten times its floor.
 `test_overload_by_uploads_at_a_tiny_buffer_keeps_accepted_ones_fast` is the expected failure.

@@ -16,10 +16,10 @@ constexpr double kGrowth = 0.5;
 constexpr Duration kCollapseDelay = 250ms;
 constexpr double kShrinkage = 0.5;
 // Admission ends a queue of new streams within this time. An own queue that lasts longer is also
-// drained beyond this part of a shorter buffer. If only loss held the windows level, the link that
-// loses most would be left with one packet.
+// drained beyond this part of its peak, which may be a full buffer. If only loss held the windows
+// level, the link that loses most would be left with one packet.
 constexpr Duration kMaxTransientDuration = 3s;
-constexpr double kMaxBufferFraction = 0.75;
+constexpr double kMaxPeakFraction = 0.75;
 // One message of 10 KB.
 constexpr double kFlightBytes = 8 * kFullPacketSize;
 // Bulk leaves this fraction of the window to requests, and at most kBurstAllowance.
@@ -43,32 +43,36 @@ void DeliveryWindow::HandleFeedback(Instant now, const PacketFeedback& feedback,
     if (!IsActive(now)) {
       window_bytes_ = max_bytes;
       start_time_ = now;
-    } else if (const double shrinkage = GetShrinkage(now, feedback.queue_delay, conditions);
-               shrinkage > 0) {
+      peak_delay_ = {};
+    } else if (const auto shrinkage = GetShrinkage(now, feedback.queue_delay, conditions)) {
       window_bytes_ =
           std::max(kFullPacketSize,
-                   std::min(window_bytes_, unreported_bytes + kFlightBytes) - (size * shrinkage));
+                   std::min(window_bytes_, unreported_bytes + kFlightBytes) - (size * *shrinkage));
     } else if (window_bytes_ < max_bytes) {
       window_bytes_ += size * kGrowth;
     }
+    peak_delay_ = std::max(peak_delay_, feedback.queue_delay);
     expiry_ = now + feedback.queue_delay + kLifetime;
   }
 }
 
-double DeliveryWindow::GetShrinkage(Instant now, Duration queue_delay,
-                                    const Conditions& conditions) const {
+std::optional<double> DeliveryWindow::GetShrinkage(Instant now, Duration queue_delay,
+                                                   const Conditions& conditions) const {
   if (!conditions.is_own_queue) {
-    return 0;
+    return std::nullopt;
   }
   if (queue_delay > kCollapseDelay) {
     return kShrinkage;
   }
-  if (!conditions.full_delay || now - start_time_ < kMaxTransientDuration ||
-      queue_delay <= std::max(kLongQueueDelay, Scale(*conditions.full_delay, kMaxBufferFraction))) {
-    return 0;
+  if (now - start_time_ < kMaxTransientDuration ||
+      queue_delay <= std::max(kLongQueueDelay,
+                              Scale(std::min(peak_delay_, kCollapseDelay), kMaxPeakFraction))) {
+    return std::nullopt;
   }
-  // Only the queued part of the window shrinks, so that a long path stays busy.
-  return kShrinkage * ToSeconds(queue_delay) / ToSeconds(queue_delay + conditions.base_rtt);
+  // Only the queued part of the window shrinks, so that a long path stays busy. It also regains a
+  // packet per round trip, which draws the links' shares together.
+  return (kShrinkage * ToSeconds(queue_delay) / ToSeconds(queue_delay + conditions.base_rtt)) -
+         (kFullPacketSize / std::max(window_bytes_, kFullPacketSize));
 }
 
 Instant DeliveryWindow::GetReleaseTime(Priority priority, double unreported_bytes) const {

@@ -18,7 +18,6 @@ class DeliveryWindow {
     bool is_own_queue = false;
     // See OverflowDetector.
     bool is_buffer_full = false;
-    std::optional<Duration> full_delay;
   };
 
   // `unreported_bytes` include the packet of `feedback`.
@@ -30,11 +29,15 @@ class DeliveryWindow {
   bool IsActive(Instant now) const { return now < expiry_; }
 
  private:
-  // Returns the bytes that each delivered one takes from the window. It may grow if that is zero.
-  double GetShrinkage(Instant now, Duration queue_delay, const Conditions& conditions) const;
+  // Returns the bytes that each delivered one takes from the window, or std::nullopt if the queue
+  // need not drain.
+  std::optional<double> GetShrinkage(Instant now, Duration queue_delay,
+                                     const Conditions& conditions) const;
 
   double window_bytes_ = 0;
+  // Of the period for which the window has been active.
   Instant start_time_ = kDistantPast;
+  Duration peak_delay_{};
   Instant expiry_ = kDistantPast;
 };
 

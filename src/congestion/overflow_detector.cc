@@ -77,8 +77,4 @@ void OverflowDetector::AddFeedback(Instant now, const PacketFeedback& feedback) 
   period_ = {};
 }
 
-std::optional<Duration> OverflowDetector::GetFullDelay(Instant now) const {
-  return now < expiry_ + kMemory ? std::optional(full_delay_) : std::nullopt;
-}
-
 }  // namespace vantage

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "congestion/packet_feedback.h"
 
 namespace vantage {
@@ -16,8 +14,6 @@ class OverflowDetector {
   bool IsOverflowing(Instant now) const {
     return IsBufferFull(now) && latest_delay_ >= full_delay_ / 2;
   }
-  // Returns the buffer's delay when it was last full, if that was in the last minute.
-  std::optional<Duration> GetFullDelay(Instant now) const;
   // The buffer has been full in the last minute, is not shallow, and has queued the last delivered
   // packet. A loss is then probably its overflow too.
   bool IsBehindQueue() const { return is_behind_queue_; }

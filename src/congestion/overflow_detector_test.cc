@@ -37,8 +37,6 @@ TEST_F(OverflowDetectorTest, OverflowEndsWithTheQueue) {
   ReportPackets("-x");
 
   EXPECT_FALSE(detector_.IsOverflowing(now_));
-  EXPECT_EQ(detector_.GetFullDelay(now_), 8ms);
-  EXPECT_EQ(detector_.GetFullDelay(now_ + 2min), std::nullopt);
 }
 
 TEST_F(OverflowDetectorTest, RandomLossAndOutagesAreNoFullBuffer) {
