@@ -240,6 +240,7 @@ void AdmissionController::UpdateAverages(Instant now, const Sample& sample) {
   if (state_ == State::kOpen && !sample.service_rate && sample.delay < kLongQueueWait) {
     const double gain = 1 - std::exp(-ToSeconds(elapsed) / ToSeconds(kUsualAveragingTime));
     usual_rate_ += (GetCarriedRate() - usual_rate_) * gain;
+    usual_offered_count_ += (offered_count_ - usual_offered_count_) * gain;
     usual_delay_ += Scale(sample.delay - usual_delay_, gain);
   }
   sample_time_ = now;
@@ -354,6 +355,8 @@ void AdmissionController::StartDraining(Instant now, const Sample& sample, Bandw
   } else if (state_ == State::kOpen) {
     grace_end_time_ = now + kGraceDuration;
   }
+  was_below_usual_rate_ =
+      service_rate < usual_rate_ || (was_below_usual_rate_ && state_ != State::kOpen);
   if (std::exchange(state_, State::kDraining) != State::kDraining) {
     drain_limit_fraction_ = std::min(kInitialLimit, limit_ / capacity_);
   }
@@ -531,12 +534,22 @@ bool AdmissionController::MayDropHaveEnded(Duration delay, Duration target_delay
                                             (target_delay / kIdleDelayDivisor));
 }
 
+// The offered rate cannot show this. It charges the bytes of open streams, such as a display's, to
+// the admitted streams, so each refusal inflates it.
+bool AdmissionController::HasRouteRecovered() const {
+  const double load_ratio = std::max(1.0, offered_count_ / std::max(1.0, usual_offered_count_));
+  return bottleneck_ == Bottleneck::kRoute && was_below_usual_rate_ &&
+         capacity_ > usual_rate_ * load_ratio * kMaxDroppedCapacityRatio &&
+         GetCarriedRate() < usual_rate_ * kMaxDroppedCapacityRatio;
+}
+
 bool AdmissionController::ExceedsCapacity(Instant now) const {
   if (now < drain_end_time_ + GetParameters(bottleneck_).demand_report_time && !IsDraining(now)) {
     return true;
   }
   const bool is_settling = now < drain_end_time_ + kSettlingTime;
-  return GetOfferedRate(now) > capacity_ * (is_settling ? kSettlingExitLoad : kExitLoad);
+  return !HasRouteRecovered() &&
+         GetOfferedRate(now) > capacity_ * (is_settling ? kSettlingExitLoad : kExitLoad);
 }
 
 double AdmissionController::GetMeanStreamSize() const {

@@ -106,6 +106,9 @@ class AdmissionController {
 
   // The overload began with a drop in capacity, and the limit has not been restored.
   bool HasCapacityDropped() const;
+  // A route has recovered from a dip, and has room for its usual load at the offered rate of
+  // streams.
+  bool HasRouteRecovered() const;
   // Returns the mean delay of the period that ends now above which the limit decreases.
   Duration GetPeriodTargetDelay(Instant now, const Sample& sample) const;
   // The overload began with a drop in capacity, and `delay` is as short as it was before that.
@@ -144,7 +147,10 @@ class AdmissionController {
   Bandwidth open_stream_rate_;
   // The means of the last seconds without a queue before the overload.
   Bandwidth usual_rate_;
+  double usual_offered_count_ = 0;
   Duration usual_delay_{};
+  // A queue of this overload was served at less than `usual_rate_`.
+  bool was_below_usual_rate_ = false;
   Instant grace_end_time_ = kDistantPast;
   // The rate for which streams are admitted, and when those admitted so far will have passed at it.
   Bandwidth limit_;

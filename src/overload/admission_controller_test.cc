@@ -43,6 +43,9 @@ class AdmissionControllerTest : public ::testing::Test {
       for (; !write_times_.empty() && write_times_.front() <= now_; write_times_.pop_front()) {
         backlog_bytes_ += kReplySize;
       }
+      if (now_.time_since_epoch() % 103ms == 0ms && backlog_bytes_ < 256'000) {
+        backlog_bytes_ += frame_bytes_;
+      }
       max_backlog_bytes_ = std::max(max_backlog_bytes_, backlog_bytes_);
       const double sent_bytes = std::min(backlog_bytes_, bytes_per_millisecond_);
       backlog_bytes_ -= sent_bytes;
@@ -57,6 +60,8 @@ class AdmissionControllerTest : public ::testing::Test {
   // From a stream's admission to its reply.
   Duration service_time_{};
   std::deque<Instant> write_times_;
+  // An open stream sends this much about ten times a second, unless its queue is full.
+  double frame_bytes_ = 0;
   bool is_queue_hidden_ = false;
   double admitted_count_ = 0;
   double backlog_bytes_ = 0;
@@ -78,6 +83,17 @@ TEST_F(AdmissionControllerTest, BacklogStaysShortBehindSlowApplication) {
   CountRefusals(4s, 2ms);
   CountRefusals(4s, 2ms);
   EXPECT_LT(max_backlog_bytes_, 6 * kReplySize);
+}
+
+TEST_F(AdmissionControllerTest, RefusalsBesideADisplayEndAfterADip) {
+  frame_bytes_ = 110'000;
+  for (Duration dip_duration = 3s; dip_duration < 5s; dip_duration += 250ms) {
+    bytes_per_millisecond_ = 1.4 * kBytesPerMillisecond;
+    CountRefusals(3s, 70ms);
+    EXPECT_EQ(CountRefusals(20s, 70ms), 0) << "dip_ms=" << ToMilliseconds(dip_duration);
+    bytes_per_millisecond_ = 0.4 * kBytesPerMillisecond;
+    ASSERT_GT(CountRefusals(dip_duration, 70ms), 0);
+  }
 }
 
 TEST_F(AdmissionControllerTest, BurstIsAdmitted) {
