@@ -8,8 +8,11 @@
 would miss a signer that was added later.
 
 The independent, model-run review of membership found that a referral to a private address replaced a working one. The machine now keeps each
-office's referral, and the signers' other addresses fill a referral's free entries. Only that review's script covers these two changes.
+office's referral, and the signers' other addresses fill a referral's free entries.
+
+**Still open** if the token names no other office, which the test's second case shows as an expected failure. So it is if the referring office knows
+only private addresses of the signer: a record holds one observed address, and the review's case still failed with the added entries, which no test covers.
 
 **Cost.** None. `vantage join` of 0.2.0 follows no referral.
 
-**Test.** `test_office_without_a_key_refers_a_join_to_a_later_signer`.
+**Tests.** `test_office_without_a_key_refers_a_join_to_a_later_signer`, `ReferralOfOneOfficeDoesNotReplaceThatOfAnother`.

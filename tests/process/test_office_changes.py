@@ -128,9 +128,11 @@ def test_home_reports_a_renewal_that_it_cannot_save(cluster, office):
     wait_until(lambda: home.get_status()["health"] == "ok", "it has saved the renewal")
 
 
-def test_office_without_a_key_refers_a_join_to_a_later_signer(cluster, office):
+@pytest.mark.parametrize("has_seed", [True, pytest.param(
+    False, marks=mark_known_bug("no address of the token leads to another signer"))])
+def test_office_without_a_key_refers_a_join_to_a_later_signer(cluster, office, has_seed):
     rome = cluster.add_node("rome", "office")
-    office.config["seeds"] = [format_address(rome.address)]
+    office.config["seeds"] = [format_address(rome.address)] if has_seed else []
     cluster.start()
     wait_until_voting(office, rome)
     token = invite(office)
@@ -138,7 +140,8 @@ def test_office_without_a_key_refers_a_join_to_a_later_signer(cluster, office):
     paris.start()
     wait_until_voting(paris)
     office.stop(signal.SIGKILL)
-    join(cluster, token, "member")
+    _, error = join(cluster, token, "member", expected_code=0 if has_seed else None)
+    check_promise("did not answer" not in error, error)
 
 
 def test_new_offices_do_not_make_each_other_ready(cluster, paris):
