@@ -12,4 +12,4 @@ On real daemons, none of 808 lookups was then refused.
 **What stays open.** A relay does not report its `max_rate_mbit`, so a session still returns to one that is only capped: 81 of 809 were refused.
 [The backoff from a saturated route](bug_requests_stayed_on_a_saturated_route.md) does not prevent that either.
 
-**Test.** `SaturatedRouteTest.RequestsDoNotReturnToAnOfficeRelayThatIsTooNarrow` failed without the fix.
+**Tests.** `SaturatedRouteTest.RequestsDoNotReturnToAnOfficeRelayThatIsTooNarrow` failed without the fix. `...WhoseCapIsTooLow` is an expected failure.

@@ -21,6 +21,8 @@ constexpr Duration kVerificationInterval = 300ms;
 constexpr Duration kResponseCheckDelay = 1200ms;
 constexpr Duration kRecoveryProbeInterval = 1s;
 constexpr Duration kStallCheckInterval = 100ms;
+// On a very narrow route, streams are refused for such a backlog before it counts as an overload.
+constexpr Duration kMaxBacklogWait = 1s;
 // The peer's clock may run faster than ours by far less than this.
 constexpr double kClockRateMargin = 0.001;
 
@@ -66,7 +68,8 @@ PeerAvailability OpenerSession::GetAvailability() const {
 SessionMetrics OpenerSession::GetMetrics() const {
   SessionMetrics metrics = GetSessionMetrics();
   if (!metrics.is_endpoint_overloaded) {
-    metrics.route_limits = {.is_outbound_limited = GetAdmission().IsOverloaded(),
+    metrics.route_limits = {.is_outbound_limited = GetAdmission().IsOverloaded() ||
+                                                   GetAdmission().GetWait() > kMaxBacklogWait,
                             .is_inbound_limited = GetAdmission().GetOpenFraction({}) < 1};
   }
   return metrics;

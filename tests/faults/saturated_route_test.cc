@@ -62,7 +62,21 @@ TEST(SaturatedRouteTest, RequestsDoNotReturnWhileTheirDemandLasts) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
-// Known bug: at such a rate, no steady limit of the route emerges.
+// Known bug: a relay does not report its cap.
+TEST(SaturatedRouteTest, RequestsDoNotReturnToAnOfficeRelayWhoseCapIsTooLow) {
+  constexpr NodeIndex kCapped = 3;
+  FaultHarness harness(MakeNarrowDirectScenario() + FormatNode("capped", 100, 100) +
+                           FormatPath("capped", "*", 20) + FormatPath("home", "server", 200),
+                       {.configure = [](NodeIndex node, NodeConfig& config) {
+                         if (node == kCapped) {
+                           config.relay_max_rate = Bandwidth::FromMbps(5);
+                         }
+                       }});
+  CountFailures(harness, kLookup, 12ms, 30s);
+  const size_t failure_count = CountFailures(harness, kLookup, 12ms, 100s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 TEST(SaturatedRouteTest, UploadsLeaveADirectPathWhoseRateHasCollapsed) {
   FaultHarness harness(MakeNarrowDirectScenario());
   Simulator& simulator = harness.GetSimulator();
@@ -73,6 +87,49 @@ TEST(SaturatedRouteTest, UploadsLeaveADirectPathWhoseRateHasCollapsed) {
                         .path_rate = Bandwidth::FromMbps(0.25)});
   CountFailures(harness, kUpload, 200ms, 20s);
   const size_t failure_count = CountFailures(harness, kUpload, 200ms, 10s);
+  EXPECT_EQ(failure_count, 0);
+}
+
+// Limits the direct path to `rate` in the direction from `source`, behind a buffer of 250 ms.
+void LimitDirectPath(Simulator& simulator, NodeIndex source, Bandwidth rate) {
+  simulator.SetPacketFilter([=, &simulator,
+                             idle_time = Duration()](const NetworkPacket& packet) mutable {
+    if (packet.source != source || packet.destination > kServer) {
+      return true;
+    }
+    if (const Duration now = simulator.GetNow(); idle_time < now + 250ms) {
+      idle_time =
+          std::max(idle_time, now) + rate.GetTransferTime(static_cast<double>(packet.data.size()));
+      simulator.InjectPacket(idle_time, packet);
+    }
+    return false;
+  });
+}
+
+// Returns the failures of five seeds, from 15 to 22 s after LimitDirectPath().
+size_t CountFailuresAfterCollapse(const checker::Script& script, NodeIndex source, Bandwidth rate) {
+  size_t failure_count = 0;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    FaultHarness harness(fmt::format("seed = {}\n{}", seed, MakeNarrowDirectScenario()));
+    CountFailures(harness, script, 200ms, 15s);
+    LimitDirectPath(harness.GetSimulator(), source, rate);
+    CountFailures(harness, script, 200ms, 15s);
+    failure_count += CountFailures(harness, script, 200ms, 7s);
+  }
+  return failure_count;
+}
+
+// Known bug: whenever the circuit fails, its standby clears the backlog, so that none lasts.
+TEST(SaturatedRouteTest, UploadsLeaveADirectPathWhoseOutboundRateHasCollapsed) {
+  const size_t failure_count =
+      CountFailuresAfterCollapse(kUpload, kClient, Bandwidth::FromMbps(0.25));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+// Known bug: the opener does not see the backlog of replies until it counts as an overload.
+TEST(SaturatedRouteTest, RequestsLeaveADirectPathWhoseInboundRateHasCollapsed) {
+  constexpr checker::Script kEcho = {.request_size = 10'000, .response_size = 10'000};
+  const size_t failure_count = CountFailuresAfterCollapse(kEcho, kServer, Bandwidth::FromMbps(0.1));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
