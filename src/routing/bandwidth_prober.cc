@@ -17,6 +17,10 @@ constexpr uint64_t kMinPacketCount = 3;
 constexpr uint64_t kMaxPacketCount = 10;
 // The estimate is a mean of many trains, so one of kMinPacketCount raises it by a few percent.
 constexpr double kMinRateIncrease = 1.01;
+// A train can pass an idle token bucket that is too slow for the requests, which then lower the
+// estimate again. So once trains have raised it by more than noise, the link has a hold-down.
+constexpr double kMinRecoveryFactor = 1.25;
+constexpr Duration kMeanHoldDown = 30min;
 
 }  // namespace
 
@@ -24,19 +28,28 @@ BandwidthProber::BandwidthProber(const ControlContext& context)
     : context_(context), timer_(context.runtime, [this] { RequestNextTrain(); }) {}
 
 void BandwidthProber::ProbeLink(NodeId neighbor, Bandwidth target_rate) {
-  if (timer_.IsArmed() || context_.GetNow() < next_probe_time_ ||
+  const Instant now = context_.GetNow();
+  std::erase_if(hold_down_expiries_, [now](const auto& entry) { return now >= entry.second; });
+  if (timer_.IsArmed() || now < next_probe_time_ || hold_down_expiries_.contains(neighbor) ||
       !context_.neighbors.TryChargeBackgroundWork(neighbor)) {
     return;
   }
   neighbor_ = neighbor;
   target_rate_ = target_rate;
+  initial_rate_ = GetEstimate();
   previous_rate_ = {};
   RequestNextTrain();
 }
 
+Bandwidth BandwidthProber::GetEstimate() const {
+  return context_.FindLink(neighbor_).value_or(LinkMetrics()).inbound_bottleneck_bandwidth;
+}
+
 void BandwidthProber::RequestNextTrain() {
-  const Bandwidth rate =
-      context_.FindLink(neighbor_).value_or(LinkMetrics()).inbound_bottleneck_bandwidth;
+  const Bandwidth rate = GetEstimate();
+  if (rate > std::min(target_rate_, initial_rate_ * kMinRecoveryFactor)) {
+    hold_down_expiries_[neighbor_] = context_.GetNow() + context_.DrawInterval(kMeanHoldDown);
+  }
   if (rate >= target_rate_) {
     return;
   }

@@ -91,19 +91,35 @@ TEST(SaturatedRouteTest, UploadsLeaveADirectPathWhoseRateHasCollapsed) {
 }
 
 // Limits the direct path to `rate` in the direction from `source`, behind a buffer of 250 ms.
-void LimitDirectPath(Simulator& simulator, NodeIndex source, Bandwidth rate) {
-  simulator.SetPacketFilter([=, &simulator,
-                             idle_time = Duration()](const NetworkPacket& packet) mutable {
-    if (packet.source != source || packet.destination > kServer) {
-      return true;
-    }
-    if (const Duration now = simulator.GetNow(); idle_time < now + 250ms) {
-      idle_time =
-          std::max(idle_time, now) + rate.GetTransferTime(static_cast<double>(packet.data.size()));
-      simulator.InjectPacket(idle_time, packet);
-    }
-    return false;
-  });
+void LimitDirectPath(Simulator& simulator, NodeIndex source, Bandwidth rate,
+                     double burst_bytes = 0) {
+  simulator.SetPacketFilter(
+      [=, &simulator, idle_time = Duration()](const NetworkPacket& packet) mutable {
+        if (packet.source != source || packet.destination > kServer) {
+          return true;
+        }
+        if (const Duration now = simulator.GetNow(); idle_time < now + 250ms) {
+          idle_time = std::max(idle_time, now - rate.GetTransferTime(burst_bytes)) +
+                      rate.GetTransferTime(static_cast<double>(packet.data.size()));
+          simulator.InjectPacket(std::max(idle_time, now), packet);
+        }
+        return false;
+      });
+}
+
+// A packet train fits in the idle bucket, and so measures the rate of the access link.
+TEST(SaturatedRouteTest, TrainsDoNotKeepReturningRequestsToASlowTokenBucket) {
+  FaultHarness harness(MakeNarrowDirectScenario());
+  LimitDirectPath(harness.GetSimulator(), kServer, Bandwidth::FromMbps(1), /*burst_bytes=*/16'000);
+  int return_count = 0;
+  bool was_direct = true;
+  while (harness.GetSimulator().GetNow() < 5min) {
+    CountFailures(harness, kLookup, 70ms, 70ms);
+    const bool is_direct = harness.FindInteractiveRoute(kClient, kServer) == Route();
+    return_count += is_direct && !was_direct ? 1 : 0;
+    was_direct = is_direct;
+  }
+  EXPECT_LE(return_count, 1);
 }
 
 // Returns the failures of five seeds, from 15 to 22 s after LimitDirectPath().
