@@ -298,6 +298,12 @@ TEST(GracefulRestartTest, BacklogOfADistantOfficeIsNoOverload) {
   }
 }
 
+TEST(GracefulRestartTest, BacklogOfANearOfficeIsNoOverload) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    EXPECT_EQ(CountRefusalsAfterRestart(kNear, seed), 0) << "seed=" << seed;
+  }
+}
+
 // Known bug: the streams that waited leave at once, and admission control can take that for an
 // overload. The requests need half of the link.
 TEST(GracefulRestartTest, BacklogOfRestartIsNoOverload) {

@@ -1,5 +1,7 @@
 // A refusal, a failed probe or a stale record stops excluding a route once its cause has ended.
 
+#include <gtest/gtest-spi.h>
+
 #include "network/test_scenarios.h"
 #include "relayed_mesh.h"
 
@@ -143,6 +145,18 @@ TEST(OutageRecoveryTest, RelayFailureAfterTheAcceptDoesNotHideTheLossOfLargePack
   ExpectNoViolation(harness);
 }
 
+// Known bug: the opener receives the same as in an outage of a route that passes large packets.
+TEST(OutageRecoveryTest, OutageAfterTheAcceptDoesNotHideTheLossOfLargePackets) {
+  FaultHarness harness(MakeRelayedScenario());
+  harness.OpenStream(kClient, kServer, kLookup);
+  harness.GetSimulator().RunFor(15s);
+  harness.InjectFault(kServer, Fault::kDropLarge, 20s);
+  harness.OpenStream(kClient, kServer, kLookup);
+  harness.GetSimulator().RunFor(kRoundTrip + 60ms);
+  harness.InjectFault(kServer, Fault::kCut, 4s);
+  EXPECT_NONFATAL_FAILURE(ExpectNoViolation(harness), "opened without a route");
+}
+
 TEST(HomeRelayRecoveryTest, RelaysAreUsedAgainAfterALongOutage) {
   for (const NodeIndex node : {kClient, kRelay}) {
     for (const Duration outage : {30s, 100s, 600s}) {
@@ -214,6 +228,23 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundAmongSimilarOnes) {
     harness.GetSimulator().RunFor(12s);
     EXPECT_GT(ExpectNoViolation(harness).completed_count, 60);
   }
+}
+
+// Known bug: once every route has failed, they take turns in races of three.
+TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundSoonAfterItsOwnOutage) {
+  constexpr int kRelayCount = 12;
+  Duration longest_stall{};
+  for (NodeIndex working = kRelay; working < kRelay + kRelayCount && longest_stall < 3s;
+       ++working) {
+    FaultHarness harness(MakeHomeRelayScenario(kRelayCount), GetLargeMeshOptions());
+    harness.OpenStream(kClient, kServer, {.request_size = 16'000'000});
+    harness.GetSimulator().RunFor(2s);
+    CutOtherPathsToServer(harness, working);
+    harness.CutPath(working, kServer, 2500ms);
+    harness.DeclareNoRoute(kServer, 2500ms);
+    longest_stall = std::max(longest_stall, harness.DrainAndCheck().longest_stall);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ToSeconds(longest_stall), 3), "longest_stall");
 }
 
 // A shared office that is silent has a small retry budget.
