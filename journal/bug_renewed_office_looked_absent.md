@@ -8,7 +8,8 @@ alone and served a revoked home.
 **Cause.** The CA does not learn of renewals, but tested the expiry of its own copy. So did the new office with its reservations.
 
 **Fix.** In both places, a renewable office counts until it is revoked. The independent, model-run review of membership found that
-`force-ready` forgot it again; it now counts there until the ledgers have been compared.
+`force-ready` forgot it again; it now counts there until the ledgers have been compared. A later review found that the queries of `ca revoke` and
+`ca issue` still dropped it; they now ask every renewable office that a responder lists.
 
 **Cost.** An only office that has expired for good must be revoked before its replacement is issued, or that one needs `force-ready`.
 

@@ -287,8 +287,10 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
   for (const Bytes& encoded :
        std::span(response.offices).first(std::min(response.offices.size(), kMaxOfficeCount))) {
     const Result<Certificate> office = Certificate::Decode(encoded);
+    // A responder lists an expired office only if it may lack a renewal.
     if (office && office->role == Role::kOffice && !job->offices.contains(office->name) &&
-        members.CheckCertificate(*office, context_.runtime.GetWallTime()) &&
+        members.CheckCertificate(
+            *office, office->is_renewable ? WallTime() : context_.runtime.GetWallTime()) &&
         office->VerifyChain(members.GetCaKey(), members.GetCache())) {
       QueryOffice(job, *office);
     }

@@ -76,6 +76,7 @@ def test_office_waits_for_an_earlier_one_that_may_have_renewed_itself(cluster):
     rome = cluster.add_node("rome", "office", seeds=[paris.address])
     rome.start()
     wait_until_voting(rome)
+    assert "london" in revoke(rome, "member", expected_code=1).stderr
     assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
 
 

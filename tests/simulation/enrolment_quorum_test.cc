@@ -256,9 +256,10 @@ TEST_F(EnrolmentQuorumTest, RolloutThroughAllOfficesEnrolsExactlyTheTokensUses) 
   }
 }
 
-// Returns the bytes per join that the signer sends in a mesh of eight offices.
-size_t MeasureSizePerJoin(size_t join_count, size_t token_count, bool has_older_office = false) {
-  EnrolmentMesh mesh(8);
+// Returns the bytes per join that the signer sends in a mesh of `office_count` offices.
+size_t MeasureSizePerJoin(size_t join_count, size_t token_count, bool has_older_office = false,
+                          int office_count = 8) {
+  EnrolmentMesh mesh(office_count);
   if (has_older_office) {
     mesh.AddSignerOfRelease020();
   }
@@ -283,6 +284,7 @@ size_t MeasureSizePerJoin(size_t join_count, size_t token_count, bool has_older_
 
 TEST(RolloutTest, JoinsWithOneTokenShareTheirCallsToTheOffices) {
   EXPECT_LT(MeasureSizePerJoin(20, 1), MeasureSizePerJoin(1, 1) / 2);
+  EXPECT_LT(MeasureSizePerJoin(20, 1, false, 24), MeasureSizePerJoin(1, 1, false, 24) / 2);
 }
 
 TEST(RolloutTest, NinetySixJoinsWithOneTokenCanBePending) {
