@@ -15,7 +15,7 @@ The first version pinged only the circuit in use. In 2 of 4,000 fresh meshes (`-
 packets while that circuit's path was cut for a while, and the error came late. Every circuit is now pinged.
 
 **Cost.** Up to five small pings per circuit. If a route that drops large packets fails altogether just after the accept, the stream fails at the stall timeout.
-That happened in 1 of 12,000 fresh meshes (`--wide` 23001202). The opener receives the same in both cases, and this one needs two faults.
+That happened in 2 of 16,000 fresh meshes (`--wide` 23001202 and 24000448). The opener receives the same in both cases, and this one needs two faults.
 `OutageAfterTheAcceptDoesNotHideTheLossOfLargePackets` is an expected failure.
 
 **Test.** `OutageRecoveryTest.StreamSurvivesAnOutageThatBeginsJustAfterItsAccept` failed without the fix, and
