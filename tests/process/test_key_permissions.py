@@ -23,3 +23,12 @@ def test_run_by_root_keeps_an_identity_that_the_service_reads_through_its_group(
     path.chmod(0o640)
     office.start()
     assert stat.S_IMODE(path.stat().st_mode) == 0o640
+
+
+@requires_root
+def test_identity_of_another_owner_that_all_users_can_read_is_logged(office):
+    os.chown(office.state_directory, SERVICE_USER_ID, SERVICE_USER_ID)
+    (office.state_directory / "identity.key").chmod(0o644)
+    office.start()
+    office.stop()
+    assert "all users can read" in office.read_log()
