@@ -1,4 +1,4 @@
-# A UDP flow stayed at a dead office that no monitor reported
+# A UDP flow stayed at a dead office that no monitor reported (open)
 
 **Found by** a run of `test_udp_source_leaves_a_failed_office` under CPU load.
 
@@ -7,9 +7,9 @@ would have stayed until its stall timeout.
 
 **Cause.** The office had no monitor yet. An opener noticed an office's silence by itself only when it opened another stream.
 
-**Fix.** A flow's datagrams check that too. Another office must have answered within the last second, so that a flow keeps its
-office through an outage of its own node.
+**Attempt.** A flow's datagrams checked that too, if another office had answered within the last second. That passed in the
+simulator. But in a model-run review on real daemons, 5 of 6 flows left a healthy office at the end of their home's own outage, which
+is worse. It was undone.
 
-**Cost.** A few table lookups for each datagram to `SERVICE.any`.
-
-**Test.** `OpenFlowTest`.
+**Tests.** `OpenFlowTest.LeavesAnOfficeWhoseFailureNoMonitorReports` is the expected failure. The process test now waits until
+the offices have chosen their monitors.

@@ -10,4 +10,7 @@
 
 **Cost.** The other streams return one round trip later. Those that open before the first refusal, and each trial, are still slow.
 
+**What remains.** A client that times out before the refusal starts no hold-down, so its next attempt goes to the same office
+(`ClientsWithAShortTimeoutLeaveAnOfficeThatAcceptsNothing`, an expected failure). A model-run review found that; no fix was tried.
+
 **Test.** `AnycastRecoveryTest.OneStreamAtATimeTriesAnOfficeWhoseServerWasUnreachable`.

@@ -243,10 +243,6 @@ bool OfficeSelector::HasReplacement(NodeId destination, const std::string& servi
   if (destination != anycast_id_) {
     return false;
   }
-  // For a failure that no monitor reports, and that no new stream notices.
-  if (peer != context_.self && IsSilentWhileOthersAnswer(peer)) {
-    health_.SetState(peer, ServingState::kUnreachable);
-  }
   if (health_.GetState(peer) != ServingState::kServing) {
     health_.RequestCheck(peer, /*is_urgent=*/false);
   }
@@ -261,16 +257,6 @@ bool OfficeSelector::HasReplacement(NodeId destination, const std::string& servi
                             : Rank::kUnlisted;
   return !candidates.empty() && candidates.front().rank <= max_rank &&
          candidates.front().office != peer;
-}
-
-// False during an outage of this node, after which its flows continue at the same office.
-bool OfficeSelector::IsSilentWhileOthersAnswer(NodeId office) const {
-  return estimate_office_(office).silence > kMaxSilence &&
-         std::ranges::any_of(directory_.GetReplica().GetOffices(), [&](NodeId other) {
-           const std::optional<LinkMetrics> link = context_.FindLink(other);
-           return other != office && link &&
-                  link->last_receive_time > context_.GetNow() - kMaxSilence;
-         });
 }
 
 void OfficeSelector::HandleAccept(NodeId peer, const std::string& service) {

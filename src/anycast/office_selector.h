@@ -90,7 +90,6 @@ class OfficeSelector final : public DestinationPolicy {
   void AvoidRefusingOffices(const DispatchRequest& request, const std::string& service,
                             std::vector<Candidate>& candidates);
   bool HasRefused(NodeId office, const DispatchRequest& request) const;
-  bool IsSilentWhileOthersAnswer(NodeId office) const;
   // Best first.
   std::vector<Candidate> ListCandidates(const DispatchRequest& request, const std::string& service);
   Candidate CreateCandidate(NodeId office, const std::string& service);
