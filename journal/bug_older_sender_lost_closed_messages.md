@@ -51,7 +51,10 @@ application reads it. A receiver has two ways to close that gap, and each breaks
   reports no failure of a closed stream.
 - It could store the message for its next process. But a node that returns with an old disk would deliver it twice, against P3.
 
-A listener that is not configured, and that started in the minutes before a crash, is not awaited.
+A listener that is not configured, and that started in the minutes before a crash, is not awaited. If all offices of a service
+restart together, each finds it in another's old record and does not list it, so messages to `SERVICE.any` are still lost. Listing it
+anyway made both refuse upgraded openers, which then lost messages. A daemon that has no listener at all does list its
+configured services; a model-run review found that withdrawing those lost more messages.
 
 **Cost.** A 0.2.0 opener counts the unacknowledged packets as lost. In a model-run review, one whose messages were all refused sent
 1.1-1.9 MB through a slower relay in 25 s, instead of 0.1-0.2. Just after a start, `unknown_service` comes up to 2.5 s later. In case 3,

@@ -15,7 +15,7 @@ constexpr Duration kUnknownListenerWaitTime = 2500ms;
 // difference is for its next health check.
 constexpr Duration kPostponementTime = 2s;
 // Release 0.2.0 ignores the health checks of a node whose record lists no service, and so would not
-// notice the end of its restart.
+// notice the end of its restart. Its removal also tells an opener of this release to try again.
 constexpr std::string_view kPlaceholderService = "vantage-starting";
 
 }  // namespace
@@ -30,7 +30,7 @@ AwaitedListeners::AwaitedListeners(const ControlContext& context, const ServiceC
       change_callback_(std::move(change_callback)),
       expiry_timer_(context.runtime, [this] { UpdateAbsentServices(); }) {
   for (const std::string& name : offered_services_) {
-    awaited_services_.try_emplace(name);
+    awaited_services_[name].is_configured = true;
   }
   context.members.AddRecordCallback(
       [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
@@ -59,7 +59,9 @@ std::vector<std::string> AwaitedListeners::ListPublishedServices() const {
 
 bool AwaitedListeners::ShouldHoldStream(NodeId opener, std::string_view service) const {
   // With another provider, the stream may be one to SERVICE.any, which a refusal moves there.
-  return absent_services_.contains(service) ||
+  const auto entry = awaited_services_.find(service);
+  return (entry != awaited_services_.end() && !entry->second.has_other_provider &&
+          absent_services_.contains(service)) ||
          (context_.GetNow() < start_time_ + kUnknownListenerWaitTime && IsRelease020(opener) &&
           !catalog_.HasOtherProvider(std::string(service)));
 }
@@ -107,11 +109,14 @@ void AwaitedListeners::UpdateAbsentServices() {
     }
     // This is final, or two starting offices would publish and withdraw a service in turn.
     service.has_other_provider = service.has_other_provider || catalog_.HasOtherProvider(name);
-    if (!service.has_other_provider) {
+    // The other providers may be starting too, and 0.2.0 needs some record that lists the service.
+    if (!service.has_other_provider || (service.is_configured && offered_services_.empty())) {
       absent_services.insert(name);
     }
   }
-  if (offered_services_.empty() && absent_services.empty() && !awaited_services_.empty()) {
+  if (offered_services_.empty() && std::ranges::any_of(awaited_services_, [](const auto& entry) {
+        return entry.second.has_other_provider;
+      })) {
     absent_services.emplace(kPlaceholderService);
   }
   if (!absent_services.empty()) {

@@ -24,7 +24,8 @@ class AwaitedListeners {
 
   // `services` have a listener.
   void SetOfferedServices(std::vector<std::string> services);
-  // The offered services, and the awaited ones for which no other office has been seen.
+  // The offered services, and the awaited ones for which no other office has been seen. While none
+  // is offered, also all configured ones.
   std::vector<std::string> ListPublishedServices() const;
 
   // True if a stream to `service`, which has no listener, waits at this node.
@@ -37,6 +38,7 @@ class AwaitedListeners {
 
  private:
   struct Service {
+    bool is_configured = false;
     bool has_other_provider = false;
     std::set<NodeId> postponed_openers;
   };

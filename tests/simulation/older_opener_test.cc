@@ -1,6 +1,7 @@
 // A starting node awaits its listeners for an opener of release 0.2.0, which does not retry.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "anycast/peer_health.h"
@@ -28,11 +29,13 @@ class OlderOpenerRestartTest : public testing::Test {
     }
     simulator_.RunFor(10min);
     initial_services_.assign(is_configured ? 1 : 0, "late");
-    simulator_.Restart(GetIndex(simulator_, "office-0"));
-    // After its first turn, a daemon offers only the services that have a listener.
-    SetServices("office-0", {});
+    for (const std::string& office : restarted_offices_) {
+      simulator_.Restart(GetIndex(simulator_, office));
+      // After its first turn, a daemon offers only the services that have a listener.
+      SetServices(office, {});
+    }
     simulator_.RunFor(800ms);
-    ASSERT_TRUE(IsReady(GetNode(simulator_, "office-0")));
+    ASSERT_TRUE(restarted_offices_.size() > 1 || IsReady(GetNode(simulator_, "office-0")));
   }
 
   void SetServices(const std::string& name, std::vector<std::string> services) {
@@ -73,6 +76,7 @@ class OlderOpenerRestartTest : public testing::Test {
   }
 
   RecordingListener listener_;
+  std::vector<std::string> restarted_offices_ = {"office-0"};
   std::vector<std::string> initial_services_;
   std::map<NodeIndex, NodeConfig> configs_;
   std::map<std::string, Identity> identities_;
@@ -106,7 +110,7 @@ TEST_F(OlderOpenerRestartTest, StreamWaitsForTheOnlyListenerOfItsService) {
 
 // Release 0.2.0 keeps a refused stream to SERVICE.NODE only for a node that it takes for stopping.
 TEST_F(OlderOpenerRestartTest, StreamWaitsForTheListenerOfAReplicatedService) {
-  RestartOffice(/*is_replicated=*/true);
+  RestartOffice(/*is_replicated=*/true, /*is_configured=*/false);
   PresentHomeAsRelease020();
   OpenStream("late", "office-0");
   simulator_.RunFor(1s);
@@ -142,6 +146,22 @@ TEST_F(OlderOpenerRestartTest, HeldStreamMovesToAnOfficeThatBeginsToOfferItsServ
   SetServices("office-1", {"late"});
   simulator_.RunFor(1s);
   EXPECT_TRUE(listener_.has_stream);
+}
+
+TEST_F(OlderOpenerRestartTest, OfficeWithoutAnyListenerListsItsConfiguredServices) {
+  RestartOffice(/*is_replicated=*/true);
+  EXPECT_THAT(GetListedServices(), testing::ElementsAre("late", "vantage-starting"));
+}
+
+// A known issue, which journal/bug_older_sender_lost_closed_messages.md explains.
+TEST_F(OlderOpenerRestartTest, ServiceStaysListedIfAllItsOfficesRestart) {
+  restarted_offices_.emplace_back("office-1");
+  RestartOffice(/*is_replicated=*/true, /*is_configured=*/false);
+  simulator_.RunFor(1500ms);
+  const MemberStore& members = GetNode(simulator_, "home-0").GetMembers();
+  const bool is_listed = Contains(GetListedServices(), "late") ||
+                         Contains(members.FindRecord("office-1")->services, "late");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed), "is_listed");
 }
 
 // The parameter is `is_configured`.
