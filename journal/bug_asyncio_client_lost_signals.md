@@ -11,4 +11,5 @@ loop's signals, which holds 278 writes.
 
 **Cost.** Two descriptors for each event loop, until that loop is closed.
 
-**Test.** `test_many_ready_calls_do_not_displace_a_signal_of_the_event_loop` failed without the fix.
+**Test.** `test_many_ready_calls_do_not_displace_a_signal_of_the_event_loop` failed without the fix. A model-run review found that a kept
+exception held the pipe open (`test_kept_errors_hold_no_descriptors_of_closed_event_loops`).

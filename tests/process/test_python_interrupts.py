@@ -306,6 +306,19 @@ asyncio.run(receive_signal())
 """, echo_office)
 
 
+def test_kept_errors_hold_no_descriptors_of_closed_event_loops(echo_office):
+    assert int(run_program("""
+import asyncio, gc
+async_client = asyncio.run(vantage.AsyncClient.open(sys.argv[1]))
+async def get_error():
+    stream = await async_client.connect("none.london")
+    return await asyncio.gather(stream.read(), return_exceptions=True)
+errors = [asyncio.run(get_error()) for _ in range(100)]
+gc.collect()
+print(len(os.listdir("/proc/self/fd")))
+""", echo_office)) < 50
+
+
 def test_forked_child_gets_errors_and_leaves_the_parent_unaffected(echo_office):
     assert run_program("""
 stream = client.connect("echo.london", b"ab")

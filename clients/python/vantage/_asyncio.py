@@ -5,14 +5,13 @@ Cancelling a call loses no data and leaves the object usable.
 
 import asyncio
 import contextlib
-import functools
 import json
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
 from vantage._connection import ChannelRequest, Connection, Deadline
 from vantage._errors import VantageError
-from vantage._loop_notifier import get_loop_notifier
+from vantage._loop_notifier import make_event_setter
 from vantage._protocol import DEFAULT_READ_SIZE, Buffer, Channel, ConcurrentReadError, TrafficClass
 from vantage._socket import PathArgument, connect_to_daemon
 from vantage._stream_base import StreamBase
@@ -27,7 +26,7 @@ async def _wait_for(connection: Connection, channel: Channel, operation: Callabl
     # operation would let a cancellation discard its result.
     await asyncio.sleep(0)
     loop, changed = asyncio.get_running_loop(), asyncio.Event()
-    notify_task = functools.partial(get_loop_notifier().notify_event, changed)
+    notify_task = make_event_setter(changed)
     try:
         result = connection.try_operation(channel, operation, notify_task)
         while result is None:

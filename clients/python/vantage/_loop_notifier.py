@@ -5,6 +5,7 @@ import collections
 import contextlib
 import os
 import weakref
+from collections.abc import Callable
 
 _READ_SIZE = 4096
 
@@ -48,9 +49,15 @@ class LoopNotifier:
 _notifiers: weakref.WeakValueDictionary[int, LoopNotifier] = weakref.WeakValueDictionary()
 
 
-def get_loop_notifier() -> LoopNotifier:
-    """Returns the notifier of the running loop."""
+def make_event_setter(event: asyncio.Event) -> Callable[[], None]:
+    """Returns a function with which any thread makes the running loop set `event`."""
     loop = asyncio.get_running_loop()
-    if (notifier := _notifiers.get(id(loop))) is None:
-        notifier = _notifiers[id(loop)] = LoopNotifier(loop)
-    return notifier
+    if id(loop) not in _notifiers:
+        _notifiers[id(loop)] = LoopNotifier(loop)
+
+    def set_event() -> None:
+        # A traceback may keep this function, and must not keep a closed loop's pipe open.
+        if notifier := _notifiers.get(id(loop)):
+            notifier.notify_event(event)
+
+    return set_event
