@@ -12,6 +12,9 @@ response, which tells a client to stop sending (RFC 9112, section 9.5).
 open too. Any other early response still ends it, as does one to a client that awaits `100 Continue`: such a client may omit its body.
 
 **Cost.** If a server answers 2xx and closes without announcing it, curl now continues and gets a reset, as without the proxy.
+A model-run review measured two more, which the fix keeps because lost uploads are worse. After a request with a body, the server's
+connection stays open for another round trip, which can occupy a worker. And the office closes it first, and so keeps it in TIME_WAIT:
+without `tcp_tw_reuse = 1`, 19,708 of 36,995 POSTs at 700 a second to a LAN server were refused, instead of none.
 
 **Tests.** `test_early_success_stops_neither_curl_nor_a_persistent_server` failed without the fix.
 `EarlySuccessKeepsTheConnectionOnlyIfTheBodyMustFollow` has the exceptions.
