@@ -10,12 +10,14 @@ tree, which then deletes the file.
 **Fix.** A get also names its destination by device and path within that file system. The daemon translates that, makes the get wait
 for a running put, and fails the earlier puts that are interrupted or delayed.
 
-At first every later get failed a resumed put. The independent, model-run review showed that for a get which excluded the put's tree
-(`test_put_resumes_after_a_get_that_excludes_its_tree`), so translated gets now have their own records. Such a get also
-kept its lock while it waited, and so passed a waiting put (`test_get_in_a_container_waits_for_an_earlier_waiting_put`). It now releases it.
+The independent, model-run reviews rejected three variants. Failing a resumed put after every overlapping get also failed it after
+an outer get that excluded its tree (`test_put_resumes_after_a_get_that_excludes_its_tree`). Counting only translated paths missed a
+volume with the host's path (`test_get_in_a_volume_with_the_hosts_path_is_not_undone`). So every get inside the put's tree counts.
+Releasing the get's lock while it waited let later puts pass it, and left its new tree marked. That was undone.
 
 **Still open,** each with an expected failure.
 
+- Such a get holds its lock while it waits, so it passes an earlier waiting put, which then fails.
 - The fix does not order gets that reach a tree from different mount namespaces. They write without the daemon, and neither one's
   mount table shows the other's path.
 - A reader that cannot reach a tree's root, from a container or through a mount of a private directory, does not see its marker. A

@@ -12,8 +12,6 @@ namespace vantage::transfer {
 // What a download tells its own daemon after locking its destination and before writing there.
 struct DownloadRecord {
   static constexpr const char* kCommandName = "record_download";
-  // Ends the daemon's refusal if the download must release its lock for an earlier upload.
-  static constexpr std::string_view kWaitMessage = "another transfer is writing there first";
   // As `start_time`, it records nothing, and only checks that the daemon could record `path`.
   static constexpr Instant kProbeTime{};
 
@@ -25,9 +23,6 @@ struct DownloadRecord {
   std::string device_path;
   // False if later transfers may not have waited for this one.
   bool has_ticket = true;
-  // Set by the daemon if it has translated `path` from another mount namespace, in which the locks
-  // above the destination are invisible.
-  bool is_translated = false;
 
   // Parses the request of the control command. A future `start_time` becomes the current time.
   static Result<DownloadRecord> Decode(const boost::json::object& request);

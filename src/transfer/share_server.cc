@@ -110,10 +110,8 @@ std::optional<DownloadRecord> ShareServer::LocateInShares(DownloadRecord downloa
   }
   if (!paths.contains(download.path)) {
     for (const std::string& path : paths) {
-      if (DownloadRecord translated{.path = path,
-                                    .start_time = download.start_time,
-                                    .has_ticket = false,
-                                    .is_translated = true};
+      if (DownloadRecord translated{
+              .path = path, .start_time = download.start_time, .has_ticket = false};
           MayOverlapUploads(translated)) {
         return translated;
       }

@@ -373,18 +373,6 @@ class TransferClient {
     return header;
   }
 
-  Result<> SendRecord(client::Client& client) {
-    Result<> status =
-        unsent_record_ ? unsent_record_->SendToDaemon(client, kMinStallTimeout) : Result<>();
-    if (status) {
-      unsent_record_.reset();
-    } else if (status.error().message.ends_with(DownloadRecord::kWaitMessage)) {
-      RETURN_IF_ERROR(RenewTicket(!is_source_file_));
-      destination_.reset();
-    }
-    return status;
-  }
-
   Result<> RunDownload(client::Client& client, MessageStream& messages) {
     ASSIGN_OR_RETURN(const Header header, ReceiveHeader(messages));
     // OpenDestination() marks a new tree as incomplete, which a refused download must not do.
@@ -393,7 +381,10 @@ class TransferClient {
       RETURN_IF_ERROR(probe.SendToDaemon(client, kMinStallTimeout));
     }
     RETURN_IF_ERROR(OpenDestination(header.root));
-    RETURN_IF_ERROR(SendRecord(client));
+    if (unsent_record_) {
+      RETURN_IF_ERROR(unsent_record_->SendToDaemon(client, kMinStallTimeout));
+      unsent_record_.reset();
+    }
     request_.is_resumed = true;
     request_.path = header.resolved_path;
     request_.version = header.version;

@@ -23,7 +23,6 @@ constexpr uint8_t kFileVersion = 1;
 constexpr size_t kMaxContentSize = size_t{8} << 20;
 constexpr const char* kRootPath = "/";
 constexpr const char* kDownloadPrefix = "download ";
-constexpr const char* kTranslatedPrefix = "translated ";
 constexpr const char* kArrivalPrefix = "arrival ";
 constexpr const char* kGenerationKey = "generation";
 
@@ -126,6 +125,11 @@ Instant UploadHistory::GetLatestStartTime(const std::string& path) const {
       latest_time = std::max(latest_time, ancestor->second);
     }
   }
+  return std::max(latest_time, GetLatestDescendantTime(path));
+}
+
+Instant UploadHistory::GetLatestDescendantTime(const std::string& path) const {
+  Instant latest_time = Instant::min();
   for (auto descendant = start_times_.lower_bound(path);
        descendant != start_times_.end() && descendant->first.starts_with(path); ++descendant) {
     latest_time = std::max(latest_time, descendant->second);
@@ -145,12 +149,12 @@ Instant UploadHistory::GetLatestDownloadTime(const PathSet& paths) const {
   return GetLatestTime(kDownloadPrefix, paths);
 }
 
-void UploadHistory::AddTranslatedRecord(const std::string& path, Instant start_time) {
-  AddRecord(kTranslatedPrefix + path, start_time);
-}
-
-Instant UploadHistory::GetLatestTranslatedTime(const PathSet& paths) const {
-  return GetLatestTime(kTranslatedPrefix, paths);
+Instant UploadHistory::GetLatestInnerDownloadTime(const PathSet& paths) const {
+  Instant latest_time = Instant::min();
+  for (const std::string& path : paths.roots) {
+    latest_time = std::max(latest_time, GetLatestDescendantTime(kDownloadPrefix + path));
+  }
+  return latest_time;
 }
 
 Instant UploadHistory::GetUnknownTime() const { return start_times_.at(kRootPath); }

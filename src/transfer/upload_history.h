@@ -39,9 +39,8 @@ class UploadHistory {
   // These two are the same for downloads.
   void AddDownloadRecord(const std::string& path, Instant start_time);
   Instant GetLatestDownloadTime(const PathSet& paths) const;
-  // These two cover only the downloads with DownloadRecord::is_translated.
-  void AddTranslatedRecord(const std::string& path, Instant start_time);
-  Instant GetLatestTranslatedTime(const PathSet& paths) const;
+  // Covers only the recorded downloads at or below `paths`.
+  Instant GetLatestInnerDownloadTime(const PathSet& paths) const;
   // Transfers that started up to this time may have no record.
   Instant GetUnknownTime() const;
   // Returns the `time` of the first call for `upload_id`, unless this is that call or its record is
@@ -53,6 +52,7 @@ class UploadHistory {
   Result<> EnsureFileIsWritable();
 
  private:
+  Instant GetLatestDescendantTime(const std::string& path) const;
   Instant GetLatestTime(const std::string& key_prefix, const PathSet& paths) const;
   // Evicts the older half of the records.
   void EvictRecords();

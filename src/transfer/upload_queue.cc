@@ -112,10 +112,9 @@ bool UploadQueue::Attempt::HasEarlierDownload() const {
 bool UploadQueue::Attempt::MayHaveMissedDownload(bool may_miss_any_download) const {
   const std::lock_guard lock(queue_.mutex_);
   const UploadHistory& history = queue_.history_;
-  return may_miss_any_download
-             ? history.GetLatestDownloadTime(upload_->destination) > upload_->start_time
-             : history.GetLatestTranslatedTime(upload_->destination) >
-                   std::max(upload_->start_time, history.GetUnknownTime());
+  const PathSet& paths = upload_->destination;
+  return upload_->start_time < (may_miss_any_download ? history.GetLatestDownloadTime(paths)
+                                                      : history.GetLatestInnerDownloadTime(paths));
 }
 
 Instant UploadQueue::Attempt::GetOrderTime() const {
@@ -310,16 +309,12 @@ Result<> UploadQueue::RecordDownload(const DownloadRecord& download) {
                      "command in {}; check the destination before repeating it",
                      ticket_path_.string());
   }
-  const auto is_predecessor = [&](const std::shared_ptr<Upload>& upload) {
-    return (upload->is_running ||
-            (upload->attempt_count != 0 && upload->start_time < download.start_time)) &&
-           upload->destination.Overlaps(destination);
+  // In a container, the download can have missed the lock of a tree around its volume.
+  const auto is_writing = [&](const std::shared_ptr<Upload>& upload) {
+    return upload->is_running && upload->destination.Contains(destination);
   };
-  if (download.is_translated && std::ranges::any_of(uploads_, is_predecessor)) {
-    return MakeError(ErrorCode::kOverloaded, "{}", DownloadRecord::kWaitMessage);
-  }
-  if (download.is_translated) {
-    history_.AddTranslatedRecord(download.path, download.start_time);
+  if (std::ranges::any_of(uploads_, is_writing)) {
+    return MakeError(ErrorCode::kOverloaded, "another transfer is writing a tree around it");
   }
   history_.AddDownloadRecord(download.path, download.start_time);
   RETURN_IF_ERROR(history_.EnsureFileIsNotStale());

@@ -65,7 +65,7 @@ class UploadQueue {
     bool IsSuperseded() const;
     // True while an earlier download has yet to lock its destination. Call it after HasTurn().
     bool HasEarlierDownload() const;
-    // True if a later download in another mount namespace has begun to write an overlapping path.
+    // True if a later download has begun to write at or below the destination.
     // With `may_miss_any_download`, true unless the history rules out every later download.
     bool MayHaveMissedDownload(bool may_miss_any_download) const;
     // Call it before telling the client to wait.

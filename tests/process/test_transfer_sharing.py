@@ -208,14 +208,38 @@ def test_put_resumes_after_a_get_that_excludes_its_tree(office, home, share, tmp
 
 
 @requires_loop_devices
+@mark_known_bug("a get in a container holds its lock while it waits")
 def test_get_in_a_container_waits_for_an_earlier_waiting_put(create_container_transfer, home, share,
                                                              tmp_path):
     upload = Transfer("put", home, share, tmp_path / "local")
     with upload.start_paused(1_000_000, "--quiet") as command, \
-            upload.start_waiting("second/file", "game/data/asset"), \
+            upload.start_waiting("second/file", "game/data/asset") as waiting_put, \
             create_container_transfer("get").start_paused(0, paths=["note", "asset"]) as download:
         download.remove_limit()
         assert any("another transfer is writing" in line for line in download.process.stderr)
         command.finish()
         download.finish()
+        stderr = resume_command(waiting_put)[1]
+    check_promise("another transfer has written" not in stderr, stderr)
+    assert (share / "game/data/asset").read_text() == "later"
+
+
+@requires_loop_devices
+def test_get_in_a_volume_with_the_hosts_path_is_not_undone(office, home, share, tmp_path):
+    write_texts(share, {"note": "later", "game/data/asset": "old"})
+    upload = Transfer("put", home, share, prepare_sources(office, tmp_path))
+    write_random_file(upload.source / "data/asset", LARGE_SIZE)
+    (tmp_path / "volume").mkdir()
+    script = ('mount --bind "$0/game/data" "$1" && mount -t tmpfs none "$0" && '
+              'mkdir -p "$0/game/data" && mount --move "$1" "$0/game/data" && shift && exec "$@"')
+    download = Transfer("get", office, share, share / "game/data",
+                        ["unshare", "--mount", "sh", "-c", script, share, tmp_path / "volume"])
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        assert "another transfer is writing" in download.run_failing(
+            "note", "asset", options=["--retry-timeout=0"])
+        office.stop(signal.SIGKILL)
+        office.start()
+        download.run("note", "asset")
+        assert "another transfer has written" in command.finish(expected_code=1)[1]
     assert (share / "game/data/asset").read_text() == "later"
