@@ -16,5 +16,9 @@ A resumed put with such subdirectories also consults the history of downloads.
 **Cost.** One descriptor per mounted subdirectory, which cannot be unmounted meanwhile. A put to such a tree fails instead of
 resuming after a reboot or a loss of the history. Repeating it reuses its data.
 
+**Still open,** with an expected failure (`test_resumed_put_does_not_undo_a_get_through_a_removed_mount`). The independent, model-run
+review showed that the put still overwrites if the mount is removed before it resumes, because the history has only the get's own
+path. No fix was tried. Recording every path of the destination should do, once hidden mounts are filtered out.
+
 **Test.** `test_get_waits_for_a_put_in_a_share_that_it_cannot_search`,
 `test_get_cancels_an_interrupted_put_in_a_share_that_it_cannot_search`.

@@ -14,7 +14,7 @@ staged name before each write was tried first, but a pause can fall between the 
 **Cost.** Resuming on such a mount needs room for a second copy of one partial file, which is otherwise sent again.
 A killed get on such a mount blocks other users' overlapping transfers through other mounts, as an interrupted put does. The
 independent, model-run review showed that it did so on the same mount too, where the lock proves its end. It now names its mount
-(`test_killed_get_blocks_no_other_user_of_its_mount`). On a full disk it uses the marker, so that it can still delete
+(`test_killed_get_blocks_no_other_user`). On a full disk it uses the marker, so that it can still delete
 (`test_get_frees_a_full_disk_through_bindfs`).
 
 **Still open,** each with an expected failure.

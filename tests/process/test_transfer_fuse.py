@@ -245,12 +245,17 @@ def test_symlink_arrives_where_its_time_cannot_be_set(office, share, view):
     assert os.readlink(share / "copy/link") == "asset"
 
 
-def test_killed_get_blocks_no_other_user_of_its_mount(office, share, view):
+@pytest.mark.parametrize("is_same_mount", [True, pytest.param(False, marks=mark_known_bug(
+    "through another mount, a killed get looks like a running one"))])
+def test_killed_get_blocks_no_other_user(office, share, view, is_same_mount):
     with Transfer("get", office, share, view).start_paused(12_000_000,
                                                            paths=["build/asset", "game/"]):
         [staging] = (view / "game").glob(STAGING_PATTERN)
     os.chown(staging, 1500, 1500)
-    Transfer("get", office, share, view, WITHOUT_CAPABILITIES).run("build", "game")
+    result = office.run("get", "london:builds/build", (view if is_same_mount else share) / "game",
+                        wrapper=WITHOUT_CAPABILITIES, expected_code=None)
+    check_promise("cannot cancel" not in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
 def test_get_frees_a_full_disk_through_bindfs(home, share, tmp_path):

@@ -243,3 +243,21 @@ def test_get_in_a_volume_with_the_hosts_path_is_not_undone(office, home, share, 
         download.run("note", "asset")
         assert "another transfer has written" in command.finish(expected_code=1)[1]
     assert (share / "game/data/asset").read_text() == "later"
+
+
+@requires_loop_devices
+@mark_known_bug("the history has only the path that the get could reach")
+def test_resumed_put_does_not_undo_a_get_through_a_removed_mount(office, home, share, tmp_path):
+    upload = Transfer("put", home, share, prepare_sources(office, tmp_path))
+    download = Transfer("get", office, share, tmp_path / "work", WITHOUT_CAPABILITIES)
+    write_random_file(upload.source / "data/asset", LARGE_SIZE)
+    make_private(write_texts(share, {"note": "later", "game/data/asset": "old"}))
+    with upload.start_paused(1_000_000, "--quiet") as command:
+        upload.wait_for_partial_file()
+        office.stop(signal.SIGKILL)
+        office.start()
+        with create_bind_mount(share / "game/data", tmp_path / "work"):
+            download.run("note", "asset")
+        command.remove_limit()
+        command.process.communicate(timeout=TIMEOUT)
+    check_promise((share / "game/data/asset").read_bytes() == b"later", "the earlier put won")
