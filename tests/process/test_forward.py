@@ -7,7 +7,6 @@ import os
 import random
 import socket
 import subprocess
-import time
 
 import pytest
 from cluster import TIMEOUT, connect, format_address, wait_until
@@ -81,26 +80,14 @@ def test_large_transfer_keeps_its_checksum(cluster, add_tunnel, megabyte_count):
     assert received_digest.digest() == sent_digest.digest()
 
 
-def test_concurrent_connections_keep_their_data_apart(cluster, home, add_tunnel):
-    refused_requests = []
-
-    def exchange_until_admitted(request):
-        while (reply := exchange(forward, request)) == (b"", "reset") \
-                and time.monotonic() < deadline:
-            refused_requests.append(request)
-            time.sleep(0.5)
-        return reply
-
+def test_concurrent_connections_keep_their_data_apart(cluster, add_tunnel):
     forward = add_tunnel(echo)
     cluster.start()
 
-    deadline = time.monotonic() + 2 * TIMEOUT
     requests = [random.randbytes(random.randint(0, 50_000)) for _ in range(400)]
     with concurrent.futures.ThreadPoolExecutor(32) as pool:
-        replies = list(pool.map(exchange_until_admitted, requests))
+        replies = list(pool.map(lambda request: exchange(forward, request), requests))
     assert replies == [(request, "eof") for request in requests]
-    # These clients overload a busy machine, where P5 requires refusals. No other reset is allowed.
-    assert len(refused_requests) == home.get_status()["connection_failures"]["overloaded"]
 
 
 def test_server_may_end_its_direction_first(cluster, add_tunnel):
