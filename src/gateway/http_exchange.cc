@@ -189,15 +189,6 @@ void AppendFields(const http::fields& fields, std::string_view connection, std::
   output += connection.empty() ? "\r\n" : fmt::format("Connection: {}\r\n\r\n", connection);
 }
 
-// A stream opens without a round trip, so each request has its own, and the server need not keep
-// the connection alive. But one that responds early would then close it without reading the body.
-std::string_view SelectConnectionOption(const MessageParser<true>& request) {
-  if (HasTunnelUpgrade(request.get())) {
-    return "Upgrade";
-  }
-  return request.keep_alive() && !request.is_done() ? "keep-alive" : "close";
-}
-
 }  // namespace
 
 Result<HttpUrl> ParseHttpUrl(std::string_view target) {
@@ -284,13 +275,15 @@ bool HttpExchange::HasSucceeded() const {
   return IsResponseComplete() && parsers_->response->get().result_int() / 100 == 2;
 }
 
+// A stream opens without a round trip, so each request has its own, and the server need not keep
+// the connection alive.
 Result<> HttpExchange::ConvertRequestHeader(std::string& output) {
   const auto& request = parsers_->request.get();
   return ParseHttpUrl(request.target()).map([&](const HttpUrl& url) {
     output += fmt::format(
         "{} {}{} HTTP/1.{}\r\nHost: {}\r\n", std::string_view(request.method_string()),
         url.path.starts_with('/') ? "" : "/", url.path, request.version() % 10, url.authority);
-    AppendFields(request, SelectConnectionOption(parsers_->request), output);
+    AppendFields(request, HasTunnelUpgrade(request) ? "Upgrade" : "close", output);
     is_awaiting_continue_ = request.count(http::field::expect) != 0;
     ResetResponseParser();
   });

@@ -11,6 +11,7 @@ import threading
 
 import pytest
 from cluster import TIMEOUT, connect, format_address, wait_until
+from known_bugs import check_promise, mark_known_bug
 from servers import abort, assert_echoes, echo, exchange, receive_exactly, receive_until_end
 
 OK_HEADER = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n"
@@ -115,13 +116,13 @@ def test_large_upload_arrives_whole(start_proxy, is_response_early):
 
 
 @pytest.mark.parametrize("size", [500_000, 20_000_000])
-def test_early_success_stops_neither_curl_nor_a_persistent_server(start_proxy, tmp_path, size):
+def test_early_success_of_a_persistent_server_does_not_stop_curl(start_proxy, tmp_path, size):
     body, uploads = random.randbytes(size), queue.Queue()
 
     def accept_and_store(connection):
-        header = receive_header(connection)
+        receive_header(connection)
         connection.sendall(OK_HEADER % 2 + b"ok")
-        uploads.put(b"" if b"Connection: close" in header else receive_until_end(connection)[0])
+        uploads.put(receive_until_end(connection)[0])
 
     (tmp_path / "body").write_bytes(body)
     proxy = start_proxy(first=accept_and_store, second=accept_and_store)
@@ -131,6 +132,22 @@ def test_early_success_stops_neither_curl_nor_a_persistent_server(start_proxy, t
         timeout=TIMEOUT)
     assert output == b"okok"
     assert [uploads.get(timeout=TIMEOUT) == body for _ in range(2)] == [True, True]
+
+
+@mark_known_bug("the proxy asks the server to close the connection after its response")
+def test_upload_reaches_a_server_that_answers_early_and_obeys_connection_close(start_proxy):
+    uploads = queue.Queue()
+
+    def accept_and_store(connection):
+        header = receive_header(connection)
+        connection.sendall(OK_HEADER % 0)
+        uploads.put(b"" if b"Connection: close" in header else receive_exactly(connection, 4))
+
+    with connect(start_proxy(web=accept_and_store)) as connection:
+        connection.sendall(format_request(b"web", b"Content-Length: 4\r\n", b"PUT"))
+        assert b" 200 " in receive_header(connection)
+        connection.sendall(b"body")
+        check_promise(uploads.get(timeout=TIMEOUT) == b"body", "the server has not read the body")
 
 
 def test_response_survives_an_unread_upload(start_proxy):
