@@ -1,4 +1,4 @@
-# Uploads on open connections starved single homes (partly fixed)
+# Uploads on open connections starve single homes (open)
 
 **Found by** the independent, model-run test of the core.
 
@@ -6,14 +6,7 @@
 slowest took 7-29 s; in 0.2.0, 6-8 s. In the simulator, two homes fell to 3% of the others' rate for the rest of the run.
 
 **Cause.** Admission cannot refuse open streams, so only `DeliveryWindow` divided the downlink. It grew and shrank in proportion to its size, and
-was level at a loss of a third. It drained only queues of over 250 ms, so a shorter buffer stayed full, and a link that lost over a third was left
-with one packet.
-
-On real daemons, some links also took the lasting queue for a longer path. They then saw a tenth of it, and kept their rate.
-
-**Fix.** An own queue that has lasted 3 s is also drained beyond three quarters of its peak, and each window regains a packet per round trip. The
-rule reacts to delay, so random loss cannot hold the window down. A link assumes no route change while its neighbour reports an incast.
-In 64 simulated runs, the slowest message of a light sender took 4.2 s, where some had not finished at all.
+was level at a loss of a third. Nothing drew the shares together, and a small window lost more to timeouts.
 
 **Tried.**
 
@@ -22,14 +15,10 @@ In 64 simulated runs, the slowest message of a light sender took 4.2 s, where so
 - Doing that only once the queue had lasted 3 s cut the slowest message to 1.9-5.9 s in seven runs on real daemons. It was undone, because the
   independent, model-run review found that random loss then held the window below a demand that fits. At 20 Mbit/s and 1% loss, the median rose
   from 0.3 to 5 s, and requests failed.
-- Draining the shorter buffer as fast as a long one left the path idle: at 85% load, the median rose from 1.6 to 5.5 times the floor.
-- Starting after 2 s acted while admission drained an overload of new streams, and lowered the served load in one test.
-- Taking the buffer's depth from `OverflowDetector` missed buffers of about 250 ms.
+- Draining an own queue that had lasted 3 s beyond three quarters of its peak, with a packet of growth per round trip, cut the slowest simulated
+  message to 4.2 s in 64 runs. On real daemons it took 6.0-7.8 s, once links no longer took a reported incast for a longer path; before that, up to 22 s.
+  It was undone, because a queue that TCP shares also passes for an own one, and TCP refills it. The independent, model-run review found that 18-28%
+  of uploads at half of a link's rate were then refused. Requiring 15% of loss first did not prevent that. Letting that evidence expire after 2 s brought
+  back waits of 17-33 s.
 
-**Test.** `test_uploads_on_open_connections_starve_no_home` and `DelayEstimatorTest.LevelQueueThatTheNeighborConfirmsIsNotARouteChange`.
-
-**Cost.** With uploads at 85% of a link with a 50 ms buffer, the median rose from about 1.6 to 1.8 times the floor on 20 Mbit/s with 1% loss,
-and from 3.7 to 4.8 on 5 Mbit/s with 3%.
-
-**Still open.** In six runs on real daemons, the slowest message took 6.0-7.8 s. Four of them ran at once on an overloaded machine; their pulls
-paused for 3.3-4.5 s, and two had `unreachable`. That did not recur in the other two. `test_uploads_on_open_connections_delay_no_home_by_three_seconds` is the expected failure.
+**Test.** `test_uploads_on_open_connections_starve_no_home` is the expected failure.

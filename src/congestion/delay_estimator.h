@@ -37,10 +37,6 @@ class DelayEstimator {
   // The reference for expanding a truncated delay. Zero before the first sample.
   Duration GetLatestDelay(Direction direction) const { return GetState(direction).latest_delay; }
 
-  // The neighbour has confirmed a queue in its downlink, so a level outbound delay does not show a
-  // route change.
-  void HandleConfirmedQueue() { states_[static_cast<size_t>(Direction::kOutbound)].plateau = {}; }
-
  private:
   static constexpr Duration kUnknown = Duration::max() / 4;
 

@@ -152,16 +152,6 @@ TEST_F(DelayEstimatorTest, VaryingQueueThatNeverDrainsIsNotARouteChange) {
   EXPECT_NEAR(GetBaseRttMs(), 40, 1);
 }
 
-TEST_F(DelayEstimatorTest, LevelQueueThatTheNeighborConfirmsIsNotARouteChange) {
-  RunFor(5s);
-  queue_floor = 200ms;
-  for (int count = 0; count < 50; ++count) {
-    estimator.HandleConfirmedQueue();
-    RunFor(100ms);
-  }
-  EXPECT_NEAR(GetBaseRttMs(), 40, 1);
-}
-
 // Sends trains of full packets through `rate`, with up to `noise` of error in each timestamp.
 void SendTrains(BandwidthEstimator& estimator, Instant& now, Bandwidth rate, Duration noise,
                 int train_count) {

@@ -15,11 +15,6 @@ constexpr double kGrowth = 0.5;
 // The same behind an own queue that is longer than a burst's.
 constexpr Duration kCollapseDelay = 250ms;
 constexpr double kShrinkage = 0.5;
-// Admission ends a queue of new streams within this time. An own queue that lasts longer is also
-// drained beyond this part of its peak, which may be a full buffer. If only loss held the windows
-// level, the link that loses most would be left with one packet.
-constexpr Duration kMaxTransientDuration = 3s;
-constexpr double kMaxPeakFraction = 0.75;
 // One message of 10 KB.
 constexpr double kFlightBytes = 8 * kFullPacketSize;
 // Bulk leaves this fraction of the window to requests, and at most kBurstAllowance.
@@ -30,8 +25,8 @@ constexpr double kUrgentAllowance = 2 * kFullPacketSize;
 }  // namespace
 
 void DeliveryWindow::HandleFeedback(Instant now, const PacketFeedback& feedback,
-                                    double unreported_bytes, const Conditions& conditions) {
-  const bool is_buffer_full = conditions.is_buffer_full;
+                                    double unreported_bytes, bool is_own_queue,
+                                    bool is_buffer_full) {
   const auto size = static_cast<double>(feedback.sample.size);
   if (feedback.is_lost) {
     window_bytes_ = std::max(kFullPacketSize, window_bytes_ - size);
@@ -42,37 +37,15 @@ void DeliveryWindow::HandleFeedback(Instant now, const PacketFeedback& feedback,
         (unreported_bytes * (1 + kGrowth)) + (is_buffer_full ? 0 : kBurstAllowance);
     if (!IsActive(now)) {
       window_bytes_ = max_bytes;
-      start_time_ = now;
-      peak_delay_ = {};
-    } else if (const auto shrinkage = GetShrinkage(now, feedback.queue_delay, conditions)) {
+    } else if (is_own_queue && feedback.queue_delay > kCollapseDelay) {
       window_bytes_ =
           std::max(kFullPacketSize,
-                   std::min(window_bytes_, unreported_bytes + kFlightBytes) - (size * *shrinkage));
+                   std::min(window_bytes_, unreported_bytes + kFlightBytes) - (size * kShrinkage));
     } else if (window_bytes_ < max_bytes) {
       window_bytes_ += size * kGrowth;
     }
-    peak_delay_ = std::max(peak_delay_, feedback.queue_delay);
     expiry_ = now + feedback.queue_delay + kLifetime;
   }
-}
-
-std::optional<double> DeliveryWindow::GetShrinkage(Instant now, Duration queue_delay,
-                                                   const Conditions& conditions) const {
-  if (!conditions.is_own_queue) {
-    return std::nullopt;
-  }
-  if (queue_delay > kCollapseDelay) {
-    return kShrinkage;
-  }
-  if (now - start_time_ < kMaxTransientDuration ||
-      queue_delay <= std::max(kLongQueueDelay,
-                              Scale(std::min(peak_delay_, kCollapseDelay), kMaxPeakFraction))) {
-    return std::nullopt;
-  }
-  // Only the queued part of the window shrinks, so that a long path stays busy. It also regains a
-  // packet per round trip, which draws the links' shares together.
-  return (kShrinkage * ToSeconds(queue_delay) / ToSeconds(queue_delay + conditions.base_rtt)) -
-         (kFullPacketSize / std::max(window_bytes_, kFullPacketSize));
 }
 
 Instant DeliveryWindow::GetReleaseTime(Priority priority, double unreported_bytes) const {

@@ -120,9 +120,6 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
     peer_incast_delay_ = std::min(report.incast_delay, kMaxIncastDelay);
     peer_incast_end_time_ = now + peer_incast_delay_ + kIncastMemory;
   }
-  if (report.incast_delay >= kOverflowDelay) {
-    model_.delays.HandleConfirmedQueue();
-  }
   pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
   pacer_.SetBatching(context_.load.GetBulkThrottle().IsBatching());
@@ -245,10 +242,8 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
           link.bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <=
               packet.ip_size);
     }
-    window_.HandleFeedback(now, feedback, unreported_bytes_,
-                           {.base_rtt = pacer_.GetController().GetPath().base_rtt,
-                            .is_own_queue = pacer_.GetController().HasOwnQueue(),
-                            .is_buffer_full = HasFullBuffer()});
+    window_.HandleFeedback(now, feedback, unreported_bytes_, pacer_.GetController().HasOwnQueue(),
+                           HasFullBuffer());
     gso_policy_.AddFeedback(feedback, packet.is_policy_gso, pacer_);
     model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
