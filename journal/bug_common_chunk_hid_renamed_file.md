@@ -12,4 +12,7 @@ any segment is. The same case now transfers no data.
 **Cost.** Up to 32 more files are hashed for a new one. Without that bound, the independent, model-run review measured 1.6 GB of
 reads for one new frame among 400 of its size.
 
+**Still open.** With that bound, a renamed file is sent again if over 32 others have its size and share a chunk.
+`test_renamed_file_among_many_with_its_size_and_header_is_not_sent` is expected to fail.
+
 **Test.** `test_renamed_files_with_a_common_header_are_not_sent`.

@@ -22,6 +22,8 @@ independent, model-run review showed that it did so on the same mount too, where
 - The later transfer does not wait. Neither bindfs nor sshfs forwards locks by default, so a suspended transfer and a dead one leave
   the same state. Waiting for both would hang after every crash.
 - Another user cannot delete the marker of a local get. Failing instead would let every killed get block the share's puts around it.
+  The same holds for a get that began on a full disk (`test_get_that_began_on_a_full_disk_does_not_undo_a_later_one`). Requiring its
+  `owner` was tried, and kept `--delete` from freeing that disk.
 
 **Test.** `test_get_does_not_undo_a_later_transfer_through_another_mount`, `test_get_does_not_damage_a_later_file_through_another_mount`,
 `test_put_waits_for_a_get_through_another_mount`.

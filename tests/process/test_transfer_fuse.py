@@ -265,3 +265,20 @@ def test_get_frees_a_full_disk_through_bindfs(home, share, tmp_path):
         fill_disk(write_texts(disk, {"game/extra": ""}) / "game/extra")
         Transfer("get", home, share, view).run(options=["--delete"])
         assert not (disk / "game/extra").exists()
+
+
+@mark_known_bug("another user cannot cancel a get that had no room for its ownership")
+def test_get_that_began_on_a_full_disk_does_not_undo_a_later_one(home, share, tmp_path):
+    write_texts(share, {"note": "later"} | {f"game/{index:0200}": "" for index in range(2000)})
+    with mount_directory(["mount", "-ttmpfs", "-osize=4m", "none"], tmp_path / "disk") as disk, \
+            mount_directory(["bindfs", disk], tmp_path / "view") as view:
+        fill_disk(write_texts(disk, {"game/extra": ""}) / "padding")
+        staging = disk / "game" / TREE_STAGING_NAME
+        with Transfer("get", home, share, view).start_paused(50_000, "-q", "--delete") as command:
+            wait_until((staging / "download").exists, "the get has locked its destination")
+            (disk / "padding").unlink()
+            os.chown(staging, 1500, 1500)
+            Transfer("get", home, share, disk, WITHOUT_CAPABILITIES).run("note", "game/")
+            command.remove_limit()
+            command.process.wait(TIMEOUT)
+        check_promise((disk / "game/note").exists(), "the earlier get deleted the later one's file")

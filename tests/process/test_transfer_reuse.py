@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known_bugs import check_promise, mark_known_bug
 from shares import CACHEABLE_AGE_S, LARGE_SIZE, Transfer, write_build, write_random_file
 
 
@@ -54,6 +55,17 @@ def test_renamed_files_with_a_common_header_are_not_sent(transfer, header_size):
             write_random_file(path, 0).write_bytes(content)
     assert transfer.run(options=["--delete"])["transferred_bytes"] == 0
     transfer.assert_copied()
+
+
+@mark_known_bug("the search ends 32 files after the first common chunk")
+def test_renamed_file_among_many_with_its_size_and_header_is_not_sent(transfer):
+    generator = random.Random(1)
+    header = generator.randbytes(300_000)
+    for index in range(40):
+        content = header + generator.randbytes(100_000)
+        write_random_file(transfer.destination / f"{index:02}", 0).write_bytes(content)
+    write_random_file(transfer.source / "renamed", 0).write_bytes(content)
+    check_promise(transfer.run()["transferred_bytes"] == 0, "the file was sent again")
 
 
 def test_member_that_may_only_write_gets_no_hashes_or_names(home, office, share, tmp_path):
