@@ -21,5 +21,17 @@ TEST(FullBufferTest, FaultAfterAnOverflowRefusesNoStream) {
   }
 }
 
+class FullBufferSweepTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(FullBufferSweepTest, UploadsThatFitAreNotRefused) {
+  const checker::Verdict verdict = RunContinuousFaults(GetParam()).verdict;
+  for (const checker::Violation& violation : verdict.violations) {
+    EXPECT_FALSE(violation.message.starts_with("opener got error=overloaded"))
+        << violation.ToString();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FullBufferSweepTest, testing::Range<uint64_t>(19000026, 19000076));
+
 }  // namespace
 }  // namespace vantage::testbed
