@@ -20,6 +20,8 @@ Three runs of each on real daemons had 1.25 and 1.52 at most. In 250 generated o
 responder. Freezing the estimate alone did not help uploads.
 
 **Cost.** For 2 s after an overflow, jitter reads as a queue and slows bulk. At such buffers, bulk beside requests that fit lost 4% of its goodput in 250 cases.
+If TCP fills an office's downlink, openers' refusals can start a limit although the uploads fit: 2 of 24 simulated runs refused 85 of about 1,000
+instead of 27. One case with a buffer of 10 ms, 20 ms of jitter and an episode of 30% loss now fails about 54 uploads instead of 16.
 
 **Still open.** A buffer of about 10 ms holds too short a queue for an incast. The median accepted upload can then take over ten times its floor.
 `test_overload_by_uploads_at_a_tiny_buffer_keeps_accepted_ones_fast` is the expected failure.
