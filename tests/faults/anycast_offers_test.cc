@@ -1,5 +1,7 @@
 // SERVICE.any while the records do not show which offices offer the service.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "anycast_mesh.h"
@@ -126,6 +128,18 @@ TEST_F(OffersTest, NewServiceIsReachedAlthoughItsRecordWasLost) {
   GetSimulator().RunFor(600ms);
   const StreamOutcome outcome = RunLookup();
   EXPECT_EQ(outcome.acceptor, 5) << outcome.error;
+}
+
+// A known issue, which journal/bug_replacement_service_is_found_late.md explains.
+TEST_F(OffersTest, ReplacementOfAStoppedOfficeIsReachedAlthoughItsRecordWasLost) {
+  StartMesh({4}, 0);
+  harness_->InjectFault(4, Fault::kCrash, 1min);
+  GetSimulator().RunFor(3s);
+  harness_->InjectFault(kSource, Fault::kCutInbound, 500ms);
+  SetOffer(5, true);
+  GetSimulator().RunFor(500ms);
+  const std::string error = RunLookup().error;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "unreachable");
 }
 
 TEST_F(OffersTest, HomeThatIsOfflineDoesNotDenyService) {
