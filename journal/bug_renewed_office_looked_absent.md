@@ -11,6 +11,12 @@ alone and served a revoked home.
 `force-ready` forgot it again; it now counts there until the ledgers have been compared. A later review found that the queries of `ca revoke` and
 `ca issue` still dropped it; they now ask every renewable office that a responder lists.
 
-**Cost.** An only office that has expired for good must be revoked before its replacement is issued, or that one needs `force-ready`.
+**Cost.** An only office that has expired for good must be revoked before its replacement is issued, or that one needs `force-ready`, and
+enrols nobody until that revocation. It cannot tell such an office from one that has renewed and is cut off.
 
-**Test.** `test_office_waits_for_an_earlier_one_that_may_have_renewed_itself`.
+**Still open.** An office that catches up from the forced one drops the expired certificates, so its majority can give a name twice, as the
+last model-run review showed. Counting every expired renewable office everywhere would bring back
+[the blocked restart](bug_expired_office_blocked_restart.md). Passing the list on needs a protocol extension, for which no time was left.
+
+**Tests.** `test_office_waits_for_an_earlier_one_that_may_have_renewed_itself`, `test_offices_that_may_have_renewed_count_until_they_are_revoked`.
+`test_office_that_caught_up_from_a_forced_one_counts_the_same_offices` is expected to fail.

@@ -80,6 +80,33 @@ def test_office_waits_for_an_earlier_one_that_may_have_renewed_itself(cluster):
     assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
 
 
+@pytest.fixture
+def forced_office(cluster):
+    """A signer after `force-ready`, which knows only expired certificates of two other offices."""
+    for name in ("london", "berlin"):
+        cluster.add_node(name, "office", ["--lifetime", "1s", "--renewable"])
+    time.sleep(1)
+    node = cluster.add_node("paris", "office", ["--intermediate"])
+    node.start(waits_until_ready=False)
+    node.run("force-ready")
+    return node
+
+
+def test_offices_that_may_have_renewed_count_until_they_are_revoked(cluster, forced_office):
+    assert "1 of 3 offices" in forced_office.run("ca", "invite", expected_code=1).stderr
+    for name in ("london", "berlin"):
+        revoke(forced_office, name, "--revoke-homes", expected_code=None)
+    join(cluster, invite(forced_office), "member")
+
+
+@mark_known_bug("only the forced office knows that the expired ones may have renewed")
+def test_office_that_caught_up_from_a_forced_one_counts_the_same_offices(cluster, forced_office):
+    rome = cluster.add_node("rome", "office", ["--intermediate"], seeds=[forced_office.address])
+    rome.start()
+    result = rome.run("ca", "invite", expected_code=None)
+    check_promise(result.returncode != 0, "two of four offices were a majority")
+
+
 def test_replacement_of_an_expired_only_office_does_not_assume_that_names_are_free(cluster):
     cluster.add_node("london", "office", ["--lifetime", "1s"])
     time.sleep(1)
