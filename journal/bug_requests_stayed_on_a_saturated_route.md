@@ -13,7 +13,10 @@ wider, the bottleneck is common to both, and the session returns. On real daemon
 At 0.25 Mbit/s, a backlog causes refusals for about 10 s before it counts as an overload. So one of over 1 s at the opener counts too. From 15 to 22 s
 after such a drop outbound, that left 4 failed echoes of 10 KB in five simulated seeds, instead of 59.
 
-**Cost.** After a dip of the node's own link that ends 3-11 s into its refusals, a session can stay on a slower route for about 40 s. Uploads were on a
+The independent, model-run review found that an overload of the peer's slower link also caused a detour. The rate must now be far below the
+capacity that the peer reports too (`OverloadOfThePeersAccessLinkCausesNoDetour`).
+
+**Cost.** After a dip of an endpoint's link that ends 3-11 s into its refusals, a session can stay on a slower route for about 40 s. Uploads were on a
 detour 10 s after each of 12 simulated dips of 4 and 8 s to 2 Mbit/s, and after none before. No more of them were refused.
 
 **What stays open.** Only the requests themselves show whether the route has widened. So they return after about 40 s, 160 s and then every 8 minutes,
@@ -21,4 +24,4 @@ and are refused for 5-15 s each time. The opener cannot see a backlog of replies
 An outbound backlog ends whenever the circuit fails for a moment, so plain uploads can stay for over 20 s too: 40 failed in the five seeds above.
 
 **Tests.** `SaturatedRouteTest.RequestsLeaveADirectPathThatTheyOverload` and `UploadsLeaveADirectPathWhoseRateHasCollapsed` failed without the fix.
-`RequestsDoNotReturnWhileTheirDemandLasts`, `...WhoseOutboundRateHasCollapsed` and `...WhoseInboundRateHasCollapsed` are expected failures.
+`DipOfAnAccessLinkCausesNoDetour`, `RequestsDoNotReturnWhileTheirDemandLasts`, `...WhoseOutboundRateHasCollapsed` and `...WhoseInboundRateHasCollapsed` are expected failures.

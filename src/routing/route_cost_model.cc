@@ -225,12 +225,16 @@ bool RouteCostModel::RecordLimits(const Route& route, Duration rtt, const RouteL
   }
   const std::optional<LinkMetrics> link =
       context_.control.FindLink(route.empty() ? peer_ : route.front());
-  if (!link) {
+  const LinkMap::Report* report = context_.links.FindReport(peer_);
+  if (!link || report == nullptr) {
     return false;
   }
   const Bandwidth rate = is_inbound ? link->receive_rate : link->send_rate;
   const NodeLoad& load = context_.links.GetOwnLoad();
-  return rate < (is_inbound ? load.downlink : load.uplink).capacity * kMinAccessUtilization &&
+  const Bandwidth access_capacity =
+      is_inbound ? std::min(load.downlink.capacity, report->load.uplink.capacity)
+                 : std::min(load.uplink.capacity, report->load.downlink.capacity);
+  return rate < access_capacity * kMinAccessUtilization &&
          saturation_.RecordRefusals(FindFirstRemoteNode(route), rate, rtt);
 }
 

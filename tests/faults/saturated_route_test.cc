@@ -8,12 +8,13 @@
 namespace vantage::testbed {
 namespace {
 
+constexpr std::string_view kHeader =
+    "name = 'saturated'\nsettle_s = 20\nduration_s = 1\nwarmup_s = 0\n";
 constexpr checker::Script kUpload = {.request_size = 10'000, .response_size = 200};
 
 // The direct path takes 40 ms and carries 8 Mbit/s. An idle relay adds 30 ms.
 std::string MakeNarrowDirectScenario() {
-  return "name = 'saturated'\nsettle_s = 20\nduration_s = 1\nwarmup_s = 0\n" +
-         FormatNode("home", 50, 50) + FormatNode("server", 100, 100) +
+  return std::string(kHeader) + FormatNode("home", 50, 50) + FormatNode("server", 100, 100) +
          FormatNode("relay", 100, 100) + FormatPath("*", "*", 35) +
          FormatPath("home", "server", 40, "rate_mbit = 8\nbuffer_ms = 200");
 }
@@ -39,6 +40,22 @@ TEST(SaturatedRouteTest, RequestsLeaveADirectPathThatTheyOverload) {
   }
 }
 
+TEST(SaturatedRouteTest, OverloadOfThePeersAccessLinkCausesNoDetour) {
+  for (const checker::Script& script : {kLookup, kUpload}) {
+    SCOPED_TRACE(script.request_size);
+    FaultHarness harness(std::string(kHeader) + FormatNode("home", 50, 50) +
+                         FormatNode("server", 5, 5, "buffer_ms = 300") +
+                         FormatNode("relay", 100, 100) + FormatPath("*", "*", 60));
+    CountFailures(harness, script, 50ms, 5s);
+    int detour_count = 0;
+    for (int step = 0; step < 30; ++step) {
+      CountFailures(harness, script, 7ms, 500ms);
+      detour_count += harness.FindInteractiveRoute(kClient, kServer) == Route() ? 0 : 1;
+    }
+    EXPECT_EQ(detour_count, 0);
+  }
+}
+
 TEST(SaturatedRouteTest, RequestsReturnAfterTheirDemandHasFallen) {
   FaultHarness harness(MakeNarrowDirectScenario());
   CountFailures(harness, kLookup, 7ms, 10s);
@@ -52,6 +69,21 @@ TEST(SaturatedRouteTest, RequestsDoNotReturnToAnOfficeRelayThatIsTooNarrow) {
                        FormatPath("narrow", "*", 20) + FormatPath("home", "server", 200));
   CountFailures(harness, kLookup, 12ms, 30s);
   EXPECT_EQ(CountFailures(harness, kLookup, 12ms, 100s), 0);
+}
+
+// Known bug: the dip ends before the next route can show that it is no wider.
+TEST(SaturatedRouteTest, DipOfAnAccessLinkCausesNoDetour) {
+  FaultHarness harness(std::string(kHeader) + FormatNode("home", 50, 50) +
+                       FormatNode("server", 100, 100) + FormatNode("relay", 100, 100) +
+                       FormatPath("*", "*", 40));
+  CountFailures(harness, kUpload, 25ms, 15s);
+  for (const auto& [rate_mbit, duration] : {std::pair(2, 8s), {50, 10s}}) {
+    harness.GetSimulator().ApplyEvent(
+        {.nodes = {kClient}, .up_rate = Bandwidth::FromMbps(rate_mbit)});
+    CountFailures(harness, kUpload, 25ms, duration);
+  }
+  const bool is_direct = harness.FindInteractiveRoute(kClient, kServer) == Route();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_direct), "is_direct");
 }
 
 // Known bug: only the requests themselves show whether the route is still too narrow for them.
