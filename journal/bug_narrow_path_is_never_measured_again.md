@@ -17,6 +17,8 @@ A link whose estimate trains have raised is now not probed for about 30 minutes,
 `TrainsDoNotKeepReturningRequestsToASlowTokenBucket`, requests return once in 5 minutes, instead of ten times without that and never without trains.
 That one return remains: in one of four runs on real daemons, it had 31 lookups refused and delayed others by up to 3.2 s.
 
+A later review confirmed on real daemons that requests do not return after a second drop. `RequestsReturnAfterASecondDropInRate` is an expected failure.
+
 **Cost.** 3-10 KB per 20 s for such a node, and two new control messages. Release 0.2.0 ignores them, so the path from such a neighbour is still
 not measured again. A node that avoids several narrow paths probes them in random order.
 

@@ -154,6 +154,20 @@ TEST(SaturatedRouteTest, TrainsDoNotKeepReturningRequestsToASlowTokenBucket) {
   EXPECT_LE(return_count, 1);
 }
 
+// Known bug: a second drop looks like a token bucket, so the link's probes are held down.
+TEST(SaturatedRouteTest, RequestsReturnAfterASecondDropInRate) {
+  FaultHarness harness(MakeNarrowDirectScenario());
+  const auto returns_after_drop = [&] {
+    LimitDirectPath(harness.GetSimulator(), kServer, Bandwidth::FromMbps(1));
+    CountFailures(harness, kLookup, 70ms, 15s);
+    harness.GetSimulator().SetPacketFilter([](const NetworkPacket&) { return true; });
+    CountFailures(harness, kLookup, 70ms, 90s);
+    return harness.FindInteractiveRoute(kClient, kServer) == Route();
+  };
+  ASSERT_TRUE(returns_after_drop());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returns_after_drop()), "returns_after_drop");
+}
+
 // Returns the failures of five seeds, from 15 to 22 s after LimitDirectPath().
 size_t CountFailuresAfterCollapse(const checker::Script& script, NodeIndex source, Bandwidth rate) {
   size_t failure_count = 0;
