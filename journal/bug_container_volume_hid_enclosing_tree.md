@@ -23,6 +23,10 @@ Releasing the get's lock while it waited let later puts pass it, and left its ne
 - A reader that cannot reach a tree's root, from a container or through a mount of a private directory, does not see its marker. A
   writer cannot know which subdirectories are mounted elsewhere, now or after its crash. Only a marker in every changed directory
   would do; that was not built.
+- An interrupted put overwrites such a get if the history is lost first, as at a reboot. No fix was tried.
+
+The last review also found a side effect, which has neither a fix nor a test: a put that followed a simultaneous get inside its tree
+fails instead of resuming, because that get is compared with the put's start and not with its turn.
 
 **Test.** `test_get_in_a_container_waits_for_a_transfer_around_its_volume`, `test_get_in_a_container_cancels_an_interrupted_put`,
 `test_mounted_part_of_an_incomplete_tree_is_no_source`.

@@ -115,16 +115,24 @@ def test_get_in_a_container_waits_for_a_transfer_around_its_volume(
 
 
 @requires_loop_devices
+@pytest.mark.parametrize("keeps_history", [True, pytest.param(False, marks=mark_known_bug(
+    "only the history shows a get in a container"))])
 def test_get_in_a_container_cancels_an_interrupted_put(create_container_transfer, office, home,
-                                                       share, tmp_path):
+                                                       share, tmp_path, keeps_history):
     upload = Transfer("put", home, share, tmp_path / "local")
     with upload.start_paused(1_000_000, "--quiet") as command:
         upload.wait_for_partial_file()
         office.stop()
         office.start()
         create_container_transfer("get").run("note", "asset")
-        assert "another transfer has written" in command.finish(expected_code=1)[1]
-    assert (share / "game/data/asset").read_text() == "later"
+        if not keeps_history:
+            office.stop(signal.SIGKILL)
+            (office.state_directory / "upload-history").unlink()
+            office.start()
+        command.remove_limit()
+        stderr = command.process.communicate(timeout=TIMEOUT)[1]
+    check_promise((share / "game/data/asset").read_bytes() == b"later", "the earlier put won")
+    assert command.process.returncode == 1 and "another transfer has written" in stderr
 
 
 @requires_loop_devices
