@@ -25,7 +25,8 @@ Releasing the get's lock while it waited let later puts pass it, and left its ne
   would do; that was not built.
 - An interrupted put overwrites such a get if the history is lost first, as at a reboot. No fix was tried.
 
-The last review also found a side effect, which has neither a fix nor a test: a put that followed a simultaneous get inside its tree
+The last review also found an unfixed side effect (`test_put_that_followed_a_simultaneous_get_resumes`, expected to fail):
+a put that followed a simultaneous get inside its tree
 fails instead of resuming, because that get is compared with the put's start and not with its turn.
 
 **Test.** `test_get_in_a_container_waits_for_a_transfer_around_its_volume`, `test_get_in_a_container_cancels_an_interrupted_put`,

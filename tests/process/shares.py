@@ -206,14 +206,14 @@ class ThrottledCommand:
                                         text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
     def advance(self, byte_count):
-        self._set_allowance(byte_count)
+        self.set_allowance(byte_count)
         wait_until(lambda: self._allowance <= 0, f"{byte_count} bytes have passed")
 
     def wait_for_connection(self):
         wait_until(lambda: self._client, "the command has connected")
 
     def remove_limit(self):
-        self._set_allowance(math.inf)
+        self.set_allowance(math.inf)
 
     def drop_replies(self):
         """Lifts the limit, but discards what the daemon sends until disconnect()."""
@@ -242,7 +242,7 @@ class ThrottledCommand:
     def _get_address(self, name):
         return f"/proc/self/fd/{self._daemon_directory}/{name}"
 
-    def _set_allowance(self, byte_count):
+    def set_allowance(self, byte_count):
         with self._changed:
             self._allowance = byte_count
             self._changed.notify_all()

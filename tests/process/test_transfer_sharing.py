@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from cluster import TIMEOUT
+from cluster import TIMEOUT, wait_until
 from disks import requires_loop_devices
 from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, STAGING_PATTERN, TREE_STAGING_NAME, WITHOUT_CAPABILITIES, Transfer,
@@ -269,3 +269,23 @@ def test_resumed_put_does_not_undo_a_get_through_a_removed_mount(office, home, s
         command.remove_limit()
         command.process.communicate(timeout=TIMEOUT)
     check_promise((share / "game/data/asset").read_bytes() == b"later", "the earlier put won")
+
+
+@mark_known_bug("a get is compared with the put's start, not with its turn")
+def test_put_that_followed_a_simultaneous_get_resumes(office, home, share, tmp_path):
+    upload = Transfer("put", home, share, prepare_sources(office, tmp_path))
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    write_texts(share, {"note": "note", "game/asset": "old"})
+    with upload.start_paused(0, "--quiet") as command:
+        command.wait_for_connection()
+        Transfer("get", office, share, share).run("note", "game/")
+        command.set_allowance(1_000_000)
+        wait_until(lambda: command.passed_byte_count >= 1_000_000 or command.process.poll(),
+                   "the put writes or has failed")
+        if command.process.returncode:
+            pytest.skip("the two transfers started over 0.5 s apart")
+        command.disconnect()
+        command.remove_limit()
+        stderr = command.process.communicate(timeout=TIMEOUT)[1]
+    check_promise("another transfer has written" not in stderr, stderr)
+    assert command.process.returncode == 0
