@@ -87,8 +87,6 @@ def test_udp_source_leaves_a_failed_office(cluster, offices, home, killed):
                              stall_timeout_s=600)
         forward = home.add_forward("dns.any", protocol="udp")
         start_mesh(cluster, home)
-        # Only a monitor reports a failure, and an office chooses its monitors every 0.5 s.
-        time.sleep(3)
 
         def find_receiver():
             client.sendto(b"query", forward)
