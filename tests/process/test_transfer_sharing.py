@@ -6,6 +6,7 @@ import signal
 import stat
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from cluster import TIMEOUT, wait_until
@@ -289,3 +290,20 @@ def test_put_that_followed_a_simultaneous_get_resumes(office, home, share, tmp_p
         stderr = command.process.communicate(timeout=TIMEOUT)[1]
     check_promise("another transfer has written" not in stderr, stderr)
     assert command.process.returncode == 0
+
+
+@mark_known_bug("a running put loses its turn when its server restarts", is_deterministic=False)
+def test_waiting_get_does_not_cancel_a_put_at_a_restart(office, home, share, tmp_path):
+    upload = Transfer("put", home, share, prepare_sources(office, tmp_path))
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    write_texts(share, {"note": "note", "game/asset": "old"})
+    with upload.start_paused(1_000_000, "--quiet") as command, ThreadPoolExecutor() as executor:
+        download = executor.submit(Transfer("get", office, share, share).run, "note", "game/")
+        wait([download], timeout=1)
+        office.stop(signal.SIGKILL)
+        office.start()
+        wait([download], timeout=5)
+        command.remove_limit()
+        error_output = command.process.communicate(timeout=TIMEOUT)[1]
+    check_promise("cannot continue" not in error_output, error_output)
+    assert command.process.returncode == 0, error_output
