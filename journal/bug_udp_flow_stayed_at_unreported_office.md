@@ -11,5 +11,6 @@ would have stayed until its stall timeout.
 simulator. But in a model-run review on real daemons, 5 of 6 flows left a healthy office at the end of their home's own outage, which
 is worse. It was undone.
 
-**Tests.** `OpenFlowTest.LeavesAnOfficeWhoseFailureNoMonitorReports` is the expected failure. The process test can still meet this
-bug on a busy machine. A review also found that no failure is reported in about the first 6 s after the other office's restart.
+**Tests.** `OpenFlowTest.LeavesAnOfficeWhoseFailureNoMonitorReports` is the expected failure. The process test met this
+bug in CI too, so its original case is now an expected failure, and a second case kills the office 10 s after the start.
+A review also found that no failure is reported in about the first 6 s after the other office's restart.

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import vantage
 from cluster import TIMEOUT, connect, format_address, run_vantage, wait_until
+from known_bugs import check_promise, mark_known_bug
 from servers import exchange, receive_until_end
 
 
@@ -74,8 +75,13 @@ def test_requests_leave_a_killed_office(cluster, offices, home):
     wait_until(lambda: exchange(forward)[0] in offices, "the other office answers")
 
 
-@pytest.mark.parametrize("killed", ["daemon", "server"])
-def test_udp_source_leaves_a_failed_office(cluster, offices, home, killed):
+@pytest.mark.parametrize("killed, uptime_s", [
+    ("daemon", 10),
+    ("server", 0),
+    pytest.param("daemon", 0, marks=mark_known_bug(
+        "nobody reports an office that fails before it has a monitor", is_deterministic=False)),
+])
+def test_udp_source_leaves_a_failed_office(cluster, offices, home, killed, uptime_s):
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         servers = {}
@@ -87,6 +93,7 @@ def test_udp_source_leaves_a_failed_office(cluster, offices, home, killed):
                              stall_timeout_s=600)
         forward = home.add_forward("dns.any", protocol="udp")
         start_mesh(cluster, home)
+        time.sleep(uptime_s)
 
         def find_receiver():
             client.sendto(b"query", forward)
@@ -102,7 +109,10 @@ def test_udp_source_leaves_a_failed_office(cluster, offices, home, killed):
         else:
             servers[receiver].close()
         del offices[receiver]
-        wait_until(find_receiver, "the other office receives")
+        deadline = time.monotonic() + TIMEOUT
+        while not find_receiver():
+            check_promise(time.monotonic() < deadline, "the flow stays at the failed office")
+            time.sleep(0.02)
 
 
 def test_graceful_restart_of_each_office_fails_no_request(cluster, offices, home):
