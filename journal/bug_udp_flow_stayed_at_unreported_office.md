@@ -14,3 +14,7 @@ is worse. It was undone.
 **Tests.** `OpenFlowTest.LeavesAnOfficeWhoseFailureNoMonitorReports` is the expected failure. The process test met this
 bug in CI too, so its original case is now an expected failure, and a second case kills the office 10 s after the start.
 A review also found that no failure is reported in about the first 6 s after the other office's restart.
+
+That original case is a regression: it fails in 12 of 12 runs, and in none at 8f2013e. There its flow, only 50 ms old, still counted as
+new, got `unreachable` after 2.8 s and was reopened. By reading, 88fa0aa made an accepted stream wait for its stall timeout instead. That
+fix stays, because the early errors that it ended needed only a short outage.
