@@ -19,7 +19,7 @@ function(vantage_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc comparison/*.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|_benchmark|/main)\\.cc$")
   add_library(vantage_${name} STATIC ${sources})
-  # Headers are included as "base/units.h" from src/ and as "network/scenario.h" from tools/.
+  # Headers are included by their directory's name alone: "base/units.h", "network/scenario.h".
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH include_root)
   target_include_directories(vantage_${name} PUBLIC $<BUILD_INTERFACE:${include_root}>)
   target_link_libraries(vantage_${name} PUBLIC ${argument_DEPENDS})

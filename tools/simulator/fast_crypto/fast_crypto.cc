@@ -1,4 +1,4 @@
-// Replaces AesGcm, LinkMac and the keys of src/crypto at link time with CRC-64 checksums of the
+// Replaces AesGcm, LinkMac and the keys of `crypto` at link time with CRC-64 checksums of the
 // same sizes. A wrong key, a wrong nonce and a flipped bit still fail verification, but nothing is
 // secret or unforgeable. The linker then never takes these classes from the crypto library.
 

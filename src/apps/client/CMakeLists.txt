@@ -3,11 +3,12 @@ vantage_add_library(client DEPENDS vantage_io vantage_wire Threads::Threads)
 # The installed library repeats the few sources that it uses from other directories, so that it
 # depends only on fmt and tl::expected.
 get_target_property(client_sources vantage_client SOURCES)
-add_library(vantage_client_package STATIC ${client_sources} ../base/error.cc ../io/descriptor.cc)
+add_library(vantage_client_package STATIC ${client_sources} ../../core/base/error.cc
+            ../../platform/io/descriptor.cc)
 set_target_properties(vantage_client_package PROPERTIES OUTPUT_NAME vantage-client
                       EXPORT_NAME client POSITION_INDEPENDENT_CODE ON)
 target_compile_features(vantage_client_package PUBLIC cxx_std_20)
-target_include_directories(vantage_client_package PRIVATE ..)
+target_include_directories(vantage_client_package PRIVATE .. ../../core ../../platform)
 target_link_libraries(vantage_client_package PUBLIC fmt::fmt tl::expected Threads::Threads)
 
 include(CMakePackageConfigHelpers)
@@ -21,5 +22,5 @@ install(EXPORT vantage-targets NAMESPACE vantage:: DESTINATION ${package_directo
 install(FILES vantage-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/vantage-config-version.cmake
         DESTINATION ${package_directory} COMPONENT client)
 install(FILES client.h DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/vantage COMPONENT client)
-install(FILES ../base/bytes.h ../base/error.h DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/vantage/base
-        COMPONENT client)
+install(FILES ../../core/base/bytes.h ../../core/base/error.h
+        DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/vantage/base COMPONENT client)
