@@ -7,7 +7,8 @@ namespace {
 
 // Holds the fingerprints of about 260,000 items, at 8 bytes each.
 constexpr size_t kMaxRequestSize = size_t{2} << 20;
-constexpr size_t kMaxResponseSize = size_t{16} << 20;
+// Holds a snapshot of the membership log at its limits.
+constexpr size_t kMaxResponseSize = size_t{48} << 20;
 // Limits over all exchanges, beyond which one fails with `overloaded`.
 constexpr size_t kMaxBufferedSize = size_t{64} << 20;
 constexpr size_t kMaxExchangeCount = 4096;

@@ -24,6 +24,8 @@ inline constexpr size_t kMaxCertificateSize = 416 + kMaxExtensionsSize;
 // certificate within kMaxCertificateSize.
 inline constexpr size_t kMaxCertifiedNamesSize = 135;
 inline constexpr std::chrono::days kDefaultCertificateLifetime{365};
+// How long after its expiry a certificate is still renewed, as for a laptop that was off.
+inline constexpr std::chrono::days kRenewalGracePeriod{180};
 
 // Returns RFC 3339 in UTC, such as "2030-01-31T12:00:00Z".
 std::string FormatWallTime(WallTime time);

@@ -16,9 +16,6 @@
 
 namespace vantage {
 
-// How long after its expiry a certificate is still renewed, as for a laptop that was off.
-inline constexpr std::chrono::days kRenewalGracePeriod{180};
-
 // A certificate that reserves its name and its use of a token, but that no running node is known to
 // hold. The plain certificate replaces this entry. Until then an office counts in no quorum. With
 // a use of a token it is a claim: its signer has not handed it out, and may withdraw it.

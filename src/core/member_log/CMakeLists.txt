@@ -1,0 +1,1 @@
+vantage_add_library(member_log DEPENDS vantage_membership vantage_wire)

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "member_log/voter_selector.h"
+
+namespace vantage {
+
+// Gathers the offices' batches into entries, and proposes those to the voters. Any number of
+// offices may coordinate at once, but they then delay each other.
+class Coordinator {
+ public:
+  Coordinator(const LogContext& context, LocalLog& log, LogPeers& peers);
+
+  // `batch` is verified, and replaces an earlier one of its office. It is dropped after a few
+  // seconds without a quorum, so its office must repeat it.
+  void AddBatch(Batch batch);
+  // Call after each change of the head.
+  void HandleCommit(const LogState::Outcomes& outcomes);
+  // Call at least every few seconds.
+  bool NeedsVoterChange() { return !voter_selector_.SelectVoters({}).empty(); }
+
+ private:
+  struct PendingBatch {
+    Batch batch;
+    Instant deadline;
+  };
+  struct Attempt {
+    Round round;
+    // The voters with a call of the current phase in progress, and those that must wait for the
+    // next poll.
+    std::set<NodeId> called_voters;
+    std::set<NodeId> failed_voters;
+    // This office's own vote, until it is on disk.
+    Vote own_vote;
+    SaveReceipt receipt;
+  };
+
+  void Poll();
+  void Advance();
+  void RequestVote(NodeId voter);
+  void CastOwnVote();
+  Bytes CreateEntry();
+  void CommitEntry(const Bytes& encoded);
+
+  const LogContext& context_;
+  LocalLog& log_;
+  LogPeers& peers_;
+  VoterSelector voter_selector_{context_, log_, peers_};
+  // In the order of their arrival.
+  std::vector<PendingBatch> batches_;
+  // For the entry after the head. Each call holds a weak pointer, so it outlives no attempt.
+  std::shared_ptr<Attempt> attempt_;
+  // The highest round that is known for that entry.
+  uint64_t round_ = 0;
+  Duration backoff_{};
+  Instant next_attempt_time_ = kDistantPast;
+  Timer poll_timer_;
+  Timer receipt_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "member_log/registry.h"
+#include "membership/identity.h"
+
+namespace vantage {
+
+// Adds an invitation.
+struct AddInvitation {
+  Invitation invitation;
+};
+
+// Adds `certificate` unless another machine holds its name. One with a use of a token also needs
+// that token to be open, and spends a use unless its machine has done so. One without is unused.
+struct ClaimName {
+  Certificate certificate;
+  // Holders whose `issued_at` is earlier do not count. Revocations and clocks are outside the log,
+  // so the submitter judges them.
+  WallTime replaces_before;
+};
+
+// States that the facts of `office` from before the genesis are in the log.
+struct FinishImport {
+  std::string office;
+};
+
+// A change that can be refused. Each is idempotent, because it may be applied twice. The index of
+// an alternative is stored: append only. An office neither votes for nor applies an entry with an
+// operation that it does not know.
+using Operation = std::variant<AddInvitation, ClaimName, FinishImport>;
+
+// What one office submits at once. The facts are applied before the operations.
+struct Batch {
+  static constexpr size_t kMaxSize = 512;
+
+  // Random.
+  uint64_t nonce = 0;
+  Certificate office;
+  std::vector<Fact> facts;
+  std::vector<Operation> operations;
+
+  size_t GetSize() const { return facts.size() + operations.size(); }
+};
+
+// One enrolment of an office.
+struct Voter {
+  std::string name;
+  VerifyingKey key;
+  WallTime issued_at;
+  // The epoch if the certificate is renewable.
+  WallTime final_expiry;
+
+  static Voter FromCertificate(const Certificate& certificate);
+  NodeId GetId() const { return GetNodeId(name); }
+  // False once it is revoked, or has expired for good.
+  bool IsValid(const RevocationSet& revocations, WallTime now) const;
+
+  bool operator==(const Voter&) const = default;
+};
+
+inline constexpr size_t kMaxVoterCount = 5;
+
+// A fourth voter would tolerate no further failure. A second one keeps a second copy of each entry.
+constexpr size_t GetVoterCount(size_t office_count) {
+  return office_count == 4 ? 3 : std::min(office_count, kMaxVoterCount);
+}
+
+// Identifies a log's content. Every office moves to the greatest head that it meets.
+struct LogHead {
+  // Grows if an administrator replaces voters that are all revoked.
+  uint64_t epoch = 0;
+  // The number of entries since the genesis of the epoch.
+  uint64_t index = 0;
+  // Of the last entry, or of the genesis. All zero without a log.
+  Sha256Digest hash{};
+
+  // Is not 0.
+  uint64_t GetFingerprint() const;
+
+  auto operator<=>(const LogHead&) const = default;
+};
+
+// An office's signature of a head. An office shows it only once that entry is committed.
+struct SignedHead {
+  LogHead head;
+  Certificate office;
+  Signature signature{};
+
+  static SignedHead Sign(const Identity& identity, const LogHead& head);
+  // Fails with kDenied unless an office of the mesh signed. Ignores revocation and expiry.
+  Result<> Verify(const MemberStore& members) const;
+};
+
+struct EntryBody {
+  LogHead previous;
+  WallTime time;
+  std::vector<Batch> batches;
+  // If not empty, they decide the next entries.
+  std::vector<Voter> voters;
+};
+
+struct LogEntry {
+  EntryBody body;
+  // The head after this entry, signed by its proposer.
+  SignedHead signed_head;
+
+  // Returns the encoded entry.
+  static Bytes Sign(const Identity& identity, const EntryBody& body);
+  // Decodes an entry and checks all of its signatures.
+  static Result<LogEntry> Verify(ByteView encoded, const MemberStore& members);
+};
+
+// Fails with kDenied unless every signature in `batch` leads to the mesh's CA.
+Result<> VerifyBatch(const Batch& batch, const MemberStore& members);
+
+}  // namespace vantage

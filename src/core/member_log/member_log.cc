@@ -1,0 +1,317 @@
+#include "member_log/member_log.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr size_t kMaxRequestCount = 8192;
+// A batch is sent again after this time, and then at a growing interval.
+constexpr Duration kMinRetryInterval = 2s;
+constexpr Duration kMaxRetryInterval = 30s;
+constexpr Duration kAvoidanceTime = 10s;
+// Recorded facts wait for more. Every office records a new member, so the others let a voter go
+// first, and then have nothing left to submit.
+constexpr Duration kVoterOutboxDelay = 500ms;
+constexpr Duration kOtherOutboxDelay = 15s;
+constexpr Duration kVoterCheckInterval = 2s;
+
+}  // namespace
+
+MemberLog::MemberLog(Runtime& runtime, const Identity& identity, const MemberStore& members,
+                     StateStore& state_store, LogTransport& transport)
+    : context_{runtime, identity, members, state_store, transport},
+      log_(context_, [this](const LogState::Outcomes& outcomes) { HandleCommit(outcomes); }),
+      peers_(context_, log_),
+      coordinator_(context_, log_, peers_),
+      batch_timer_(runtime, [this] { CreateBatch(); }),
+      retry_timer_(runtime,
+                   [this] {
+                     avoided_voters_[batch_coordinator_] = context_.GetNow() + kAvoidanceTime;
+                     retry_interval_ = std::min(Scale(retry_interval_, 1.5), kMaxRetryInterval);
+                     SendBatch();
+                   }),
+      expiry_timer_(runtime, [this] { CompleteRequests(); }),
+      voter_timer_(runtime, [this] { CheckVoters(); }),
+      change_timer_(runtime, [this] {
+        if (change_callback_) {
+          change_callback_();
+        }
+      }) {}
+
+void MemberLog::Activate() {
+  if (CheckWritable() && !std::exchange(is_active_, true)) {
+    ScheduleBatch();
+    voter_timer_.ArmCoarselyAfter(kVoterCheckInterval);
+  }
+}
+
+void MemberLog::ForceCurrent(const std::vector<Certificate>& other_founders) {
+  if (CheckWritable()) {
+    waives_imports_ = true;
+    log_.Force(other_founders);
+    Activate();
+    DiscardBatch();
+  }
+}
+
+std::vector<Voter> MemberLog::GetVoters() const {
+  std::vector<Voter> voters = GetState().voters;
+  std::erase_if(voters, [this](const Voter& voter) {
+    return !voter.IsValid(context_.members.GetRevocations(), context_.runtime.GetWallTime());
+  });
+  return voters;
+}
+
+bool MemberLog::IsCurrent() const {
+  return log_.IsConfirmed() && GetState().importing_founders.empty();
+}
+
+Result<> MemberLog::CheckCurrent() const {
+  return IsCurrent() ? Result<>() : tl::unexpected(DescribeMissingQuorum());
+}
+
+Error MemberLog::DescribeMissingQuorum() const {
+  const std::string& name = context_.identity.certificate.name;
+  const auto describe = [&](std::string_view cause) {
+    return Error{ErrorCode::kUnreachable, fmt::format("office {} {}", name, cause)};
+  };
+  if (!CheckWritable()) {
+    return describe("cannot read its invitations; run \"vantage doctor\" there");
+  }
+  if (!is_active_ || !GetState().HasLog()) {
+    return describe(
+        "has not caught up since it started; start the other offices, or run "
+        "\"vantage force-ready\" there");
+  }
+  std::vector<std::string> voters;
+  std::vector<std::string> missing;
+  for (const Voter& voter : GetVoters()) {
+    voters.push_back(voter.name);
+    if (!peers_.IsUp(voter.GetId())) {
+      missing.push_back(voter.name);
+    }
+  }
+  if (log_.IsConfirmed() && !GetState().importing_founders.empty()) {
+    return describe(fmt::format(
+        "waits for the members that half of the offices knew before the upgrade; start more of {}, "
+        "or run \"vantage force-ready\" there",
+        fmt::join(GetState().importing_founders, ", ")));
+  }
+  return describe(fmt::format(
+      "has no quorum of the voting offices ({}){}{}; start those that are down, revoke those that "
+      "are gone or, if some have restarted or lost their disk, run \"vantage force-ready\" at one",
+      fmt::join(voters, ", "), missing.empty() ? "" : ": no answer from ",
+      fmt::join(missing, ", ")));
+}
+
+Result<> MemberLog::Record(const Fact& fact) {
+  Result<> result = log_.Record(fact);
+  ScheduleBatch();
+  return result;
+}
+
+void MemberLog::Submit(std::optional<Operation> operation, Callback callback) {
+  Request request{std::move(operation), std::move(callback), context_.GetNow() + kSubmitTimeout};
+  if (!CheckWritable()) {
+    FinishRequest(request, tl::unexpected(DescribeMissingQuorum()));
+  } else if (requests_.size() >= kMaxRequestCount) {
+    FinishRequest(request, MakeError(ErrorCode::kOverloaded,
+                                     "too many membership changes in progress: max_count={}",
+                                     kMaxRequestCount));
+  } else {
+    expiry_timer_.ArmNoLaterThan(request.deadline);
+    requests_.push_back(std::move(request));
+    // A batch without requests may be in a long backoff.
+    if (batched_count_ == 0 && retry_interval_ > kMinRetryInterval) {
+      DiscardBatch();
+    }
+    ScheduleBatch();
+  }
+}
+
+void MemberLog::FinishRequest(Request& request, Result<> result) {
+  completions_.emplace_back(std::move(request.callback), std::move(result));
+  expiry_timer_.ArmAfter(Duration::zero());
+}
+
+// An expired operation is not sent again, so it cannot take effect much later.
+void MemberLog::CompleteRequests() {
+  while (!requests_.empty() && context_.GetNow() >= requests_.front().deadline) {
+    FinishRequest(requests_.front(), tl::unexpected(DescribeMissingQuorum()));
+    requests_.pop_front();
+    if (batched_count_ > 0) {
+      DiscardBatch();
+    }
+  }
+  expiry_timer_.ArmAt(requests_.empty() ? kDistantFuture : requests_.front().deadline);
+  for (auto& [callback, result] : std::exchange(completions_, {})) {
+    callback(std::move(result));
+  }
+}
+
+void MemberLog::DiscardBatch() {
+  batch_.reset();
+  batched_count_ = 0;
+  retry_interval_ = {};
+  retry_timer_.Cancel();
+  ScheduleBatch();
+}
+
+bool MemberLog::NeedsBatch() const {
+  return !requests_.empty() || !log_.IsConfirmed() || log_.OwesImport() ||
+         (waives_imports_ && !GetState().importing_founders.empty()) || needs_voter_change_;
+}
+
+void MemberLog::ScheduleBatch() {
+  if (!is_active_ || batch_ || !GetState().HasLog()) {
+    return;
+  }
+  if (NeedsBatch()) {
+    batch_timer_.ArmAfter(Duration::zero());
+  } else if (log_.MayHaveOutbox()) {
+    batch_timer_.ArmNoLaterThan(context_.GetNow() +
+                                context_.runtime.GetRandom().DrawInterval(
+                                    log_.IsVoter() ? kVoterOutboxDelay : kOtherOutboxDelay));
+  }
+}
+
+// An operation follows every fact that was recorded before it.
+void MemberLog::CreateBatch() {
+  Batch batch{.office = context_.identity.certificate, .facts = log_.ListOutbox()};
+  if (batch.facts.empty() && !NeedsBatch()) {
+    return;
+  }
+  batch.nonce = context_.runtime.GetRandom()();
+  batch.facts.resize(std::min(batch.facts.size(), Batch::kMaxSize));
+  for (const std::string& founder : GetState().importing_founders) {
+    if (batch.GetSize() < Batch::kMaxSize &&
+        (waives_imports_ || (founder == batch.office.name && log_.OwesImport()))) {
+      batch.operations.emplace_back(FinishImport{founder});
+    }
+  }
+  for (const Request& request : requests_) {
+    if (batch.GetSize() == Batch::kMaxSize) {
+      break;
+    }
+    ++batched_count_;
+    if (request.operation) {
+      batch.operations.push_back(*request.operation);
+    }
+  }
+  batch_ = std::move(batch);
+  retry_interval_ = kMinRetryInterval;
+  SendBatch();
+}
+
+// All offices prefer the same voter, which then has no competitor.
+NodeId MemberLog::SelectCoordinator() const {
+  for (const Voter& voter : GetVoters()) {
+    const NodeId id = voter.GetId();
+    const auto avoided = avoided_voters_.find(id);
+    if (id == context_.GetSelf() || (peers_.IsUp(id) && (avoided == avoided_voters_.end() ||
+                                                         context_.GetNow() >= avoided->second))) {
+      return id;
+    }
+  }
+  return context_.GetSelf();
+}
+
+void MemberLog::SendBatch() {
+  retry_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(retry_interval_, 0.1));
+  batch_coordinator_ = SelectCoordinator();
+  if (batch_coordinator_ == context_.GetSelf()) {
+    coordinator_.AddBatch(*batch_);
+    return;
+  }
+  peers_.Call(batch_coordinator_, {.body = *batch_},
+              [this, voter = batch_coordinator_,
+               nonce = batch_->nonce](const Result<LogResponse>& response) {
+                if (!response && batch_ && batch_->nonce == nonce && batch_coordinator_ == voter) {
+                  avoided_voters_[voter] = context_.GetNow() + kAvoidanceTime;
+                  SendBatch();
+                }
+              });
+}
+
+void MemberLog::HandleCommit(const LogState::Outcomes& outcomes) {
+  coordinator_.HandleCommit(outcomes);
+  change_timer_.ArmAfter(Duration::zero());
+  const auto outcome = batch_ ? outcomes.find(batch_->nonce) : outcomes.end();
+  if (outcome == outcomes.end() || outcome->second.size() != batch_->operations.size()) {
+    // There is a quorum again, or a snapshot has hidden the outcome.
+    if (batch_ && (retry_interval_ > kMinRetryInterval || outcomes.empty())) {
+      retry_interval_ = kMinRetryInterval;
+      avoided_voters_.clear();
+      SendBatch();
+    }
+    ScheduleBatch();
+    return;
+  }
+  // The operations of the requests are the last ones.
+  auto result = outcome->second.end() -
+                std::count_if(requests_.begin(), requests_.begin() + batched_count_,
+                              [](const Request& request) { return request.operation.has_value(); });
+  log_.Confirm();
+  for (; batched_count_ > 0; --batched_count_) {
+    Request& request = requests_.front();
+    FinishRequest(request, request.operation ? *result++ : CheckCurrent());
+    requests_.pop_front();
+  }
+  needs_voter_change_ = false;
+  waives_imports_ &= !GetState().importing_founders.empty();
+  DiscardBatch();
+}
+
+void MemberLog::CheckVoters() {
+  voter_timer_.ArmCoarselyAfter(kVoterCheckInterval);
+  needs_voter_change_ = log_.IsVoter() && coordinator_.NeedsVoterChange() &&
+                        SelectCoordinator() == context_.GetSelf();
+  ScheduleBatch();
+}
+
+void MemberLog::HandlePeerDigest(NodeId office, uint64_t fingerprint) {
+  if (fingerprint != GetHead().GetFingerprint()) {
+    peers_.SendHead(office);
+  }
+}
+
+Result<LogReply> MemberLog::HandleRequest(NodeId office, ByteView encoded) {
+  Result<LogRequest> request = DecodeLogMessage<LogRequest>(encoded);
+  if (!request) {
+    return tl::unexpected(request.error());
+  }
+  peers_.HandleHead(office, request->head);
+  LogResponse response{.head = GetHead(), .trust = log_.GetTrust()};
+  Result<> result;
+  SaveReceipt receipt;
+  if (auto* batch = std::get_if<Batch>(&request->body)) {
+    result = AcceptBatch(office, std::move(*batch));
+  } else if (const auto* vote_request = std::get_if<VoteRequest>(&request->body);
+             vote_request != nullptr && request->head == GetHead() && log_.IsVoter()) {
+    result =
+        CheckWritable().and_then([&] { return log_.CastVote(*vote_request); }).map([&](Vote vote) {
+          response.vote = std::move(vote);
+          receipt = log_.Save();
+        });
+  } else if (std::holds_alternative<FetchRequest>(request->body) && request->head < GetHead()) {
+    log_.DescribeChanges(request->head, response);
+  }
+  return result.map([&] { return LogReply{EncodeLogMessage(response), receipt}; });
+}
+
+Result<> MemberLog::AcceptBatch(NodeId office, Batch batch) {
+  if (!is_active_) {
+    return tl::unexpected(DescribeMissingQuorum());
+  }
+  if (batch.office.GetId() != office) {
+    return MakeError(ErrorCode::kDenied, "the batch of {} came from another office",
+                     batch.office.name);
+  }
+  return VerifyBatch(batch, context_.members).map([&] { coordinator_.AddBatch(std::move(batch)); });
+}
+
+}  // namespace vantage

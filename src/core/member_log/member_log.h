@@ -1,0 +1,117 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "member_log/coordinator.h"
+
+namespace vantage {
+
+// An office's part in the membership log: it holds a copy, submits changes, and votes if the log
+// names it. It sends nothing while no office has a change. Performs no I/O.
+class MemberLog {
+ public:
+  static constexpr Duration kSubmitTimeout = 6s;
+
+  using Callback = std::function<void(Result<> result)>;
+
+  // The arguments must outlive this object. `identity` may be renewed meanwhile.
+  MemberLog(Runtime& runtime, const Identity& identity, const MemberStore& members,
+            StateStore& state_store, LogTransport& transport);
+
+  // Call once, after the revocations and records are in the MemberStore. An office that ran with an
+  // intact ledger of release 0.2 founds the log from it, as each of the others does.
+  void Load() { log_.Load(); }
+  // Creates the genesis, whose voters are this office and those known to have run. Does nothing if
+  // there is a log, or if HasLostDisk().
+  void Found() { log_.Found(); }
+  // Starts to submit. Call once the node has the mesh's revocations. It votes even before.
+  void Activate();
+  // The administrator's statement that the reachable voters' disks are current. A majority is
+  // still needed. If no valid voter is known, founds a log, with `other_founders` too.
+  void ForceCurrent(const std::vector<Certificate>& other_founders = {});
+
+  // True once this process has seen a change of its own committed, and the imports are complete.
+  // The registry then has everything that was committed before the process started.
+  bool IsCurrent() const;
+  // Fails with kUnreachable, and names the voters that are missing, unless IsCurrent().
+  Result<> CheckCurrent() const;
+  // Fails if the stored log is unreadable. This office then neither votes nor submits.
+  Result<> CheckWritable() const { return log_.CheckWritable(); }
+  // True from the loss or restore of the stored log until it is confirmed, also across restarts.
+  bool HasLostDisk() const { return log_.GetTrust() == DiskTrust::kLost; }
+  // The committed facts, and those that this office has yet to commit.
+  const Registry& GetRegistry() const { return log_.GetRegistry(); }
+  const LogState& GetState() const { return log_.GetState(); }
+  const LogHead& GetHead() const { return GetState().GetHead(); }
+  // Empty without a log. Omits those that are revoked or finally expired.
+  std::vector<Voter> GetVoters() const;
+  // `callback` runs soon after each change of GetHead() or IsCurrent().
+  void SetChangeCallback(std::function<void()> callback) { change_callback_ = std::move(callback); }
+
+  // Adds a verified fact to GetRegistry(), saves it soon, and submits it until it is committed.
+  Result<> Record(const Fact& fact);
+  // Saves the recorded facts at once.
+  SaveReceipt Save() { return log_.Save(); }
+  // Commits the recorded facts and then `operation`. Without one, this is a read barrier.
+  // `callback` runs once, after this call has returned. It gets kDenied if the log refused the
+  // operation, and kUnreachable after kSubmitTimeout, although the operation may yet take effect.
+  void Submit(std::optional<Operation> operation, Callback callback);
+
+  // Call with the LogHead::GetFingerprint() that another office reports. If it differs, the office
+  // with the lesser head catches up.
+  void HandlePeerDigest(NodeId office, uint64_t fingerprint);
+  // Answers the LogTransport::Call() of another office, which the caller has authenticated.
+  Result<LogReply> HandleRequest(NodeId office, ByteView encoded);
+
+ private:
+  struct Request {
+    std::optional<Operation> operation;
+    Callback callback;
+    Instant deadline;
+  };
+
+  void HandleCommit(const LogState::Outcomes& outcomes);
+  Result<> AcceptBatch(NodeId office, Batch batch);
+  bool NeedsBatch() const;
+  void ScheduleBatch();
+  void DiscardBatch();
+  void CreateBatch();
+  void SendBatch();
+  NodeId SelectCoordinator() const;
+  void FinishRequest(Request& request, Result<> result);
+  void CompleteRequests();
+  void CheckVoters();
+  Error DescribeMissingQuorum() const;
+
+  LogContext context_;
+  LocalLog log_;
+  LogPeers peers_;
+  Coordinator coordinator_;
+  std::function<void()> change_callback_;
+  bool is_active_ = false;
+  // ForceCurrent() has run, and waives the imports that are outstanding.
+  bool waives_imports_ = false;
+  bool needs_voter_change_ = false;
+  // In the order of their deadlines. The first `batched_count_` are in `batch_`.
+  std::deque<Request> requests_;
+  size_t batched_count_ = 0;
+  std::vector<std::pair<Callback, Result<>>> completions_;
+  // At most one is in progress.
+  std::optional<Batch> batch_;
+  NodeId batch_coordinator_{};
+  Duration retry_interval_{};
+  // Until when each voter is passed over as the coordinator.
+  std::map<NodeId, Instant> avoided_voters_;
+  Timer batch_timer_;
+  Timer retry_timer_;
+  Timer expiry_timer_;
+  Timer voter_timer_;
+  Timer change_timer_;
+};
+
+}  // namespace vantage

@@ -1,0 +1,265 @@
+#include "member_log/registry.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace vantage {
+namespace {
+
+// Of two versions of a fact, the one with the higher rank is kept.
+auto GetRank(const CertificateFact& fact) {
+  return std::tuple(!fact.is_unused, fact.certificate.expires_at, fact.certificate.signature);
+}
+
+auto GetRank(const InvitationFact& fact) {
+  return std::tuple(fact.invitation.is_cancelled, fact.invitation.signature);
+}
+
+std::pair<WallTime, uint64_t> GetExpiryKey(const InvitationFact& fact) {
+  return {fact.invitation.terms.expires_at, fact.invitation.id};
+}
+
+// Several offices may answer one request and a reply may be lost, so only a home's record shows
+// which certificate it holds. A saved record may predate `certificate`, if that renews the
+// record's.
+bool MayBeInUse(const Certificate& certificate, const MemberStore& members) {
+  // The expiries of the answers to one request differ by less, and those of a renewal by more.
+  constexpr std::chrono::days kMaxAnswerSpread{1};
+  const MemberRecordPtr record = members.FindRecord(certificate.name);
+  if (!record || record->GetCertificate().key != certificate.key) {
+    return true;
+  }
+  const RevocationSet& revocations = members.GetRevocations();
+  const Certificate& held = record->GetCertificate();
+  const bool is_shortened = held.intermediate && held.expires_at == held.intermediate->expires_at;
+  const bool has_moved =
+      held.intermediate && revocations.HasRetiredSigner(certificate) &&
+      !revocations.HasRetiredSigner(held) &&
+      (is_shortened || certificate.expires_at < held.expires_at + kMaxAnswerSpread);
+  return held.IsSameEnrolment(certificate) && !has_moved &&
+         (held.intermediate == certificate.intermediate ||
+          held.expires_at < certificate.expires_at);
+}
+
+}  // namespace
+
+Result<> VerifyFact(const Fact& fact, const MemberStore& members) {
+  const auto* certified = std::get_if<CertificateFact>(&fact);
+  return certified != nullptr
+             ? certified->certificate.VerifyChain(members.GetCaKey(), members.GetCache())
+             : std::get<InvitationFact>(fact).invitation.VerifyChain(members.GetCaKey(),
+                                                                     members.GetCache());
+}
+
+Result<> Registry::Insert(const Fact& fact) {
+  if (IsNew(fact)) {
+    std::visit([this](const auto& value) { InsertFact(value); }, fact);
+  } else if (const auto* certified = std::get_if<CertificateFact>(&fact);
+             certified != nullptr && FindVersion(certified->certificate) == nullptr) {
+    return MakeError(ErrorCode::kOverloaded, "too many certificates: max_count={}",
+                     kMaxCertificateCount);
+  }
+  return {};
+}
+
+bool Registry::IsNew(const Fact& fact) const {
+  return std::visit([this](const auto& value) { return IsNewFact(value); }, fact);
+}
+
+bool Registry::IsNewFact(const CertificateFact& fact) const {
+  const CertificateFact* held = FindVersion(fact.certificate);
+  return held != nullptr ? GetRank(fact) > GetRank(*held)
+                         : certificate_count_ < kMaxCertificateCount;
+}
+
+bool Registry::IsNewFact(const InvitationFact& fact) const {
+  const auto held = invitations_.find(fact.invitation.id);
+  if (held == invitations_.end()) {
+    return invitations_.size() < kMaxInvitationCount ||
+           GetExpiryKey(fact) > *invitation_expiries_.begin();
+  }
+  return GetRank(fact) > GetRank(held->second) || fact.min_use_count > held->second.min_use_count;
+}
+
+void Registry::InsertFact(const CertificateFact& fact) {
+  const Certificate& certificate = fact.certificate;
+  const NodeId member = certificate.GetId();
+  const CertificateFact* previous = FindVersion(certificate);
+  CertificateList& list = certificates_[member];
+  certificate_count_ -=
+      std::erase_if(list, [&](const auto& held) { return held.get() == previous; });
+  list.push_back(std::make_shared<const CertificateFact>(fact));
+  ++certificate_count_;
+  if (certificate.role == Role::kOffice) {
+    offices_.insert(member);
+  }
+  if (certificate.invitation_use) {
+    users_[certificate.invitation_use->invitation_id].emplace(member, certificate.key);
+  }
+}
+
+void Registry::InsertFact(const InvitationFact& fact) {
+  InvitationFact& held = invitations_.try_emplace(fact.invitation.id, fact).first->second;
+  invitation_expiries_.erase(GetExpiryKey(held));
+  held.min_use_count = std::max(held.min_use_count, fact.min_use_count);
+  if (GetRank(fact) > GetRank(held)) {
+    held.invitation = fact.invitation;
+  }
+  invitation_expiries_.insert(GetExpiryKey(held));
+  if (invitations_.size() > kMaxInvitationCount) {
+    invitations_.erase(invitation_expiries_.extract(invitation_expiries_.begin()).value().second);
+  }
+}
+
+std::vector<Fact> Registry::ListFacts(const Registry& other) const {
+  std::vector<Fact> facts;
+  for (const auto& [id, fact] : invitations_) {
+    if (other.IsNewFact(fact)) {
+      facts.emplace_back(fact);
+    }
+  }
+  for (const auto& [member, list] : certificates_) {
+    for (const auto& fact : list) {
+      if (other.IsNewFact(*fact)) {
+        facts.emplace_back(*fact);
+      }
+    }
+  }
+  return facts;
+}
+
+Result<> Registry::CheckInvitationCapacity(WallTime now) const {
+  if (invitations_.size() >= kMaxInvitationCount && invitation_expiries_.begin()->first > now) {
+    return MakeError(ErrorCode::kOverloaded, "too many unexpired invitations: max_count={}",
+                     kMaxInvitationCount);
+  }
+  return {};
+}
+
+std::optional<Invitation> Registry::FindInvitation(uint64_t id) const {
+  const auto found = invitations_.find(id);
+  return found != invitations_.end() ? std::optional(found->second.invitation) : std::nullopt;
+}
+
+std::vector<Invitation> Registry::ListInvitations() const {
+  std::vector<Invitation> invitations;
+  invitations.reserve(invitations_.size());
+  for (const auto& [id, fact] : invitations_) {
+    invitations.push_back(fact.invitation);
+  }
+  return invitations;
+}
+
+std::vector<Certificate> Registry::ListCertificates() const {
+  std::vector<Certificate> certificates;
+  for (const auto& [member, list] : certificates_) {
+    for (const auto& fact : list) {
+      certificates.push_back(fact->certificate);
+    }
+  }
+  return certificates;
+}
+
+std::vector<Certificate> Registry::ListCertificates(NodeId member) const {
+  std::vector<Certificate> certificates;
+  for (const auto& fact : GetCertificates(member)) {
+    certificates.push_back(fact->certificate);
+  }
+  return certificates;
+}
+
+std::vector<Certificate> Registry::ListUses(uint64_t invitation_id) const {
+  std::vector<Certificate> uses;
+  for (const auto& [member, key] : GetUsers(invitation_id)) {
+    for (const auto& fact : GetCertificates(member)) {
+      if (const Certificate& use = fact->certificate;
+          use.key == key && use.invitation_use &&
+          use.invitation_use->invitation_id == invitation_id) {
+        uses.push_back(use);
+      }
+    }
+  }
+  std::ranges::stable_sort(uses, {}, &Certificate::invitation_use);
+  return uses;
+}
+
+std::vector<Certificate> Registry::ListOffices(bool includes_unused) const {
+  std::vector<Certificate> offices;
+  for (const NodeId office : offices_) {
+    for (const auto& fact : GetCertificates(office)) {
+      if (fact->certificate.role == Role::kOffice && (includes_unused || !fact->is_unused)) {
+        offices.push_back(fact->certificate);
+      }
+    }
+  }
+  return offices;
+}
+
+bool Registry::IsUnused(const Certificate& certificate) const {
+  const CertificateFact* held = FindVersion(certificate);
+  return held != nullptr && held->is_unused;
+}
+
+uint32_t Registry::GetUseCount(uint64_t invitation_id) const {
+  const auto found = invitations_.find(invitation_id);
+  return std::max<uint32_t>(GetUsers(invitation_id).size(),
+                            found != invitations_.end() ? found->second.min_use_count : 0);
+}
+
+bool Registry::HasUser(uint64_t invitation_id, const Certificate& certificate) const {
+  return GetUsers(invitation_id).contains({certificate.GetId(), certificate.key});
+}
+
+bool Registry::HasRevokedUser(uint64_t invitation_id, const RevocationSet& revocations) const {
+  return revocations.GetSize() > 0 &&
+         std::ranges::any_of(GetUsers(invitation_id), [&](const Machine& machine) {
+           return std::ranges::all_of(GetCertificates(machine.first), [&](const auto& fact) {
+             const Certificate& use = fact->certificate;
+             return use.key != machine.second || !use.invitation_use ||
+                    use.invitation_use->invitation_id != invitation_id ||
+                    revocations.IsRevoked(use);
+           });
+         });
+}
+
+size_t Registry::CountDependentHomes(std::string_view office, const MemberStore& members,
+                                     WallTime now) const {
+  // A renewal replaces a record's certificate here, even if the home never stores it.
+  std::vector<Certificate> certificates = ListCertificates();
+  for (const auto& [id, record] : members.GetRecords()) {
+    certificates.push_back(record->GetCertificate());
+  }
+  std::set<std::string> homes;
+  for (const Certificate& certificate : certificates) {
+    if (certificate.role == Role::kHome && certificate.DependsOnOffice(office) &&
+        now - kRenewalGracePeriod < certificate.expires_at &&
+        !members.GetRevocations().IsRevoked(certificate) && MayBeInUse(certificate, members)) {
+      homes.insert(certificate.name);
+    }
+  }
+  return homes.size();
+}
+
+const Registry::CertificateList& Registry::GetCertificates(NodeId member) const {
+  static const CertificateList kEmpty;
+  const auto found = certificates_.find(member);
+  return found != certificates_.end() ? found->second : kEmpty;
+}
+
+const std::set<Registry::Machine>& Registry::GetUsers(uint64_t invitation_id) const {
+  static const std::set<Machine> kEmpty;
+  const auto found = users_.find(invitation_id);
+  return found != users_.end() ? found->second : kEmpty;
+}
+
+const CertificateFact* Registry::FindVersion(const Certificate& certificate) const {
+  for (const auto& fact : GetCertificates(certificate.GetId())) {
+    if (fact->certificate.IsSameEnrolment(certificate) &&
+        fact->certificate.intermediate == certificate.intermediate) {
+      return fact.get();
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace vantage

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "member_log/log_peers.h"
+
+namespace vantage {
+
+// Chooses the voters among the offices that have run. Its choice affects availability only: each
+// entry is decided by the voters that the entries before it name.
+class VoterSelector {
+ public:
+  // A voter that is down for this long is replaced, if another office is up.
+  static constexpr Duration kReplacementDelay = 2min;
+
+  VoterSelector(const LogContext& context, const LocalLog& log, const LogPeers& peers)
+      : context_(context), log_(log), peers_(peers) {}
+
+  // Returns the voters for an entry of `batches`, or nothing if they should stay. Call it at least
+  // every few seconds, because it also notes which voters are up.
+  std::vector<Voter> SelectVoters(const std::vector<Batch>& batches);
+
+ private:
+  const LogContext& context_;
+  const LocalLog& log_;
+  const LogPeers& peers_;
+  // Since when each voter that is down has been so.
+  std::map<NodeId, Instant> failure_times_;
+};
+
+}  // namespace vantage
