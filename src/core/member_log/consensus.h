@@ -73,7 +73,7 @@ class Round {
   explicit Round(Ballot ballot) : request_{ballot} {}
 
   Phase GetPhase() const { return phase_; }
-  // For each voter without HasVoted(), in kPreparing and kAccepting. In kChosen, has the value.
+  // For the voters, in kPreparing and kAccepting. In kChosen, it has the value.
   const VoteRequest& GetRequest() const { return request_; }
   bool HasVoted(NodeId voter) const { return votes_.contains(voter); }
 

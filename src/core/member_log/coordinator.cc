@@ -31,7 +31,9 @@ void Coordinator::AddBatch(Batch batch) {
   });
   PendingBatch& pending = held != batches_.end() ? *held : batches_.emplace_back();
   pending = {std::move(batch), context_.GetNow() + kBatchLifetime};
-  poll_timer_.ArmAfter(Duration::zero());
+  if (!attempt_) {
+    poll_timer_.ArmAfter(Duration::zero());
+  }
 }
 
 void Coordinator::HandleCommit(const LogState::Outcomes& outcomes) {
@@ -64,7 +66,7 @@ void Coordinator::Poll() {
     attempt_ = std::make_shared<Attempt>(Round({++round_, context_.runtime.GetRandom()()}));
   }
   if (!batches_.empty()) {
-    attempt_->failed_voters.clear();
+    attempt_->answered_voters.clear();
   }
   Advance();
 }
@@ -79,6 +81,7 @@ void Coordinator::Advance() {
   const Round::Phase previous_phase = round.GetPhase();
   if (attempt.receipt && *attempt.receipt) {
     attempt.receipt = nullptr;
+    attempt.answered_voters.insert(context_.GetSelf());
     round.HandleVote(context_.GetSelf(), attempt.own_vote, log_.GetTrust());
   }
   round.CountVotes(electorate);
@@ -98,9 +101,11 @@ void Coordinator::Advance() {
   if (round.GetPhase() != previous_phase) {
     attempt = {std::move(round)};
   }
+  // Phase 1 is repeated even after a vote, because an override changes the voter's DiskTrust.
+  const bool is_preparing = round.GetPhase() == Round::Phase::kPreparing;
   for (const NodeId voter : electorate.valid_voters) {
-    if (!round.HasVoted(voter) && !attempt.called_voters.contains(voter) &&
-        !attempt.failed_voters.contains(voter)) {
+    if ((is_preparing || !round.HasVoted(voter)) && !attempt.called_voters.contains(voter) &&
+        !attempt.answered_voters.contains(voter)) {
       RequestVote(voter);
     }
   }
@@ -122,7 +127,7 @@ void Coordinator::RequestVote(NodeId voter) {
                   return;
                 }
                 attempt_->called_voters.erase(voter);
-                attempt_->failed_voters.insert(voter);
+                attempt_->answered_voters.insert(voter);
                 if (response && response->head == log_.GetHead()) {
                   round_ = std::max(round_, response->vote.promised.round);
                   attempt_->round.HandleVote(voter, response->vote, response->trust);

@@ -30,10 +30,10 @@ class Coordinator {
   };
   struct Attempt {
     Round round;
-    // The voters with a call of the current phase in progress, and those that must wait for the
-    // next poll.
+    // The voters with a call of the current phase in progress.
     std::set<NodeId> called_voters;
-    std::set<NodeId> failed_voters;
+    // They are not asked again before the next poll.
+    std::set<NodeId> answered_voters;
     // This office's own vote, until it is on disk.
     Vote own_vote;
     SaveReceipt receipt;
