@@ -26,8 +26,8 @@ std::vector<Bytes> ListSeedInputs() {
           EncodeDirectoryMessage(BucketDigests{.digests = {1, 2}}),
           EncodeDirectoryMessage(DifferenceRequest{.bucket_mask = {1, 0}, .fingerprints = {3}}),
           EncodeDirectoryMessage(DifferenceResponse{.items = items}),
-          EncodeDirectoryMessage(LedgerRequest{.entry = Bytes(3), .name = "farm"}),
-          EncodeDirectoryMessage(LedgerResponse{.entries = {Bytes(3)}}),
+          EncodeDirectoryMessage(ReservationRequest{.certificate = Bytes(3)}),
+          EncodeDirectoryMessage(ReservationResponse{.is_reserved = true}),
           EncodeDirectoryMessage(NameResponse{.dependent_home_count = 1}),
           EncodeDirectoryMessage(MemberListResponse{{{.name = "london"}}})};
 }

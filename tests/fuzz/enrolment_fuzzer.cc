@@ -1,14 +1,14 @@
 #include "base/memory_state_store.h"
-#include "directory/ledger_replica.h"
 #include "directory/office_state.h"
 #include "enrolment/join_token.h"
 #include "enrolment/messages.h"
 #include "enrolment/state_migration.h"
 #include "fuzz/fuzz_target.h"
+#include "member_log/log_format.h"
 #include "membership/stored_value.h"
 #include "membership/test_authority.h"
 
-// Gives the input to the parsers of tokens, enrolment messages, ledger entries and an office's
+// Gives the input to the parsers of tokens, enrolment messages, invitations and an office's
 // state. Encryption and checksums are applied to it here, so that mutations reach the parsers.
 namespace vantage::fuzz {
 namespace {
@@ -55,9 +55,9 @@ std::vector<Bytes> ListSeedInputs() {
   ByteWriter(unsigned_invitation).WriteBytes(office.certificate.Encode());
   return {CopyBytes(AsBytes(token.ToString())),
           unsigned_invitation,
-          EncodeLedgerEntry(office.certificate),
-          EncodeLedgerEntry(Invitation::Sign(
-              office.issuer.value(), {.terms = {.groups = {"artists"}}, .office = "london"})),
+          Invitation::Sign(office.issuer.value(),
+                           {.terms = {.groups = {"artists"}}, .office = "london"})
+              .Encode(),
           EncodePlaintext(JoinRequest::Sign({}, {.name = "home"})),
           EncodePlaintext(RenewalRequest::Sign(office, {{100, Bytes(2)}})),
           EncodePlaintext(CertificateReply{.certificate = office.certificate}),
@@ -72,14 +72,15 @@ void RunInput(ByteView input) {
        {SetupType::kJoinRequest, SetupType::kRenewalRequest, SetupType::kCertificateReply}) {
     CheckMessageParser(type, input);
   }
-  if (const Result<LedgerEntry> entry = DecodeLedgerEntry(input)) {
-    CheckInvariant(DecodeLedgerEntry(EncodeLedgerEntry(*entry)).value() == *entry,
-                   "a ledger entry survives a round trip");
+  if (const Result<Invitation> invitation = Invitation::Decode(input)) {
+    CheckInvariant(Invitation::Decode(invitation->Encode()) == invitation,
+                   "an invitation survives a round trip");
   }
   const Bytes value = EncodeStoredValue(1, input);
-  std::ignore = OfficeState::Decode(value);
+  std::ignore = OfficeState::Decode(value, NodeId());
+  std::ignore = OfficeState::Decode(EncodeStoredValue(2, input), NodeId());
   MemoryStateStore store;
-  store.GetDisk().emplace(kLedgerStateName, value);
+  store.GetDisk().emplace(kLogStateName, value);
   CheckInvariant(MigrateInvitations(GetOffice(), store).has_value(),
                  "a migration fails only to save");
 }

@@ -38,15 +38,13 @@ class CatchUpMesh {
     }
   }
 
-  // Stands for a change of the configured seeds, which then include one that never answers.
-  uint64_t seed_digest = 0;
+  Duration max_isolation = kDefaultMaxIsolation;
   Scenario scenario;
   std::map<std::string, Identity> identities;
   Simulator simulator{scenario,
                       {.configure =
                            [this](NodeIndex, NodeConfig& config) {
-                             config.seed_digest = seed_digest;
-                             config.has_unresolved_seed = seed_digest != 0;
+                             config.max_isolation = max_isolation;
                            },
                        .adjust_identity =
                            [this](NodeIndex, Identity& identity) {
@@ -374,7 +372,7 @@ TEST(CatchUpTest, LeaseEndsWhileAnAnnouncedRevocationCannotBeFetched) {
   // An office pushes no revocation of a batch, and announces only the digest.
   const DirectoryItems batch{.revocations = {SignRevocation(mesh.simulator, "first"),
                                              SignRevocation(mesh.simulator, "second")}};
-  ASSERT_TRUE(WakeRouter(mesh.simulator, "office-0").GetDirectory().Respond(NodeId(), batch));
+  ASSERT_TRUE(WakeRouter(mesh.simulator, "office-0").GetDirectory().Respond(batch));
   mesh.simulator.RunFor(10s);
   ASSERT_FALSE(HasRevocation(GetNode(mesh.simulator, "home-0")));
   EXPECT_FALSE(mesh.AcceptsStreams("home-0", "first"));
@@ -396,21 +394,6 @@ TEST(CatchUpTest, HomeThatItsOfficeDoesNotHearMissesNoRevocation) {
                 !mesh.AcceptsStreams("home-0", "former"))
         << delay_s;
   }
-}
-
-TEST(CatchUpTest, LinkToAnOfficeOfRelease020DoesNotExtendTheLease) {
-  CatchUpMesh mesh(1, 1);
-  Directory& directory = WakeRouter(mesh.simulator, "home-0").GetDirectory();
-  const OfficeLease& lease = directory.GetCatchUpMonitor().GetLease();
-  ASSERT_TRUE(lease.HasConfirmedLink());
-  RecordContent content = *GetNode(mesh.simulator, "home-0").GetMembers().FindRecord("office-0");
-  ++content.version;
-  content.software_version = "0.2.0";
-  const MemberRecordPtr record = MemberRecord::Sign(mesh.identities.at("office-0"), content);
-  directory.Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
-  directory.Handle(record->GetId(), StatusMessage{.health = {.is_ready = true}});
-  EXPECT_FALSE(lease.HasConfirmedLink());
-  EXPECT_TRUE(lease.IsValid());
 }
 
 // The next three are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.
@@ -451,13 +434,6 @@ TEST(CatchUpTest, WholeMeshRestartsByItself) {
     mesh.simulator.RunFor(5s);
     EXPECT_EQ(CountNodes(mesh.simulator, IsReady), 10 + office_count);
   }
-}
-
-TEST(CatchUpTest, OnlyOfficeWaitsForASeedThatItsDiskDoesNotKnow) {
-  CatchUpMesh mesh(1, 1);
-  mesh.seed_digest = 1;
-  mesh.Restart("office-0");
-  EXPECT_FALSE(mesh.WaitUntilReady("office-0", 1min));
 }
 
 TEST(CatchUpTest, OnlyTheFirstOfficeStartsWithoutItsSeeds) {

@@ -16,8 +16,7 @@ namespace {
 struct SigningOffice final : Application {
   SigningOffice(const ProcessContext& context, const Identity& identity)
       : server(context.runtime, identity, context.node.GetMembers(),
-               context.node.GetRouter().GetDirectory(),
-               context.node.GetRouter().GetLedgerClient()) {}
+               context.node.GetRouter().GetDirectory()) {}
 
   EnrolmentServer server;
 };
@@ -96,20 +95,10 @@ class EnrolmentMesh {
     return WakeRouter(simulator, office).GetDirectory();
   }
   bool IsVoter(const std::string& office) {
-    return GetDirectory(office).GetCatchUpMonitor().IsLedgerCurrent();
+    return GetDirectory(office).IsLogCurrent();
   }
   bool AreAllVoters() {
     return std::ranges::all_of(offices, std::bind_front(&EnrolmentMesh::IsVoter, this));
-  }
-  // Adds only its record, so that office is down.
-  void AddSignerOfRelease020() {
-    RecordContent content{.software_version = "0.2.0"};
-    content.features = GetFeatureMask(Feature::kSignsCertificates);
-    const MemberRecordPtr record =
-        MemberRecord::Sign(authority.CreateIdentity("paris", Role::kOffice), content);
-    for (const std::string& office : offices) {
-      GetDirectory(office).Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
-    }
   }
   void IsolateOffice(const std::string& office) { isolated_nodes = {GetIndex(simulator, office)}; }
 
@@ -154,19 +143,6 @@ TEST_F(EnrolmentQuorumTest, ExactlyOneOfTwoConcurrentJoinsGetsAUseOrAName) {
   }
 }
 
-// A known issue, which journal/bug_simultaneous_joins_block_name.md explains.
-TEST_F(EnrolmentQuorumTest, OneOfTwoConcurrentJoinsGetsANameBesideASignerOfRelease020) {
-  AddSignerOfRelease020();
-  const Secret secret = CreateToken(100);
-  for (int index = 0; index < 5; ++index) {
-    for (const std::string office : {"office-0", "office-1"}) {
-      StartJoin(office, secret, fmt::format("member-{}", index));
-    }
-    ASSERT_THAT(TakeOutcomes(), testing::Contains(HasSubstr("is taken")));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountMembers(secret), 5), "CountMembers");
-}
-
 TEST_F(EnrolmentQuorumTest, MajorityHonoursATokenWhoseOfficeIsDown) {
   const Secret secret = CreateToken(1);
   simulator.Pause(GetIndex(simulator, "office-0"));
@@ -195,20 +171,6 @@ TEST_F(EnrolmentQuorumTest, MinorityRefusesAndSpendsNoUse) {
 TEST_F(EnrolmentQuorumTest, MinorityCreatesNoToken) {
   IsolateOffice("office-0");
   EXPECT_FALSE(TryCreateToken(1));
-}
-
-TEST_F(EnrolmentQuorumTest, JoinThatLosesItsMajorityLeavesNoClaim) {
-  const Secret secret = CreateToken(1);
-  StartJoin("office-0", secret, "member");
-  const EnrolmentLedger& ledger =
-      WakeRouter(simulator, "office-0").GetDirectory().GetReplica().GetLedger().Get();
-  ASSERT_TRUE(simulator.RunUntil([&] { return !ledger.ListCertificates("member").empty(); }, 3s));
-  IsolateOffice("office-0");
-  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("only 1 of 3 offices")));
-  isolated_nodes.clear();
-  simulator.RunFor(10s);
-  StartJoin("office-1", secret, "member");
-  EXPECT_THAT(TakeOutcomes(), ElementsAre("granted"));
 }
 
 TEST_F(EnrolmentQuorumTest, OfficeWithAnOldDiskDoesNotVoteAfterMeetingOneThatMissedAJoin) {
@@ -257,12 +219,8 @@ TEST_F(EnrolmentQuorumTest, RolloutThroughAllOfficesEnrolsExactlyTheTokensUses) 
 }
 
 // Returns the bytes per join that the signer sends in a mesh of `office_count` offices.
-size_t MeasureSizePerJoin(size_t join_count, size_t token_count, bool has_older_office = false,
-                          int office_count = 8) {
+size_t MeasureSizePerJoin(size_t join_count, size_t token_count, int office_count = 8) {
   EnrolmentMesh mesh(office_count);
-  if (has_older_office) {
-    mesh.AddSignerOfRelease020();
-  }
   std::vector<Secret> secrets(token_count);
   std::ranges::generate(secrets, [&] { return mesh.CreateToken(join_count); });
   mesh.simulator.RunFor(10s);
@@ -284,7 +242,7 @@ size_t MeasureSizePerJoin(size_t join_count, size_t token_count, bool has_older_
 
 TEST(RolloutTest, JoinsWithOneTokenShareTheirCallsToTheOffices) {
   EXPECT_LT(MeasureSizePerJoin(20, 1), MeasureSizePerJoin(1, 1) / 2);
-  EXPECT_LT(MeasureSizePerJoin(20, 1, false, 24), MeasureSizePerJoin(1, 1, false, 24) / 2);
+  EXPECT_LT(MeasureSizePerJoin(20, 1, 24), MeasureSizePerJoin(1, 1, 24) / 2);
 }
 
 TEST(RolloutTest, NinetySixJoinsWithOneTokenCanBePending) {
@@ -309,7 +267,7 @@ TEST(RolloutTest, JoinsInAMeshOfThreeDoNotWaitForEachOther) {
     mesh.StartJoin("office-0", secret, name);
     mesh.simulator.RunFor(100ms);
   }
-  mesh.simulator.RunFor(LedgerClient::kTimeout);
+  mesh.simulator.RunFor(MemberLog::kSubmitTimeout);
   EXPECT_EQ(mesh.outcomes.size(), 2);
 }
 
@@ -317,12 +275,6 @@ TEST(RolloutTest, JoinsInAMeshOfThreeDoNotWaitForEachOther) {
 TEST(RolloutTest, JoinsWithSeparateTokensShareTheirCallsToTheOffices) {
   const size_t single_size = MeasureSizePerJoin(1, 1);
   const size_t concurrent_size = MeasureSizePerJoin(20, 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(concurrent_size, single_size / 2), "concurrent_size");
-}
-
-TEST(RolloutTest, JoinsBesideAnOfficeOfRelease020ShareTheirCalls) {
-  const size_t single_size = MeasureSizePerJoin(1, 1, /*has_older_office=*/true);
-  const size_t concurrent_size = MeasureSizePerJoin(20, 1, /*has_older_office=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(concurrent_size, single_size / 2), "concurrent_size");
 }
 
@@ -366,47 +318,8 @@ TEST(RolloutTest, PausedOfficeDelaysOnlyOneStepOfAJoin) {
   const Secret secret = mesh.CreateToken(1);
   mesh.simulator.Pause(GetIndex(mesh.simulator, "office-2"));
   mesh.StartJoin("office-0", secret, "member");
-  mesh.simulator.RunFor(LedgerClient::kTimeout);
+  mesh.simulator.RunFor(MemberLog::kSubmitTimeout);
   EXPECT_THAT(mesh.outcomes, ElementsAre("granted"));
-}
-
-TEST(RolloutTest, OtherSignersShareALimitOnTheJoinsThatTheyRepeat) {
-  for (const bool is_addressee_down : {false, true}) {
-    EnrolmentMesh mesh(5);
-    const Secret secret = mesh.CreateToken(100);
-    if (is_addressee_down) {
-      mesh.simulator.Kill(GetIndex(mesh.simulator, "office-0"));
-    }
-    mesh.simulator.RunFor(30s);
-    for (uint8_t index = 0; index < 40; ++index) {
-      mesh.SendRequest("office-1",
-                       JoinRequest::Sign(secret, {.office = GetNodeId("office-0"),
-                                                  .accepts_any_office = true,
-                                                  .name = fmt::format("member-{}", index),
-                                                  .key = {{index}}}));
-      mesh.simulator.RunFor(9ms);
-    }
-    mesh.TakeOutcomes();
-    EXPECT_EQ(mesh.CountMembers(secret), is_addressee_down ? 32 : 16);
-  }
-}
-
-// Release 0.2.0 rejects a reservation, as every release does this entry of another CA.
-TEST(DivergedLedgerTest, NearestOfficeDoesNotPreventTheComparisonWithTheOther) {
-  EnrolmentMesh mesh(
-      MakeTestScenario(FormatNode("london", 200, 200) + FormatNode("paris", 200, 200) +
-                           FormatNode("rome", 200, 200) + FormatPath("london", "paris", 80) +
-                           FormatPath("rome", "*", 100),
-                       "settle_s = 6\nduration_s = 10"),
-      1);
-  ASSERT_TRUE(mesh.GetDirectory("london").GetReplica().GetLedger().InsertAndSave(
-      TestAuthority(99).CreateIdentity("stranger").certificate));
-  for (int start_count = 0; start_count < 5; ++start_count) {
-    mesh.simulator.RunFor(1s);
-    mesh.simulator.Restart(GetIndex(mesh.simulator, "london"));
-    mesh.simulator.RunFor(15s);
-    EXPECT_TRUE(mesh.IsVoter("london")) << start_count;
-  }
 }
 
 TEST(NewMeshTest, FortyOfficesThatStartTogetherVoteWithinTwentySeconds) {
@@ -423,54 +336,6 @@ TEST(EvenSplitTest, NeitherHalfEnrols) {
     mesh.StartJoin(office, secret, "member");
     EXPECT_THAT(mesh.TakeOutcomes(), ElementsAre(HasSubstr("only 1 of 2 offices")));
   }
-}
-
-TEST_F(EnrolmentQuorumTest, OneOfTwoClaimsOfACrashedSignerGetsTheLastUse) {
-  const NodeIndex signer = GetIndex(simulator, "office-0");
-  const EnrolmentLedger& ledger = GetDirectory("office-0").GetReplica().GetLedger().Get();
-  Secret secret{};
-  std::vector<JoinRequest> requests;
-  const auto count_claims = [&] { return ledger.ListUses(GetInvitationId(secret)).size(); };
-  // No claim reaches another office. A lost packet can make the cut precede the second claim.
-  for (int attempt = 0; count_claims() < 2; ++attempt) {
-    ASSERT_LT(attempt, 10);
-    simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
-    TakeOutcomes();
-    secret = CreateToken(2);
-    requests = {CreateRequest(secret, fmt::format("first-{}", attempt)),
-                CreateRequest(secret, fmt::format("second-{}", attempt))};
-    simulator.SetPacketFilter([&](const NetworkPacket& packet) {
-      return packet.source != signer || count_claims() == 0;
-    });
-    for (const JoinRequest& request : requests) {
-      SendRequest("office-0", request);
-    }
-    simulator.RunFor(1500ms);
-  }
-  simulator.Kill(signer);
-  simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
-  StartJoin("office-1", secret, "third");
-  ASSERT_THAT(TakeOutcomes(), ElementsAre("granted"));
-  simulator.Restart(signer);
-  simulator.RunFor(30s);
-  for (int attempt = 0; attempt < 20; ++attempt) {
-    RepeatRequests(requests);
-  }
-  EXPECT_EQ(CountMembers(secret), 2);
-}
-
-TEST_F(EnrolmentQuorumTest, RestartedSignerReleasesTheUseAndTheNameOfAnAbandonedJoin) {
-  const Secret secret = CreateToken(1);
-  const EnrolmentLedger& ledger = GetDirectory("office-1").GetReplica().GetLedger().Get();
-  StartJoin("office-0", secret, "member");
-  ASSERT_TRUE(simulator.RunUntil([&] { return !ledger.ListCertificates("member").empty(); }, 3s));
-  simulator.Kill(GetIndex(simulator, "office-0"));
-  StartJoin("office-1", secret, "member");
-  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("unless another join in progress fails")));
-  simulator.Restart(GetIndex(simulator, "office-0"));
-  simulator.RunFor(30s);
-  StartJoin("office-1", secret, "member");
-  EXPECT_THAT(TakeOutcomes(), ElementsAre("granted"));
 }
 
 // The parameter is the time in milliseconds from the requests until the signer is cut off.
@@ -534,7 +399,7 @@ TEST(TwoOfficeTest, MeshRecoversIfOneLosesItsDiskWhileTheOtherRestarts) {
 void RepairMeshOfTwo(EnrolmentMesh& mesh) {
   const auto is_intact = [&](const std::string& office) {
     const ReplicaHealth health = mesh.GetDirectory(office).GetCatchUpMonitor().GetHealth();
-    return health.has_intact_revocations && health.has_intact_ledger;
+    return health.is_intact && !mesh.GetDirectory(office).GetLog().HasLostDisk();
   };
   if (mesh.offices.size() == 2 && std::ranges::count_if(mesh.offices, is_intact) == 1) {
     const std::string& office = *std::ranges::find_if(mesh.offices, is_intact);

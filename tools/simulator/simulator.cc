@@ -38,6 +38,7 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     }
   });
   FastRandom random(scenario.seed, 6ULL << 56);
+  std::optional<Certificate> first_office;
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     const NodeSpec& spec = scenario.nodes[node];
     Identity identity =
@@ -50,14 +51,19 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     ids_.push_back(GetNodeId(identity.certificate.name));
     if (spec.is_office) {
       offices_.push_back(node);
+      first_office = first_office.value_or(identity.certificate);
     }
+    const OfficeOrigin origin{
+        .is_first_office = offices_.size() == 1,
+        .office = ids_.back(),
+        .certificates = first_office ? std::vector{*first_office} : std::vector<Certificate>()};
     const Duration spread = spec.is_office ? std::min(options_.start_spread, kDefaultStartSpread)
                                            : options_.start_spread;
     const Duration start_time = now_ + Scale(spread, random.DrawFraction());
     if (IsLocal(node)) {
       machines_[node] = std::make_unique<Machine>(*this, node, std::move(identity));
       if (spec.is_office) {
-        InitializeOfficeState(*machines_[node], {.is_first_office = offices_.size() == 1});
+        InitializeOfficeState(*machines_[node], origin);
       }
       Schedule(start_time, [this, node] { Restart(node); });
     }

@@ -8,7 +8,6 @@
 #include "identity/ca_directory.h"
 #include "identity/state_directory.h"
 #include "io/system.h"
-#include "local_api/control.h"
 
 namespace vantage {
 namespace {
@@ -54,28 +53,6 @@ Result<IssueOptions> BuildIssueOptions(const CaOptions& options) {
   });
 }
 
-// After the first failed call, the result warns, and returns false without further calls.
-std::function<bool(const Revocation&)> CreatePublicationCheck(const Result<Config>& config) {
-  return [config, has_failed = false](const Revocation& revocation) mutable {
-    if (has_failed) {
-      return false;
-    }
-    const Result<boost::json::object> report = config.and_then([&](const Config& value) {
-      return CallDaemon(value.socket_path, "check_revocation",
-                        {{"revocation", EncodeHex(revocation.Encode())}});
-    });
-    if (!report) {
-      has_failed = true;
-      fmt::print(
-          stderr,
-          "vantage: warning: cannot check which revocations of an earlier release were published: "
-          "{}. The new office will distribute all of them, including those from --out\n",
-          report.error().message);
-    }
-    return report && report->at("unpublished") == true;
-  };
-}
-
 // An earlier `ca issue` into `state_directory` wrote what the CA knew then. The state of an office
 // that has run is kept, because it can hold more than the CA knows.
 Result<> RemoveUnusedOfficeState(const std::filesystem::path& state_directory) {
@@ -107,7 +84,7 @@ Result<IssuedOffice> IssueOffice(const CaOptions& options, IssueOptions issue_op
         FileStateStore state_store(options.state_directory,
                                    FileStateStore::CopyDetection::kDisabled);
         return InitializeOfficeState(
-                   state_store, {office.is_first, office.is_ca_copy, office.ca_contents.revocations,
+                   state_store, {office.is_first, office.identity.certificate.GetId(), office.ca_contents.revocations,
                                  office.ca_contents.certificates, office.offline_revocations})
             .map([&] { return office; });
       });
@@ -124,7 +101,7 @@ Result<> ReserveIssuedName(const CaOptions& options, const Result<Config>& confi
     DiscardNewIdentity(options.state_directory);
     return unique;
   }
-  report.and_then(CheckReservationStored).or_else([&](const Error& error) {
+  report.or_else([&](const Error& error) {
     fmt::print(
         stderr,
         "vantage: warning: the name {0} is not reserved at the existing offices: {1}. Until {0} "
@@ -149,9 +126,8 @@ Result<> RunIssue(const CaOptions& options, const std::string& config_path) {
           return config ? CheckNameInMesh(config->socket_path, certificate, time) : Result<>();
         };
         if (issue_options.role == Role::kOffice) {
-          issue_options.is_unpublished = CreatePublicationCheck(config);
           return IssueOffice(options, issue_options).map([&](const IssuedOffice& office) {
-            is_first_office = office.is_first && !office.is_ca_copy;
+            is_first_office = office.is_first;
             return office.identity;
           });
         }

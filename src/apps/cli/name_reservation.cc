@@ -1,6 +1,5 @@
 #include "cli/name_reservation.h"
 
-#include "cli/report_format.h"
 #include "local_api/control.h"
 
 namespace vantage {
@@ -33,16 +32,6 @@ Result<> CheckNameInMesh(const std::filesystem::path& socket_path, const Certifi
 Result<json::object> ReserveName(const std::filesystem::path& socket_path,
                                  const Certificate& certificate, WallTime revoked_until) {
   return SendCertificate(socket_path, certificate, /*reserves_name=*/true, revoked_until);
-}
-
-Result<> CheckReservationStored(const json::object& report) {
-  if (const std::string offices = JoinTexts(report.at("not_stored")); !offices.empty()) {
-    return MakeError(ErrorCode::kUnreachable,
-                     "offices that have not stored the name: {}; most must be up and know no other "
-                     "holder, and no signer may run release 0.2.0",
-                     offices);
-  }
-  return {};
 }
 
 Result<> CheckOtherHolder(const json::object& report, const Certificate& certificate,

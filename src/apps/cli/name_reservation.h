@@ -15,13 +15,12 @@ namespace vantage {
 Result<> CheckNameInMesh(const std::filesystem::path& socket_path, const Certificate& certificate,
                          WallTime revoked_until);
 
-// Has every office store `certificate`, so that no token can take its name. Returns a storage
-// report, which must pass the next two checks.
+// Commits `certificate` to the membership log, so that no token can take its name. Returns a storage
+// report, which must pass CheckOtherHolder().
 Result<boost::json::object> ReserveName(const std::filesystem::path& socket_path,
                                         const Certificate& certificate,
                                         WallTime revoked_until = WallTime());
 
-Result<> CheckReservationStored(const boost::json::object& report);
 // As CheckNameInMesh().
 Result<> CheckOtherHolder(const boost::json::object& report, const Certificate& certificate,
                           WallTime revoked_until = WallTime());

@@ -29,8 +29,6 @@ struct RevocationOptions {
   std::shared_ptr<const bool> is_json;
 };
 
-// Until it restarts, the daemon of an upgraded machine may be of release 0.2.0, whose reply has
-// only "complete" to say that every office has answered.
 Result<json::value> InspectName(const Config& config, const std::string& name,
                                 bool is_quick = true) {
   json::object request = {{"name", name}};
@@ -38,15 +36,6 @@ Result<json::value> InspectName(const Config& config, const std::string& name,
     request["quick"] = true;
   }
   return CallDaemon(config.socket_path, "inspect_name", request).map([](json::object inspection) {
-    const bool is_complete = inspection.at("complete") == true;
-    inspection.insert(
-        {{"lost_revocations", false},
-         {"new_office", false},
-         {"disconnects_node", false},
-         {"issued_by_ca", false},
-         {"home_count_complete", is_complete && inspection.at("answered") == true},
-         {"offices", json::array()},
-         {"silent_offices", is_complete ? json::array() : json::array(1, "at least one")}});
     return json::value(std::move(inspection));
   });
 }
@@ -106,18 +95,6 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
   return {};
 }
 
-Result<> CheckHomesRevoked(const Revocation& revocation, const json::value& inspection) {
-  const double home_count = GetNumber(inspection, "dependent_home_count");
-  if (home_count > 0 && !revocation.is_retirement && inspection.at("member") == false) {
-    return MakeError(ErrorCode::kDenied,
-                     "{} is revoked, but the offices that run release 0.2.0 still admit {} of its "
-                     "homes, which another office has renewed. Upgrade those offices, or revoke "
-                     "those homes by name",
-                     revocation.name, home_count);
-  }
-  return {};
-}
-
 // An office whose clock is ahead of the CA's may have issued a certificate that `revocation`
 // misses. The CA covers its own earlier certificates, so a later one of those is a replacement. An
 // office may also know another one that the storage `report` lacks.
@@ -158,7 +135,7 @@ Result<> CheckCoverage(const Config& config, const Revocation& revocation,
                            "this node did not know all of the offices {}; repeat the command",
                            JoinTexts(inspection.at("offices")));
         }
-        return CheckHomesRevoked(revocation, inspection);
+        return {};
       });
 }
 
@@ -178,12 +155,9 @@ Result<> DistributeRevocation(const RevocationOptions& options, const Config& co
       });
 }
 
-// A daemon of release 0.2.0 does not report its CA.
 Result<> CheckSameCa(const std::string& ca_directory, const json::value& inspection) {
   return LoadRootIssuer(ca_directory).and_then([&](const Issuer& root) -> Result<> {
-    const json::value* fingerprint = inspection.as_object().if_contains("ca_fingerprint");
-    if (fingerprint != nullptr &&
-        fingerprint->as_string() !=
+    if (GetText(inspection, "ca_fingerprint") !=
             std::to_string(ComputeFingerprint(root.key.GetVerifyingKey().bytes))) {
       return MakeError(
           ErrorCode::kDenied,
@@ -257,7 +231,6 @@ Result<> RunRevoke(const RevocationOptions& options, const std::string& config_p
 Result<> PublishCertificate(const Config& config, const Certificate& certificate, bool is_json) {
   return ReserveName(config.socket_path, certificate).and_then([&](const json::object& report) {
     return CheckOtherHolder(report, certificate)
-        .and_then([&] { return CheckReservationStored(report); })
         .and_then(
             [&] { return PrintStorageReport("Reserved " + certificate.name, report, is_json); });
   });

@@ -312,7 +312,7 @@ class ConfigParser {
 
   void ReadLimits() {
     std::optional<TableReader> table =
-        root_.ReadTable("limits", {"max_streams", "stall_timeout_s"});
+        root_.ReadTable("limits", {"max_streams", "stall_timeout_s", "max_isolation_s"});
     if (!table) {
       return;
     }
@@ -320,6 +320,9 @@ class ConfigParser {
       config_.max_streams = *count;
     }
     config_.stall_timeout = ReadStallTimeout(*table).value_or(config_.stall_timeout);
+    if (const auto seconds = table->ReadInteger("max_isolation_s", 60, 365 * 86'400)) {
+      config_.max_isolation = std::chrono::seconds(*seconds);
+    }
   }
 
   void ReadTuning() {

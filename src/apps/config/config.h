@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "config/host_port.h"
 #include "membership/access_rule.h"
+#include "membership/lease_duration.h"
 #include "membership/name.h"
 #include "wire/stream_class.h"
 
@@ -75,6 +76,7 @@ struct Config {
   RelayConfig relay;
   size_t max_streams = 131'072;
   Duration stall_timeout = 10s;
+  Duration max_isolation = kDefaultMaxIsolation;
   Tuning tuning;
   // The file that holds this configuration.
   std::filesystem::path file_path;

@@ -216,12 +216,12 @@ class Daemon {
 
   NodeConfig BuildNodeConfig() const {
     NodeConfig result{.seeds = seeds_.GetAddresses(),
-                      .seed_digest = seeds_.GetDigest(),
                       .has_unresolved_seed = seeds_.HasUnresolvedSeed(),
                       .local_addresses = local_addresses_,
                       .relay_enabled = config_.relay.enabled,
                       .relay_max_rate = config_.relay.max_rate,
                       .relay_monthly_quota = config_.relay.monthly_quota_bytes,
+                      .max_isolation = config_.max_isolation,
                       .max_streams = config_.max_streams,
                       .stall_timeout = config_.stall_timeout,
                       .tuning = config_.tuning};

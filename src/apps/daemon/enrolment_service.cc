@@ -71,8 +71,7 @@ EnrolmentService::EnrolmentService(const DaemonView& daemon, Identity& identity,
       rpc_(daemon.node.GetRouter().GetContext()) {
   if (identity.issuer) {
     Router& router = daemon.node.GetRouter();
-    server_.emplace(daemon.runtime, identity, daemon.node.GetMembers(), router.GetDirectory(),
-                    router.GetLedgerClient());
+    server_.emplace(daemon.runtime, identity, daemon.node.GetMembers(), router.GetDirectory());
     rpc_.Serve(std::string(kRenewalService),
                [this](NodeId, ByteView datagram) { return ServeRenewal(datagram); });
   }
@@ -80,12 +79,6 @@ EnrolmentService::EnrolmentService(const DaemonView& daemon, Identity& identity,
                     Privilege::kAdministrator);
   server.AddCommand("cancel", std::bind_front(&EnrolmentService::CancelInvitation, this),
                     Privilege::kAdministrator);
-}
-
-EnrolmentService::~EnrolmentService() {
-  if (server_) {
-    server_->WithdrawPendingClaims();
-  }
 }
 
 void EnrolmentService::HandleDatagram(const AddressPair& address, const SetupDatagram& datagram) {
@@ -277,17 +270,12 @@ void EnrolmentService::CancelInvitation(const json::object& request, const Contr
     reply(tl::unexpected(id.error()));
     return;
   }
-  const auto describe = [id = *id](const LedgerClient::Outcome& outcome) {
-    spdlog::info("cancelled invitation {}", FormatInvitationId(id));
-    std::set<std::string> stored;
-    std::set<std::string> not_stored;
-    for (const auto& [office, certificate] : outcome.offices) {
-      (outcome.stored.contains(office) ? stored : not_stored).insert(certificate.name);
-    }
-    return json::object{{"stored", ToJsonArray(stored)}, {"not_stored", ToJsonArray(not_stored)}};
-  };
-  (*server)->CancelInvitation(*id, [reply, describe](const Result<LedgerClient::Outcome>& outcome) {
-    reply(outcome.map(describe));
+  (*server)->CancelInvitation(*id, [this, reply, id = *id](const Result<>& committed) {
+    reply(committed.map([&] {
+      spdlog::info("cancelled invitation {}", FormatInvitationId(id));
+      return json::object{{"stored", json::array(1, json::string(identity_.certificate.name))},
+                          {"not_stored", json::array()}};
+    }));
   });
 }
 

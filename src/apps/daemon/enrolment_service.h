@@ -19,8 +19,6 @@ class EnrolmentService {
   // `server`.
   EnrolmentService(const DaemonView& daemon, Identity& identity, DatagramSink& sink,
                    LocalApiServer& server);
-  // The node must still exist, to save the withdrawals of the joins in progress.
-  ~EnrolmentService();
 
   void HandleDatagram(const AddressPair& address, const SetupDatagram& datagram);
 

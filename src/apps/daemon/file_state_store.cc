@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <array>
 
-#include "daemon/inherited_state.h"
 #include "io/copy_detection.h"
+#include "member_log/log_format.h"
 #include "membership/stored_items.h"
 
 namespace vantage {
 namespace {
 
-constexpr std::array kTracedNames = {kRevocationsStateName, kLedgerStateName};
+constexpr std::array kTracedNames = {kRevocationsStateName, kLogStateName};
 // Hidden like the generation markers, so that the same commands delete both.
 constexpr std::string_view kKeyFileName = ".generation-key";
 constexpr auto kSaveRetryInterval = std::chrono::seconds(5);
@@ -43,9 +43,7 @@ Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
         std::ranges::count(kTracedNames, name) == 0) {
       return WriteDurableFile(path, value, ExistingFile::kReplace, FileOwner::kDirectoryOwner);
     }
-    return InheritedState(name, path).PrepareSave(value).and_then([&] {
-      return WriteTracedFile(path, value);
-    });
+    return WriteTracedFile(path, value);
   };
   // The next start would not read a directory that this process created again.
   Result<> result =
@@ -121,33 +119,14 @@ Result<> FileStateStore::RemoveValue(std::string_view name) {
   return {};
 }
 
-void FileStateStore::ResetOriginsAfterDowngrade() {
-  if (std::ranges::all_of(kTracedNames, [this](std::string_view name) {
-        return InheritedState(name, GetLocation(name)).IsFileComplete();
-      })) {
-    for (const std::string_view name : kTracedNames) {
-      ResetFileOrigin(GetLocation(name));
-    }
-  }
-}
-
-void FileStateStore::UpdateInheritedState() {
-  for (const std::string_view name : kTracedNames) {
-    InheritedState(name, GetLocation(name)).UpdateCopy();
-  }
-}
-
-Result<> FileStateStore::MarkUntracedCopies(
-    std::initializer_list<std::string_view> evidence_names) {
+Result<> FileStateStore::MarkUntracedCopies(std::string_view evidence_name) {
   const std::string path = GetLocation(kRevocationsStateName);
   const Result<TracedFile> file = ReadTracedFile(path, kMaxValueSize);
   if (!file || file->origin != FileOrigin::kUnknown ||
-      std::ranges::any_of(evidence_names, [this](std::string_view name) {
-        return !IsAbsent(name) && !HasPreservedModificationTime(GetLocation(name));
-      })) {
+      !HasPreservedModificationTime(GetLocation(evidence_name))) {
     return {};
   }
-  return (IsAbsent(kLedgerStateName) ? Result<>() : MarkFileAsCopy(GetLocation(kLedgerStateName)))
+  return (IsAbsent(kLogStateName) ? Result<>() : MarkFileAsCopy(GetLocation(kLogStateName)))
       .and_then([&] { return MarkFileAsCopy(path); });
 }
 

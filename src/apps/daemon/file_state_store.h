@@ -16,7 +16,7 @@ namespace vantage {
 // save is repeated until it succeeds or is replaced. Destruction waits for one more try of each.
 class FileStateStore final : public StateStore {
  public:
-  // With kEnabled, the files of the revocations and the ledger end with the birth time of their
+  // With kEnabled, the files of the revocations and the log end with the birth time of their
   // own inode, which no copy has. kDisabled is for a directory that has yet to reach its machine.
   enum class CopyDetection : uint8_t { kEnabled, kDisabled };
 
@@ -32,13 +32,9 @@ class FileStateStore final : public StateStore {
   bool IsAssigned() const;
   // Succeeds if the value is absent. The removal is durable with the next save.
   Result<> RemoveValue(std::string_view name);
-  // A return to release 0.2.0 replaces both the revocations and the ledger, and leaves the
-  // generation markers. Deletes those if neither file lacks anything that this release has saved.
-  void ResetOriginsAfterDowngrade();
-  void UpdateInheritedState();
-  // Release 0.2.0 wrote no birth times. If the revocations have none, and each existing file of
-  // `evidence_names` has been copied since it was written, marks them and the ledger as copies.
-  Result<> MarkUntracedCopies(std::initializer_list<std::string_view> evidence_names);
+  // Release 0.2.0 wrote no birth times. If the revocations have none, and the file of
+  // `evidence_name` has been copied since it was written, marks them and the log as copies.
+  Result<> MarkUntracedCopies(std::string_view evidence_name);
 
   // The error of a background save that has yet to succeed, if there is one.
   std::optional<Error> FindSaveError();

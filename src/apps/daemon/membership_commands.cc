@@ -7,6 +7,7 @@
 
 #include "daemon/json_values.h"
 #include "directory/administration.h"
+#include "directory/name_reserver.h"
 #include "enrolment/certificate_signer.h"
 #include "node/node.h"
 #include "routing/router.h"
@@ -20,6 +21,7 @@ namespace json = boost::json;
 // revocation needs every office's answer.
 constexpr Duration kQuickInspectionTimeout = 1500ms;
 constexpr Duration kFullInspectionTimeout = 4500ms;
+constexpr std::chrono::days kExpiredListingTime{30};
 
 json::object DescribeName(const DaemonView& daemon, const std::string& name,
                           const NameReport& report) {
@@ -28,14 +30,13 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
   const ReplicaHealth health = directory.GetCatchUpMonitor().GetHealth();
   return {{"office", report.is_office},
           {"ca_fingerprint", std::to_string(ComputeFingerprint(daemon.identity.ca_key.bytes))},
-          {"lost_revocations", own_certificate.role == Role::kOffice && !health.is_ready &&
-                                   !health.is_new && !health.has_intact_revocations},
-          {"new_office", health.is_new && !health.is_ready},
+          {"lost_revocations", own_certificate.role == Role::kOffice &&
+                                   !health.is_new && !health.is_intact},
+          {"new_office", health.is_new},
           {"disconnects_node",
            (own_certificate.name == name || own_certificate.DependsOnOffice(name)) &&
                !directory.GetReplica().GetOffices().empty()},
           {"answered", report.has_answer},
-          {"complete", report.silent_offices.empty()},
           {"offices", ToJsonArray(report.offices)},
           {"silent_offices", ToJsonArray(report.silent_offices)},
           {"home_count_complete", report.is_home_count_complete},
@@ -53,7 +54,7 @@ void InspectName(const DaemonView& daemon, const json::object& request, const Co
     return;
   }
   daemon.node.GetRouter().GetAdministration().InspectName(
-      {*name}, request.contains("quick") ? kQuickInspectionTimeout : kFullInspectionTimeout,
+      *name, request.contains("quick") ? kQuickInspectionTimeout : kFullInspectionTimeout,
       [daemon, name, reply](const NameReport& report) {
         reply(DescribeName(daemon, *name, report));
       });
@@ -76,23 +77,6 @@ Result<> CheckIssuedCertificate(const DaemonView& daemon, const Certificate& cer
       .and_then([&] { return daemon.node.GetRouter().GetDirectory().CheckOwnMembership(); });
 }
 
-Result<json::object> DescribeReservation(const DaemonView& daemon, const NameReport& report) {
-  const CatchUpMonitor& catch_up = daemon.node.GetRouter().GetDirectory().GetCatchUpMonitor();
-  if (report.other_issued_at == WallTime() &&
-      (!report.has_answer || !catch_up.IsReady() || catch_up.HasUnknownOffice())) {
-    return MakeError(ErrorCode::kUnreachable,
-                     "this node may not know every office; run \"vantage doctor\"");
-  }
-  std::vector<std::string> not_stored;
-  if (!report.has_majority) {
-    std::ranges::set_difference(report.offices, report.reserving_offices,
-                                std::back_inserter(not_stored));
-  }
-  return json::object{{"stored", ToJsonArray(report.reserving_offices)},
-                      {"not_stored", ToJsonArray(not_stored)},
-                      {"other_issued_at", report.other_issued_at.time_since_epoch().count()}};
-}
-
 void CheckCertificate(const DaemonView& daemon, const json::object& request,
                       const ControlReply& reply) {
   const Result<Certificate> certificate =
@@ -108,32 +92,15 @@ void CheckCertificate(const DaemonView& daemon, const json::object& request,
       std::chrono::seconds(seconds != nullptr && seconds->is_int64()
                                ? std::clamp<int64_t>(seconds->get_int64(), 0, UINT32_MAX)
                                : 0));
-  daemon.node.GetRouter().GetAdministration().InspectName(
-      {certificate->name, certificate->Encode(), reserves_name, revoked_until},
-      reserves_name ? kFullInspectionTimeout : kQuickInspectionTimeout,
-      [daemon, reply](const NameReport& report) { reply(DescribeReservation(daemon, report)); });
-}
-
-// Only a node that may admit other members knows every published revocation.
-Result<json::object> CheckRevocation(const DaemonView& daemon, const json::object& request) {
-  const MemberStore& members = daemon.node.GetMembers();
-  Directory& directory = daemon.node.GetRouter().GetDirectory();
-  const CatchUpMonitor& catch_up = directory.GetCatchUpMonitor();
-  if (!catch_up.IsReady() || !catch_up.GetLease().IsFromOffice() ||
-      !directory.CheckOwnMembership()) {
-    return MakeError(
-        ErrorCode::kUnreachable,
-        "this node is not a ready member, or \"vantage force-ready\" has run since its start");
-  }
-  return DecodeHexField(request, "revocation")
-      .and_then([&](const Bytes& encoded) {
-        return Revocation::Verify(encoded, members.GetCaKey(), members.GetCache());
-      })
-      .map([&](const Revocation& revocation) {
-        // In the CA directory, it may have replaced a published revocation of its name.
-        return json::object{
-            {"unpublished", !members.GetRevocations().HasRevokedName(revocation.name)}};
-      });
+  const auto describe = [](const std::pair<std::string, ReservationResponse>& answer) {
+    return json::object{
+        {"stored", json::array(1, json::string(answer.first))},
+        {"not_stored", json::array()},
+        {"other_issued_at", answer.second.other_issued_at.time_since_epoch().count()}};
+  };
+  daemon.node.GetRouter().GetNameReserver().Reserve(
+      {certificate->Encode(), !reserves_name, revoked_until},
+      [reply, describe](const auto& answer) { reply(answer.map(describe)); });
 }
 
 void StoreRevocation(Router& router, const json::object& request, const ControlReply& reply) {
@@ -152,14 +119,14 @@ void StoreRevocation(Router& router, const json::object& request, const ControlR
 
 Result<json::object> ListInvitations(const DaemonView& daemon) {
   Directory& directory = daemon.node.GetRouter().GetDirectory();
-  const LedgerReplica& replica = directory.GetReplica().GetLedger();
+  const MemberLog& log = directory.GetLog();
   if (daemon.identity.certificate.role != Role::kOffice) {
     return MakeError(ErrorCode::kDenied, "only an office holds the invitations");
   }
-  const EnrolmentLedger& ledger = replica.Get();
-  std::vector<Invitation> invitations = ledger.ListInvitations();
+  const Registry& registry = log.GetRegistry();
+  std::vector<Invitation> invitations = registry.ListInvitations();
   std::erase_if(invitations, [&](const Invitation& invitation) {
-    return invitation.terms.expires_at + EnrolmentLedger::kRetentionPeriod <
+    return invitation.terms.expires_at + kExpiredListingTime <
            daemon.runtime.GetWallTime();
   });
   std::ranges::stable_sort(
@@ -167,10 +134,10 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
   const auto describe = [&](const Invitation& invitation) {
     constexpr std::array kStateNames = {"open", "used_up", "expired", "cancelled", "revoked"};
     const InvitationState state =
-        GetInvitationState(invitation, ledger, daemon.node.GetMembers().GetRevocations(),
+        GetInvitationState(invitation, registry, daemon.node.GetMembers().GetRevocations(),
                            daemon.runtime.GetWallTime());
     // Each office that has signed for a member has its own entry.
-    std::vector<Certificate> uses = ledger.ListUses(invitation.id);
+    std::vector<Certificate> uses = registry.ListUses(invitation.id);
     std::set<std::string> names;
     std::erase_if(uses, [&](const Certificate& use) { return !names.insert(use.name).second; });
     return json::object{{"id", FormatInvitationId(invitation.id)},
@@ -180,11 +147,11 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
                         {"groups", ToJsonArray(invitation.terms.groups)},
                         {"expires", FormatWallTime(invitation.terms.expires_at)},
                         {"uses", invitation.terms.max_use_count},
-                        {"use_count", ledger.GetUseCount(invitation.id)},
+                        {"use_count", registry.GetUseCount(invitation.id)},
                         {"members", ToJsonArray(uses, &Certificate::name)}};
   };
-  return replica.CheckWritable().map([&] {
-    return json::object{{"complete", directory.GetCatchUpMonitor().IsLedgerCurrent()},
+  return log.CheckWritable().map([&] {
+    return json::object{{"complete", directory.IsLogCurrent()},
                         {"invitations", ToJsonArray(invitations, describe)}};
   });
 }
@@ -194,11 +161,7 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
 void AddMembershipCommands(LocalApiServer& server, const DaemonView& daemon) {
   Router& router = daemon.node.GetRouter();
   server.AddCommand("inspect_name", std::bind_front(InspectName, daemon));
-  // The signature of the certificate or the revocation authorizes these three.
-  server.AddCommand("check_revocation",
-                    [daemon](const json::object& request, const ControlReply& reply) {
-                      reply(CheckRevocation(daemon, request));
-                    });
+  // The signature of the certificate or the revocation authorizes these two.
   server.AddCommand("check_certificate", std::bind_front(CheckCertificate, daemon));
   server.AddCommand("revoke", std::bind_front(StoreRevocation, std::ref(router)));
   server.AddCommand(

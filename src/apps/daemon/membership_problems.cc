@@ -50,29 +50,27 @@ std::optional<MembershipProblem> FindCertificateProblem(const DaemonView& daemon
   return std::nullopt;
 }
 
-std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
-  const CatchUpMonitor& catch_up = daemon.node.GetRouter().GetDirectory().GetCatchUpMonitor();
-  const ReplicaHealth health = catch_up.GetHealth();
-  const bool is_only_office =
-      daemon.identity.certificate.role == Role::kOffice &&
-      daemon.node.GetRouter().GetDirectory().GetReplica().ListMeshOffices().size() == 1;
-  // The network checks report the cause at a home that reaches nobody.
-  if (catch_up.IsStarting() ||
-      (!health.is_ready && daemon.identity.certificate.role == Role::kHome &&
-       daemon.node.GetNeighbors().ListNeighbors().empty())) {
-    return std::nullopt;
+// For an office that is not ready after its startup.
+std::optional<MembershipProblem> FindOfficeCatchUpProblem(Directory& directory, NodeId self) {
+  const CatchUpMonitor& catch_up = directory.GetCatchUpMonitor();
+  const OfficeSet offices = directory.GetReplica().ListMeshOffices(catch_up.IsNew());
+  std::vector<std::string> unresolved_names;
+  for (const auto& [id, office] : offices) {
+    if (id != self && catch_up.MayBeRevokedOffline(id)) {
+      unresolved_names.push_back(office.name);
+    }
   }
-  if (const std::vector<std::string> offices = catch_up.ListUnresolvedOffices(); !offices.empty()) {
+  if (!unresolved_names.empty()) {
     return MembershipProblem{
         "catch-up",
         fmt::format("this office refuses streams: the CA signed revocations of {} with --out, and "
                     "no other office has told this one whether they were published",
-                    fmt::join(offices, ", ")),
+                    fmt::join(unresolved_names, ", ")),
         "Make another office reachable. If that does not help, run \"vantage ca publish "
         "--revoke-homes\" here on each file from --out that was published, and then \"vantage "
         "force-ready\"."};
   }
-  if (!health.is_ready && is_only_office && !health.is_new && !health.has_intact_revocations) {
+  if (offices.size() == 1 && !catch_up.IsNew() && !catch_up.GetHealth().is_intact) {
     return MembershipProblem{
         "catch-up",
         "this office refuses streams: its saved revocations are missing, damaged or a copy, and it "
@@ -82,24 +80,28 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "that were never published, and then \"vantage force-ready\". After a restore, first "
         "cancel every token that is older than the backup."};
   }
-  if (!health.is_ready) {
+  return std::nullopt;
+}
+
+// For an office that is ready.
+std::optional<MembershipProblem> FindQuorumProblem(const DaemonView& daemon, Directory& directory) {
+  const OfficeLease& lease = directory.GetCatchUpMonitor().GetLease();
+  if (lease.GetAge() >= OfficeLease::kAlarmAge) {
     return MembershipProblem{
-        "catch-up",
-        "this node refuses streams: it has not caught up with the mesh's revocations since it "
-        "started",
-        "Make an office reachable, other than this node. \"vantage force-ready\" ends the wait, at "
-        "the risk of admitting a revoked member."};
+        "quorum",
+        lease.IsValid()
+            ? fmt::format("this office is cut off from most of the voting offices and may miss "
+                          "revocations; it stops admitting members after max_isolation_s={}",
+                          ToSeconds(lease.GetDuration()))
+            : fmt::format("this office refuses streams: it has been cut off from most of the "
+                          "voting offices for max_isolation_s={}",
+                          ToSeconds(lease.GetDuration())),
+        "Make the other offices reachable, or revoke those that are gone. \"vantage force-ready\" "
+        "restarts that time, at the risk of admitting a revoked member."};
   }
-  if (!catch_up.GetLease().IsValid() && !daemon.node.GetNeighbors().ListNeighbors().empty()) {
-    return MembershipProblem{
-        "catch-up",
-        fmt::format("this node refuses new streams from and to other homes: it has not heard from "
-                    "a ready office for {} s",
-                    ToSeconds(OfficeLease::kDuration)),
-        "Make a ready office reachable. \"vantage force-ready\" ends the wait, at the risk of "
-        "admitting a revoked member."};
-  }
-  if (daemon.identity.issuer && is_only_office && !health.has_intact_ledger) {
+  if (const MemberLog& log = directory.GetLog();
+      daemon.identity.issuer && lease.IsOnlyVoter() &&
+      (log.HasLostDisk() || log.GetVoters().empty())) {
     return MembershipProblem{
         "catch-up",
         "this office enrols nobody: its saved invitations and members' names are missing, damaged "
@@ -108,12 +110,38 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "take any name that this office does not know. After a restore, first cancel every token "
         "that is older than the backup."};
   }
-  if (is_only_office && catch_up.HasUnknownOffice()) {
+  return std::nullopt;
+}
+
+std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
+  Directory& directory = daemon.node.GetRouter().GetDirectory();
+  const CatchUpMonitor& catch_up = directory.GetCatchUpMonitor();
+  const Certificate& certificate = daemon.identity.certificate;
+  const bool is_office = certificate.role == Role::kOffice;
+  // The network checks report the cause at a home that reaches nobody.
+  if (catch_up.IsStarting() || (!is_office && daemon.node.GetNeighbors().ListNeighbors().empty())) {
+    return std::nullopt;
+  }
+  if (!catch_up.IsReady()) {
+    return (is_office ? FindOfficeCatchUpProblem(directory, certificate.GetId()) : std::nullopt)
+        .value_or(MembershipProblem{
+            "catch-up",
+            "this node refuses streams: it has not caught up with the mesh's revocations since it "
+            "started",
+            "Make an office reachable, other than this node. \"vantage force-ready\" ends the "
+            "wait, at the risk of admitting a revoked member."});
+  }
+  if (is_office) {
+    return FindQuorumProblem(daemon, directory);
+  }
+  if (!catch_up.GetLease().IsValid()) {
     return MembershipProblem{
         "catch-up",
-        "this office confirms no join or revocation: a member knows an office that this one does "
-        "not",
-        "Make that office reachable. If there is none, run \"vantage force-ready\"."};
+        fmt::format("this node refuses new streams from and to other homes: it has not heard from "
+                    "a ready office for {} s",
+                    ToSeconds(OfficeLease::kHomeDuration)),
+        "Make a ready office reachable. \"vantage force-ready\" ends the wait, at the risk of "
+        "admitting a revoked member."};
   }
   return std::nullopt;
 }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "crypto/hash.h"
-
 namespace vantage {
 
 void SeedList::SetSeeds(const std::vector<HostPort>& seeds) {
@@ -28,14 +26,6 @@ std::vector<SocketAddress> SeedList::GetAddresses() const {
     addresses.insert(resolver.GetAddresses().begin(), resolver.GetAddresses().end());
   }
   return {addresses.begin(), addresses.end()};
-}
-
-uint64_t SeedList::GetDigest() const {
-  uint64_t digest = 0;
-  for (const auto& [seed, resolver] : resolvers_) {
-    digest ^= ComputeFingerprint(AsBytes(seed.ToString()));
-  }
-  return digest;
 }
 
 bool SeedList::HasUnresolvedSeed() const {

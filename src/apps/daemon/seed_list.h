@@ -22,8 +22,6 @@ class SeedList {
 
   // Sorted, without duplicates.
   std::vector<SocketAddress> GetAddresses() const;
-  // Identifies the set of names.
-  uint64_t GetDigest() const;
   bool HasUnresolvedSeed() const;
   // The failure of each name whose latest lookup failed.
   std::vector<Error> GetErrors() const;

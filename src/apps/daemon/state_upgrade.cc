@@ -12,22 +12,12 @@ namespace {
 // The files from `vantage ca issue` are normally copies, so only one that a daemon wrote can expose
 // a restore. A daemon rewrites the records in each run, and the OfficeState once it is ready.
 Result<> MarkRestoredState(FileStateStore& state_store) {
-  bool has_run = false;
-  state_store.Load(OfficeState::kStateName, [&](ByteView saved) {
-    return OfficeState::Decode(saved).map([&](const OfficeState& state) {
-      has_run =
-          state.peers == OfficeState::Peers::kAbsent || state.peers == OfficeState::Peers::kPresent;
-    });
-  });
-  if (!has_run) {
+  if (ReadOfficeStage(state_store) != OfficeState::Stage::kEstablished) {
     return {};
   }
   const std::string_view evidence_name =
       state_store.IsAbsent(kRecordsStateName) ? OfficeState::kStateName : kRecordsStateName;
-  state_store.ResetOriginsAfterDowngrade();
-  return state_store.MarkUntracedCopies({evidence_name}).map([&] {
-    state_store.UpdateInheritedState();
-  });
+  return state_store.MarkUntracedCopies(evidence_name);
 }
 
 }  // namespace
@@ -40,12 +30,12 @@ Result<> UpgradeStateDirectory(const std::filesystem::path& state_directory,
   FileStateStore state_store(state_directory);
   return MigrateInvitations(identity, state_store)
       .and_then([&] {
-        return UpgradeIdentityFormat(state_directory,
-                                     [&] { return CompleteOfficeState(state_store); });
-      })
-      .and_then([&] {
         state_store.AssignToKey(identity.certificate.key.bytes);
         return MarkRestoredState(state_store);
+      })
+      .and_then([&] {
+        return UpgradeIdentityFormat(state_directory,
+                                     [&] { return CompleteOfficeState(identity, state_store); });
       });
 }
 

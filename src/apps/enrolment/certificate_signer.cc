@@ -26,21 +26,26 @@ Result<> CheckOpen(InvitationState state, const InvitationTerms& terms) {
   return {};
 }
 
+// A token must not give other groups to a key that the root has certified.
+bool IsHeldBy(const Certificate& certificate, const JoinRequest& request) {
+  return certificate.key == request.key && certificate.invitation_use;
+}
+
 }  // namespace
 
-InvitationState GetInvitationState(const Invitation& invitation, const EnrolmentLedger& ledger,
+InvitationState GetInvitationState(const Invitation& invitation, const Registry& registry,
                                    const RevocationSet& revocations, WallTime now) {
   if (invitation.is_cancelled) {
     return InvitationState::kCancelled;
   }
   if (revocations.IsRevoked(invitation.intermediate) ||
-      ledger.HasRevokedUser(invitation.id, revocations)) {
+      registry.HasRevokedUser(invitation.id, revocations)) {
     return InvitationState::kRevoked;
   }
   if (now >= invitation.terms.expires_at) {
     return InvitationState::kExpired;
   }
-  return ledger.GetUseCount(invitation.id) < invitation.terms.max_use_count
+  return registry.GetUseCount(invitation.id) < invitation.terms.max_use_count
              ? InvitationState::kOpen
              : InvitationState::kUsedUp;
 }
@@ -63,17 +68,16 @@ Result<Invitation> CertificateSigner::SignInvitation(const Secret& secret,
                                 {.id = GetInvitationId(secret),
                                  .key = GetInvitationKey(secret).GetVerifyingKey(),
                                  .terms = std::move(terms),
-                                 .office = identity_.certificate.name,
-                                 .needs_majority = true});
+                                 .office = identity_.certificate.name});
       });
 }
 
 Result<> CertificateSigner::CheckTerms(const JoinRequest& request, const Invitation& invitation,
                                        WallTime now) const {
   const InvitationTerms& terms = invitation.terms;
-  InvitationState state = GetInvitationState(invitation, ledger_, members_.GetRevocations(), now);
-  if (state == InvitationState::kUsedUp ||
-      (state == InvitationState::kExpired && !ListEnrolments(request).empty())) {
+  InvitationState state = GetInvitationState(invitation, registry_, members_.GetRevocations(), now);
+  if ((state == InvitationState::kUsedUp || state == InvitationState::kExpired) &&
+      !ListEnrolments(request).empty()) {
     state = InvitationState::kOpen;
   }
   return CheckOpen(state, terms).and_then([&]() -> Result<> {
@@ -87,54 +91,47 @@ Result<> CertificateSigner::CheckTerms(const JoinRequest& request, const Invitat
   });
 }
 
-Result<> CertificateSigner::CheckConflicts(const JoinRequest& request, const Invitation& invitation,
-                                           bool includes_claims) const {
-  const bool has_use = includes_claims ? !ListEnrolments(request).empty() : IsEnrolled(request);
-  const uint32_t other_use_count =
-      ledger_.GetUseCount(invitation.id, includes_claims) - (has_use ? 1 : 0);
-  return other_use_count < invitation.terms.max_use_count
-             ? CheckName(request, invitation.terms, includes_claims)
-             : CheckOpen(InvitationState::kUsedUp, invitation.terms);
-}
-
-bool CertificateSigner::IsEnrolled(const JoinRequest& request) const {
-  return !std::ranges::all_of(ListEnrolments(request),
-                              std::bind_front(&EnrolmentLedger::IsClaim, &ledger_));
-}
-
-std::optional<Certificate> CertificateSigner::FindOwnEnrolment(const JoinRequest& request) const {
-  std::vector<Certificate> certificates = ListEnrolments(request);
-  std::erase_if(certificates, [this](const Certificate& certificate) {
-    return certificate.intermediate != identity_.issuer.value().intermediate;
-  });
-  if (certificates.empty()) {
-    return std::nullopt;
+Result<ClaimName> CertificateSigner::SignEnrolment(const JoinRequest& request,
+                                                   const Invitation& invitation,
+                                                   WallTime now) const {
+  if (const Result<> valid = CheckTerms(request, invitation, now).and_then([&] {
+        return CheckName(request, invitation.terms);
+      });
+      !valid) {
+    return tl::unexpected(valid.error());
   }
-  return *std::ranges::max_element(certificates, {}, &Certificate::invitation_use);
-}
-
-Result<Certificate> CertificateSigner::SignEnrolment(const JoinRequest& request,
-                                                     const Invitation& invitation) const {
-  WallTime issued_at =
-      members_.GetRevocations().GetNextIssueTime(request.name, runtime_.GetWallTime());
-  for (const Certificate& other : ledger_.ListCertificates(request.name)) {
-    issued_at = std::max(issued_at, other.issued_at + 1s);
+  // CheckName() has found each of these holders to be revoked or expired.
+  WallTime replaces_before;
+  for (const Certificate& other : registry_.ListCertificates(request.name)) {
+    if (!IsHeldBy(other, request)) {
+      replaces_before = std::max(replaces_before, other.issued_at + 1s);
+    }
   }
-  // One revocation must cover the certificates that several offices sign for one request.
   for (const Certificate& previous : ListEnrolments(request)) {
-    issued_at = std::min(issued_at, previous.issued_at);
+    if (members_.CheckCertificate(previous, now)) {
+      return ClaimName{previous, replaces_before};
+    }
   }
-  const uint32_t index = std::min<uint32_t>(ledger_.GetNextUseIndex(invitation.id), UINT16_MAX);
+  const WallTime issued_at =
+      members_.GetRevocations().GetNextIssueTime(request.name, runtime_.GetWallTime());
+  const uint32_t index = std::min<uint32_t>(registry_.GetUseCount(invitation.id), UINT16_MAX);
   return SignClaims({.name = request.name,
                      .groups = invitation.terms.groups,
                      .key = request.key,
-                     .issued_at = issued_at,
-                     .invitation_use = {{invitation.id, static_cast<uint16_t>(index)}}});
+                     .issued_at = std::max(issued_at, replaces_before),
+                     .invitation_use = {{invitation.id, static_cast<uint16_t>(index)}}})
+      .map([&](Certificate certificate) {
+        return ClaimName{std::move(certificate), replaces_before};
+      });
+}
+
+bool CertificateSigner::IsRetired() const {
+  return members_.GetRevocations().IsRetired(identity_.issuer.value().intermediate);
 }
 
 std::optional<Revocation> CertificateSigner::SignTakeover(const Certificate& certificate) const {
   std::optional<WallTime> issued_until;
-  for (const Certificate& other : ledger_.ListCertificates(certificate.name)) {
+  for (const Certificate& other : registry_.ListCertificates(certificate.name)) {
     if (other.key != certificate.key && other.is_renewable &&
         other.issued_at < certificate.issued_at && !members_.GetRevocations().IsRevoked(other)) {
       issued_until = std::max(issued_until, std::optional(other.issued_at));
@@ -147,7 +144,7 @@ std::optional<Revocation> CertificateSigner::SignTakeover(const Certificate& cer
 }
 
 std::vector<Certificate> CertificateSigner::ListEnrolments(const JoinRequest& request) const {
-  std::vector<Certificate> certificates = ledger_.ListCertificates(request.name);
+  std::vector<Certificate> certificates = registry_.ListCertificates(request.name);
   std::erase_if(certificates, [&](const Certificate& certificate) {
     return certificate.key != request.key || !certificate.invitation_use ||
            certificate.invitation_use->invitation_id != request.invitation_id;
@@ -173,12 +170,10 @@ std::vector<FormerSigner> CertificateSigner::ListFormerSigners(const Certificate
 
 // An allow list may still hold the name of an expired or revoked certificate, so only a token for
 // that name can take it over.
-Result<> CertificateSigner::CheckName(const JoinRequest& request, const InvitationTerms& terms,
-                                      bool includes_claims) const {
-  const std::vector<Certificate> certificates = ledger_.ListCertificates(request.name);
+Result<> CertificateSigner::CheckName(const JoinRequest& request, const InvitationTerms& terms) const {
+  const std::vector<Certificate> certificates = registry_.ListCertificates(request.name);
   if (std::ranges::any_of(certificates, [&](const Certificate& other) {
-        return (other.key != request.key || !other.invitation_use) &&
-               (includes_claims || !ledger_.IsClaim(other)) &&
+        return !IsHeldBy(other, request) &&
                !members_.GetRevocations().IsRevoked(other) &&
                (terms.name.empty() || other.CheckExpiry(runtime_.GetWallTime()));
       })) {
@@ -199,13 +194,12 @@ Result<> CertificateSigner::CheckName(const JoinRequest& request, const Invitati
   return {};
 }
 
-// A claim has not been handed out, and the join revokes the earlier holder if it succeeds. An
-// unused certificate may never run, and the revocation that preceded it may never be published.
+// An unused certificate may never run, and the revocation that preceded it may never be published.
 bool CertificateSigner::HasLaterHolder(const Certificate& certificate) const {
   return std::ranges::any_of(
-      ledger_.ListCertificates(certificate.name), [&](const Certificate& other) {
+      registry_.ListCertificates(certificate.name), [&](const Certificate& other) {
         return other.key != certificate.key && other.issued_at > certificate.issued_at &&
-               !ledger_.IsClaim(other) && !ledger_.IsUnused(other) &&
+               !registry_.IsUnused(other) &&
                (other.issued_at >= certificate.expires_at ||
                 !members_.GetRevocations().IsRevoked(other));
       });
@@ -221,7 +215,7 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
   }
   if (members_.GetRevocations().IsRevoked(certificate)) {
     // A restored home may have lost the certificate with which it left a retired office.
-    for (const Certificate& other : ledger_.ListCertificates(certificate.name)) {
+    for (const Certificate& other : registry_.ListCertificates(certificate.name)) {
       if (other.IsSameEnrolment(certificate) &&
           members_.GetRevocations().HasRetiredSigner(certificate) &&
           members_.CheckCertificate(other, runtime_.GetWallTime())) {
@@ -256,7 +250,7 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
 
 Result<Certificate> CertificateSigner::SignClaims(CertificateClaims claims) const {
   const Issuer& issuer = identity_.issuer.value();
-  if (members_.GetRevocations().IsRetired(issuer.intermediate)) {
+  if (IsRetired()) {
     return MakeError(ErrorCode::kUnreachable, "office {} is retired, and signs no certificates",
                      identity_.certificate.name);
   }

@@ -1,39 +1,32 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <set>
 
 #include "base/action_budget.h"
-#include "directory/ledger_client.h"
+#include "directory/directory.h"
 #include "enrolment/certificate_signer.h"
-#include "enrolment/join_step_batcher.h"
 
 namespace vantage {
 
 // Serves invitations, joins and renewals at an office with an intermediate key. Performs no I/O.
 //
-// Each step of a join involves a majority of the offices. It reads the token's uses and the name's
-// certificates, stores a signed claim and reads again, and then stores the plain certificate and
-// reads again. Of any set of entries, the one that was stored last therefore sees all others.
-//
-// The certificates alone keep names unique and uses within the limit: one is handed out only if it
-// has no conflict with another. The claims keep a join that loses from leaving a certificate,
-// because they can be withdrawn, also after a crash. Among pending claims, the lowest office ID
-// wins.
+// The membership log orders the joins of all offices, and refuses one whose name or use of a token
+// is gone. A certificate is handed out only once the log has committed it. This class judges what
+// the log cannot: revocations and time. A renewal changes no name or use, so it needs no quorum.
 class EnrolmentServer {
  public:
   using ReplyCallback = std::function<void(const CertificateReply& reply)>;
 
-  // `identity.issuer` is set. All references must outlive the server, and `client` must not run a
-  // callback after its destruction.
+  // `identity.issuer` is set. All references must outlive the server, and the directory's log must
+  // not run a callback after its destruction.
   EnrolmentServer(Runtime& runtime, const Identity& identity, const MemberStore& members,
-                  Directory& directory, LedgerClient& client);
+                  Directory& directory);
 
   // Callbacks may run before these calls return. Passes the invitation's secret to `callback`.
   void CreateInvitation(InvitationTerms terms, std::function<void(Result<Secret>)> callback);
-  void CancelInvitation(uint64_t id, std::function<void(Result<LedgerClient::Outcome>)> callback);
-  // Call before a graceful exit, so that other joins need not wait for the next process.
-  void WithdrawPendingClaims();
+  // Succeeds once the cancellation is committed. After kUnreachable, it still will be.
+  void CancelInvitation(uint64_t id, MemberLog::Callback callback);
 
   // `reply` does not run if the request is for another office, in progress or over the rate limit.
   void HandleRequest(const JoinRequest& request, ReplyCallback reply);
@@ -41,50 +34,27 @@ class EnrolmentServer {
   bool IsRetired() const;
 
  private:
-  struct PendingJoin {
+  struct Join {
     JoinRequest request;
     ReplyCallback reply;
-    // The join waits for the pending claims of others until then.
-    Instant deadline;
-    bool is_authenticated = false;
-    std::optional<Certificate> certificate;
-    // True while the ledger holds `certificate` only as a claim.
-    bool is_claim = false;
+    // True once this office has everything that was committed before the request arrived.
+    bool is_log_current = false;
   };
-  using Outcome = LedgerClient::Outcome;
 
-  bool CanAdmitFallback(const JoinRequest& request) const;
-  bool CanWithdraw() const;
-  bool CanStoreClaim(const Outcome& outcome) const;
-  Result<> CheckLedger() const;
-  Result<> CheckOfficesKnown() const;
-  Result<Invitation> AuthenticateJoin(const JoinRequest& request) const;
-  // Stores `entry`, unless it is empty, at the offices and reads their entries for `join`.
-  // Finishes the join instead of running `callback` if no majority has done so.
-  void QueryOffices(PendingJoin& join, Bytes entry, LedgerClient::Callback callback);
-  void ReadOffices(PendingJoin& join);
-  void ScheduleRead(PendingJoin& join);
-  void AdvanceJoin(PendingJoin& join, const Outcome& outcome);
-  void ResolveConflict(PendingJoin& join, const Outcome& outcome, const Error& conflict);
-  void StoreCertificate(PendingJoin& join, const Result<Certificate>& certificate, bool is_claim);
-  void WithdrawClaim(PendingJoin& join);
-  // Withdraws this office's claims that belong to no join of this process.
-  void WithdrawOrphanedClaims();
-  // Destroys `join`.
-  void FinishJoin(PendingJoin& join, const Result<Certificate>& certificate);
+  Result<> CheckReady() const;
+  void RecordCancellation(Invitation invitation);
+  void AdvanceJoin(const Join& join);
+  // Runs AdvanceJoin() again, after a commit that has brought the log up to date.
+  void RepeatJoin(Join join);
+  void FinishJoin(const Join& join, const Result<Certificate>& certificate);
 
   Runtime& runtime_;
   const Identity& identity_;
-  const MemberStore& members_;
   Directory& directory_;
-  LedgerReplica& ledger_;
-  LedgerClient& client_;
-  JoinStepBatcher batcher_{directory_.GetReplica(), client_};
+  MemberLog& log_;
   CertificateSigner signer_;
-  std::map<VerifyingKey, PendingJoin> joins_;
-  std::vector<PendingJoin*> waiting_joins_;
-  Timer read_timer_;
-  Timer orphan_timer_;
+  // Of the joins in progress.
+  std::set<VerifyingKey> joining_keys_;
   // A request costs up to four signature operations. These keep joins under 3% of the event loop,
   // and renewals, which all homes of a retired office request at once, under 15%.
   ActionBudget request_budget_{10ms, 10};

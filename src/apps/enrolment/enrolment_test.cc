@@ -1,12 +1,11 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
 
 #include "base/memory_state_store.h"
 #include "base/test_executor.h"
-#include "directory/administration.h"
+#include "directory/name_reserver.h"
 #include "enrolment/certificate_renewer.h"
 #include "enrolment/enrolment_server.h"
 #include "enrolment/join_token.h"
@@ -44,8 +43,7 @@ struct EnrolmentTest : testing::Test {
   void RestartSigner() {
     node.emplace(runtime, sink, state_store, executor, office,
                  std::make_shared<VerificationCache>(), NodeConfig());
-    server.emplace(runtime, office, node->GetMembers(), GetDirectory(),
-                   node->GetRouter().GetLedgerClient());
+    server.emplace(runtime, office, node->GetMembers(), GetDirectory());
     AdvanceTime(3s);
   }
   Directory& GetDirectory() { return node->GetRouter().GetDirectory(); }
@@ -91,10 +89,6 @@ struct EnrolmentTest : testing::Test {
   void PublishRecord(const Identity& identity, const RecordContent& content = {}) {
     const MemberRecordPtr record = MemberRecord::Sign(identity, content);
     GetDirectory().Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
-  }
-  void AddSignerOfRelease020() {
-    PublishRecord(authority.CreateIdentity("paris", Role::kOffice),
-                  {.features = GetFeatureMask(Feature::kSignsCertificates)});
   }
   Identity CreateHome(const std::string& name) {
     return GenerateIdentity(authority.GetRoot(), authority.GetCaKey(),
@@ -201,14 +195,6 @@ TEST_F(EnrolmentTest, NameCanBeRevokedAndEnrolledManyTimes) {
     Revoke("runner");
     AdvanceTime(1s);
   }
-}
-
-TEST_F(EnrolmentTest, HomeCannotReadTheLedger) {
-  PublishRecord(CreateHome("home-17"));
-  const DifferenceRequest request{.scope = DirectoryScope::kLedger, .bucket_mask = {1}};
-  EXPECT_TRUE(GetDirectory().Respond(GetNodeId("london"), request));
-  EXPECT_FALSE(GetDirectory().Respond(GetNodeId("home-17"), request));
-  EXPECT_FALSE(GetDirectory().Respond(GetNodeId("home-17"), LedgerRequest{.name = "london"}));
 }
 
 TEST_F(EnrolmentTest, ExpiredNameNeedsATokenForThatName) {
@@ -324,46 +310,6 @@ TEST_F(EnrolmentTest, RenewalDoesNotOutlastTheRevocationOfAFormerSigner) {
   EXPECT_FALSE(node->GetMembers().FindRecord("home-17"));
 }
 
-TEST_F(EnrolmentTest, HomeOfARevokedFormerSignerCountsWhileAnOfficeRunsRelease020) {
-  Identity home = CreateHome("home-17");
-  home.certificate =
-      IssueCertificate(authority.CreateIntermediate("paris"), home.certificate).value();
-  Certificate renewed = Renew(home).value();
-  PublishRecord(authority.CreateIdentity("paris", Role::kOffice));
-  Revoke("paris");
-  const auto count_homes = [&] {
-    return node->GetRouter().GetAdministration().Respond(NameRequest{"paris"}).dependent_home_count;
-  };
-  EXPECT_EQ(count_homes(), 0);
-  PublishRecord(authority.CreateIdentity("rome", Role::kOffice), {.software_version = "0.2.0"});
-  EXPECT_EQ(count_homes(), 1);
-  // A known issue, which journal/bug_older_office_admitted_renewed_home.md explains.
-  renewed.former_signers.clear();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(renewed)),
-                          "IsRevoked");
-  Revoke("home-17");
-  EXPECT_EQ(count_homes(), 0);
-}
-
-TEST_F(EnrolmentTest, IssuedOfficeStateHasOnlyValuesThatRelease020Reads) {
-  MemoryStateStore store;
-  ASSERT_TRUE(InitializeOfficeState(
-      store, {.is_first_office = true, .is_ca_copy = true, .certificates = {office.certificate}}));
-  const auto load_value = [&](std::string_view name) {
-    Bytes value;
-    store.Load(name, [&](ByteView saved) {
-      value = CopyBytes(saved);
-      return Result<>();
-    });
-    return value;
-  };
-  EXPECT_EQ(load_value(kLedgerStateName), EncodeStoredLedger(EnrolmentLedger(), false));
-  const Bytes state = load_value(OfficeState::kStateName);
-  // The value follows the version (1) and the checksum (8).
-  EXPECT_EQ(OfficeState::Peers{state.at(9)}, OfficeState::Peers::kNotIssued);
-  EXPECT_EQ(OfficeState::Decode(state).value().peers, OfficeState::Peers::kIssuedByCopy);
-}
-
 TEST_F(EnrolmentTest, LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun) {
   const Identity home = CreateHome("home");
   const Identity later = CreateLaterHome(home);
@@ -386,42 +332,15 @@ TEST_F(EnrolmentTest, LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun) {
   EXPECT_EQ(GetRefusal(Renew(later)), "");
 }
 
-TEST_F(EnrolmentTest, ClaimOfACrashedSignerDoesNotEndRenewals) {
-  const Identity home = CreateHome("home");
-  AdvanceTime(days(366));
-  const Result<Certificate> claim = IssueCertificate(authority.CreateIntermediate("paris"),
-                                                     {.name = "home",
-                                                      .issued_at = runtime.GetWallTime(),
-                                                      .expires_at = runtime.GetWallTime() + days(1),
-                                                      .invitation_use = InvitationUse{1, 0}});
-  LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
-  ASSERT_TRUE(ledger.Insert(NameReservation{claim.value()}));
-  EXPECT_EQ(GetRefusal(Renew(home)), "");
-  // A reservation of that name must wait for the signer.
-  EXPECT_FALSE(node->GetRouter()
-                   .GetAdministration()
-                   .Respond(NameRequest{"home", home.certificate.Encode()})
-                   .is_current);
-  ASSERT_TRUE(ledger.Insert(claim.value()));
-  EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("belongs to another machine"));
-}
-
-// A known issue, which journal/bug_unused_certificate_ended_renewals.md explains.
-TEST_F(EnrolmentTest, UnusedCertificateThatRelease020StoredDoesNotEndRenewals) {
-  const Identity home = CreateHome("home");
-  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(CreateLaterHome(home).certificate));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(GetRefusal(Renew(home)), ""), "belongs to another machine");
-}
-
 TEST_F(EnrolmentTest, UnusedReplacementOfAnExpiredHomeDoesNotEndRenewals) {
   const Identity home = CreateHome("home");
   PublishRecord(home);
   AdvanceTime(days(400));
   const Result<Certificate> issued =
       IssueCertificate(authority.GetRoot(), {.name = "home", .issued_at = runtime.GetWallTime()});
-  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(NameReservation{issued.value()}));
+  ASSERT_TRUE(GetDirectory().GetLog().Record(CertificateFact{issued.value(), /*is_unused=*/true}));
   EXPECT_EQ(GetRefusal(Renew(home)), "");
-  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(issued.value()));
+  ASSERT_TRUE(GetDirectory().GetLog().Record(CertificateFact{issued.value()}));
   EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("belongs to another machine"));
 }
 
@@ -431,73 +350,9 @@ TEST_F(EnrolmentTest, RefusedReservationDoesNotEndRenewals) {
   AdvanceTime(days(400));
   const Result<Certificate> issued =
       IssueCertificate(authority.GetRoot(), {.name = "home", .issued_at = runtime.GetWallTime()});
-  const NameRequest request{"home", issued.value().Encode(), /*reserves_name=*/true};
-  EXPECT_EQ(node->GetRouter().GetAdministration().Respond(request).other_issued_at, kStartTime);
+  EXPECT_EQ(node->GetRouter().GetNameReserver().Respond({issued->Encode()}).value().other_issued_at,
+            kStartTime);
   EXPECT_EQ(GetRefusal(Renew(home)), "");
-}
-
-TEST_F(EnrolmentTest, SignerOfRelease020TurnsReservationsIntoCertificates) {
-  LedgerReplica& ledger = GetDirectory().GetReplica().GetLedger();
-  const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;
-  const Certificate farm = CreateHome("farm").certificate;
-  ASSERT_TRUE(ledger.Insert(NameReservation{tokyo}) && ledger.Insert(NameReservation{farm}));
-  AddSignerOfRelease020();
-  EXPECT_TRUE(ledger.Get().GetEntries().contains(ComputeFingerprint(EncodeLedgerEntry(tokyo))));
-  EXPECT_TRUE(ledger.Get().GetEntries().contains(ComputeFingerprint(EncodeLedgerEntry(farm))));
-  // A known issue, which journal/bug_unstarted_offices_blocked_new_mesh.md explains.
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_FALSE(GetDirectory().GetReplica().ListMeshOffices().contains(tokyo.GetId())),
-      "ListMeshOffices");
-}
-
-// A known issue, which journal/bug_token_takes_issued_name.md explains.
-TEST_F(EnrolmentTest, TokenTakesNoIssuedNameBesideASignerOfRelease020) {
-  AddSignerOfRelease020();
-  node->GetRouter().GetAdministration().Respond(
-      NameRequest{"farm", CreateHome("farm").certificate.Encode(), /*reserves_name=*/true});
-  // The join needs a majority.
-  Revoke("paris");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Join(Invite(), "farm")), "Join");
-}
-
-// A known issue, which journal/bug_unstarted_offices_blocked_new_mesh.md explains.
-TEST_F(EnrolmentTest, UnstartedOfficeInALedgerThatRelease020SavedIsNotCounted) {
-  const Certificate tokyo = authority.CreateIdentity("tokyo", Role::kOffice).certificate;
-  EnrolmentLedger ledger;
-  ASSERT_TRUE(ledger.Insert(tokyo, {}) && ledger.Insert(office.certificate, {}));
-  server.reset();
-  node.reset();
-  ASSERT_TRUE(state_store.Save(kLedgerStateName, EncodeStoredLedger(ledger, true)));
-  RestartSigner();
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_FALSE(GetDirectory().GetReplica().ListMeshOffices().contains(tokyo.GetId())),
-      "ListMeshOffices");
-}
-
-TEST_F(EnrolmentTest, OfficeOfRelease020GetsNoEntryThatItCannotStore) {
-  ASSERT_TRUE(GetDirectory().GetReplica().GetLedger().Insert(
-      NameReservation{CreateHome("farm").certificate}));
-  const auto count_entries = [&](std::string_view peer) {
-    const DifferenceRequest request{.scope = DirectoryScope::kLedger, .bucket_mask = {1}};
-    return std::get<DifferenceResponse>(GetDirectory().Respond(GetNodeId(peer), request).value())
-        .items.ledger_entries.size();
-  };
-  const MemberRecordPtr record = MemberRecord::Sign(
-      authority.CreateIdentity("paris", Role::kOffice), {.software_version = "0.2.0"});
-  GetDirectory().Handle(record->GetId(), RecordMessage{CopyBytes(record->GetEncoded())});
-  EXPECT_EQ(count_entries("london"), 3);
-  EXPECT_EQ(count_entries("paris"), 2);
-}
-
-// A known issue, which journal/bug_older_home_rejects_other_signer.md explains.
-TEST_F(EnrolmentTest, RenewalByAnotherSignerKeepsTheClaimsThatRelease020Compares) {
-  Identity home = CreateHome("home-17");
-  home.certificate =
-      IssueCertificate(authority.CreateIntermediate("paris"), home.certificate).value();
-  const Certificate renewed = Renew(home).value();
-  ASSERT_TRUE(renewed.IsSameEnrolment(home.certificate));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(renewed.former_signers, home.certificate.former_signers),
-                          "former_signers");
 }
 
 TEST_F(EnrolmentTest, HomesLeaveARetiredOfficeWithinTwentySecondsEvenForAnEarlierExpiry) {

@@ -64,10 +64,11 @@ struct Administration::NameJob {
   Duration timeout;
   std::function<void(const NameReport&)> callback;
   NameReport report;
-  // The offices that this node or a responder knows, and those that answered with an intact ledger.
+  // The offices that this node or a responder knows, and those that answered with an intact log.
   std::map<std::string, Certificate> offices;
   std::set<std::string> intact_offices;
-  size_t vote_count = 0;
+  // An office with an intact log has said that the name may predate it.
+  bool predates_log = false;
   size_t pending_count = 0;
 };
 
@@ -116,7 +117,7 @@ uint32_t Administration::GetContactAge(NodeId member) const {
 }
 
 MemberListResponse Administration::Respond(const MemberListRequest& request) const {
-  MemberListResponse response{.is_incomplete = !directory_.GetCatchUpMonitor().IsLedgerCurrent()};
+  MemberListResponse response{.is_incomplete = !directory_.IsLogCurrent()};
   for (const auto& [id, record] : context_.members.GetRecords()) {
     const uint32_t age = GetContactAge(id);
     if (request.include_all || age != ListedMember::kNoContact) {
@@ -130,7 +131,7 @@ MemberListResponse Administration::Respond(const MemberListRequest& request) con
   // Few records survive a restart, and a member that has not run has none.
   std::map<std::string, ListedMember> unrecorded;
   for (const Certificate& certificate :
-       directory_.GetReplica().GetLedger().Get().ListCertificates()) {
+       directory_.GetLog().GetRegistry().ListCertificates()) {
     if (!context_.members.FindRecord(certificate.GetId()) &&
         context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime())) {
       ListedMember& member = unrecorded[certificate.name];
@@ -152,7 +153,7 @@ void Administration::ListMembers(std::function<void(Result<MemberList>)> callbac
   const auto job = std::make_shared<ListJob>(ListJob{
       .callback = std::move(callback),
       .pending_count = offices.size() + 1,
-      .is_complete = context_.is_office && directory_.GetCatchUpMonitor().IsLedgerCurrent()});
+      .is_complete = context_.is_office && directory_.IsLogCurrent()});
   job->Merge(Respond(MemberListRequest{.include_all = true}));
   const bool needs_full_list = !job->is_complete;
   for (size_t index = 0; index < offices.size(); ++index) {
@@ -170,29 +171,28 @@ void Administration::ListMembers(std::function<void(Result<MemberList>)> callbac
   job->FinishPart();
 }
 
-// A signer of release 0.2.0 ignores reservations. A plain certificate would count as one that has
-// run.
-bool Administration::ReserveName(const Certificate& certificate) {
-  Replica& replica = directory_.GetReplica();
-  return context_.is_office && !certificate.intermediate && !replica.HasSignerOfRelease020() &&
-         certificate.VerifyChain(context_.members.GetCaKey(), context_.members.GetCache()) &&
-         replica.GetLedger()
-             .InsertAndSave(NameReservation{certificate})
-             .map(std::bind_front(&Rpc::HoldResponse, &rpc_));
+// The first office of a log's history is the one that founded it.
+bool Administration::MayPredateLog(const Certificate& certificate) const {
+  const MemberLog& log = directory_.GetLog();
+  const std::vector<Voter>& offices = log.GetState().offices;
+  return certificate.role == Role::kOffice && log.GetRegistry().IsUnused(certificate) &&
+         !context_.members.GetRevocations().IsRevoked(certificate) &&
+         std::ranges::all_of(offices, [&](const Voter& office) {
+           return certificate.issued_at < office.issued_at;
+         });
 }
 
-NameResponse Administration::Respond(const NameRequest& request) {
-  const LedgerReplica& ledger = directory_.GetReplica().GetLedger();
+NameResponse Administration::Respond(const NameRequest& request) const {
+  const MemberLog& log = directory_.GetLog();
   const RevocationSet& revocations = context_.members.GetRevocations();
-  std::vector<Certificate> certificates = ledger.Get().ListCertificates(request.name);
+  std::vector<Certificate> certificates = log.GetRegistry().ListCertificates(request.name);
+  NameResponse response{
+      .has_intact_log = log.GetHead().index > 0 && !log.HasLostDisk(),
+      .may_predate_log =
+          std::ranges::any_of(certificates, std::bind_front(&Administration::MayPredateLog, this))};
   if (const MemberRecordPtr record = context_.members.FindRecord(request.name)) {
     certificates.push_back(record->GetCertificate());
   }
-  // A request with a certificate needs no count of homes.
-  NameResponse response{.has_intact_ledger = request.certificate.empty()
-                                                 ? directory_.GetCatchUpMonitor().KnowsHomesOf(
-                                                       GetNodeId(request.name))
-                                                 : ledger.IsIntact()};
   for (const Certificate& certificate : certificates) {
     response.has_unrevoked_certificate |= !revocations.IsRevoked(certificate);
     response.latest_issued_at = std::max(response.latest_issued_at, certificate.issued_at);
@@ -204,39 +204,19 @@ NameResponse Administration::Respond(const NameRequest& request) {
            });
   });
   if (std::ranges::count(certificates, Role::kOffice, &Certificate::role) > 0) {
-    response.dependent_home_count = static_cast<uint32_t>(ledger.Get().CountDependentHomes(
-        request.name, context_.members, context_.runtime.GetWallTime(),
-        directory_.GetReplica().HasOfficeOfRelease020()));
+    response.dependent_home_count = static_cast<uint32_t>(log.GetRegistry().CountDependentHomes(
+        request.name, context_.members, context_.runtime.GetWallTime()));
   }
   for (const auto& [id, office] : directory_.GetReplica().ListMeshOffices()) {
     response.offices.push_back(office.Encode());
   }
-  if (const Result<Certificate> issued = Certificate::Decode(request.certificate)) {
-    // A join that has only a claim reads the ledger again, and then finds the reservation.
-    for (const Certificate& other : certificates) {
-      if (other.key != issued->key && !ledger.Get().IsClaim(other) &&
-          !revocations.IsRevoked(other) &&
-          (other.is_renewable || other.CheckExpiry(context_.runtime.GetWallTime()))) {
-        response.other_issued_at = std::max(response.other_issued_at, other.issued_at);
-      }
-    }
-    response.is_reserved = request.reserves_name &&
-                           response.other_issued_at <= request.revoked_until &&
-                           ReserveName(*issued);
-    // The signer of a claim may already hold its certificate, so the requester must wait for it.
-    response.is_current =
-        directory_.GetCatchUpMonitor().IsLedgerCurrent() &&
-        std::ranges::none_of(certificates,
-                             std::bind_front(&EnrolmentLedger::IsClaim, &ledger.Get()));
-  }
   return response;
 }
 
-void Administration::InspectName(const NameRequest& request, Duration timeout,
+void Administration::InspectName(const std::string& name, Duration timeout,
                                  std::function<void(const NameReport&)> callback) {
-  const std::string& name = request.name;
   const auto job = std::make_shared<NameJob>(NameJob{
-      .request = request,
+      .request = {name},
       .timeout = timeout,
       .callback = std::move(callback),
       .report = {.has_other_signer = directory_.GetReplica().HasOtherSigner(GetNodeId(name))},
@@ -248,8 +228,7 @@ void Administration::InspectName(const NameRequest& request, Duration timeout,
 void Administration::QueryOffice(const std::shared_ptr<NameJob>& job, const Certificate& office) {
   job->offices.emplace(office.name, office);
   job->report.offices.insert(office.name);
-  // Only a call can wait for the disk.
-  if (office.GetId() == context_.self && job->request.certificate.empty()) {
+  if (office.GetId() == context_.self) {
     return;
   }
   ++job->pending_count;
@@ -268,16 +247,11 @@ void Administration::QueryOffice(const std::shared_ptr<NameJob>& job, const Cert
 void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
                                        const std::string& responder, const NameResponse& response) {
   NameReport& report = job->report;
-  if (response.has_intact_ledger) {
+  if (response.has_intact_log) {
     job->intact_offices.insert(responder);
+    job->predates_log |= response.may_predate_log;
   }
-  if (response.is_current && response.is_reserved == job->request.reserves_name) {
-    ++job->vote_count;
-  }
-  if (response.is_reserved) {
-    report.reserving_offices.insert(responder);
-  }
-  report.other_issued_at = std::max(report.other_issued_at, response.other_issued_at);
+  report.is_office |= response.may_predate_log;
   report.has_unrevoked_certificate |= response.has_unrevoked_certificate;
   report.is_issued_by_ca &= response.is_issued_by_ca || !response.has_unrevoked_certificate;
   report.latest_issued_at = std::max(report.latest_issued_at, response.latest_issued_at);
@@ -287,7 +261,6 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
   for (const Bytes& encoded :
        std::span(response.offices).first(std::min(response.offices.size(), kMaxOfficeCount))) {
     const Result<Certificate> office = Certificate::Decode(encoded);
-    // A responder lists an expired office only if it may lack a renewal.
     if (office && office->role == Role::kOffice && !job->offices.contains(office->name) &&
         members.CheckCertificate(
             *office, office->is_renewable ? WallTime() : context_.runtime.GetWallTime()) &&
@@ -297,18 +270,17 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
   }
 }
 
-// A majority stores each join, so half of the offices know all of them. Only its signer is sure to
-// know a renewal.
+// Every office gets each committed join, and half of them include one that was not cut off. Only its
+// signer is sure to know a renewal.
 void Administration::FinishNameQuery(NameJob& job) const {
   NameReport& report = job.report;
-  report.has_majority = 2 * job.vote_count > job.offices.size();
-  if ((--job.pending_count > 0 && !report.has_majority) || !job.callback) {
+  if (--job.pending_count > 0) {
     return;
   }
   const std::string& name = job.request.name;
   report.has_answer = !job.intact_offices.empty();
   report.is_home_count_complete =
-      report.has_answer && 2 * job.intact_offices.size() >= job.offices.size();
+      report.has_answer && !job.predates_log && 2 * job.intact_offices.size() >= job.offices.size();
   if (const auto office = job.offices.find(name); office != job.offices.end()) {
     report.is_office = true;
     const MemberRecordPtr record = context_.members.FindRecord(name);
@@ -317,12 +289,8 @@ void Administration::FinishNameQuery(NameJob& job) const {
                           !context_.members.GetRevocations().IsRetired(
                               FormerSigner{GetNodeId(name), office->second.issued_at});
     report.is_home_count_complete &= !may_sign || job.intact_offices.contains(name);
-  } else if (directory_.GetCatchUpMonitor().ListRevocationSources().contains(GetNodeId(name))) {
-    // This office knows that one only from the CA, so it may have run or renewed.
-    report.is_office = true;
-    report.is_home_count_complete = false;
   }
-  std::exchange(job.callback, {})(report);
+  job.callback(report);
 }
 
 void Administration::Revoke(ByteView revocation,
@@ -341,7 +309,7 @@ void Administration::Revoke(ByteView revocation,
 
 void Administration::AdvanceRevocation(const std::shared_ptr<RevocationJob>& job) {
   // The repair of the only office publishes every revocation before it makes that office ready. Its
-  // old ledger may list offices that are gone.
+  // old log may list offices that are gone.
   const bool may_need_repair =
       context_.is_office && !directory_.IsReady() && !directory_.GetCatchUpMonitor().IsStarting();
   for (const auto& office : directory_.GetReplica().ListMeshOffices()) {
@@ -359,8 +327,7 @@ void Administration::AdvanceRevocation(const std::shared_ptr<RevocationJob>& job
       context_.GetNow() < job->deadline && waiting_jobs_.size() < kMaxWaitingJobCount;
   const bool is_awaiting_disk = context_.is_office && job->receipt && !is_saved && can_wait;
   const bool is_awaiting_repair = may_need_repair && job->called_offices.empty();
-  if (!is_awaiting_disk && directory_.IsReady() &&
-      !directory_.GetCatchUpMonitor().HasUnknownOffice()) {
+  if (!is_awaiting_disk && directory_.IsReady()) {
     if (context_.is_office) {
       (is_saved ? job->report.stored : job->report.not_stored)
           .push_back(directory_.GetOwnRecord().Get()->GetName());

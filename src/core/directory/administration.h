@@ -18,12 +18,12 @@ class Administration {
   // Notes that `peer` was heard from just now.
   void RecordContact(NodeId peer);
   MemberListResponse Respond(const MemberListRequest& request) const;
-  NameResponse Respond(const NameRequest& request);
+  NameResponse Respond(const NameRequest& request) const;
 
   // The callbacks may run before these calls return.
   void ListMembers(std::function<void(Result<MemberList>)> callback);
-  // Waits for each office for at most `timeout`. With a certificate, a majority suffices.
-  void InspectName(const NameRequest& request, Duration timeout,
+  // Waits for each office for at most `timeout`.
+  void InspectName(const std::string& name, Duration timeout,
                    std::function<void(const NameReport&)> callback);
   // Fails, after storing and flooding the revocation, if this node may not know every office.
   void Revoke(ByteView revocation, std::function<void(Result<RevocationReport>)> callback);
@@ -33,8 +33,7 @@ class Administration {
   struct RevocationJob;
 
   uint32_t GetContactAge(NodeId member) const;
-  // Delays the response of the call in progress until the reservation is on disk.
-  bool ReserveName(const Certificate& certificate);
+  bool MayPredateLog(const Certificate& certificate) const;
   void QueryOffice(const std::shared_ptr<NameJob>& job, const Certificate& office);
   void MergeNameResponse(const std::shared_ptr<NameJob>& job, const std::string& responder,
                          const NameResponse& response);

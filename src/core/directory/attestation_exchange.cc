@@ -8,7 +8,9 @@ namespace {
 constexpr std::string_view kAttestationLabel = "vantage attestation";
 // Keeps a forwarded attestation within one datagram.
 constexpr size_t kMaxStatusSize = 512;
-constexpr Duration kRenewalInterval = OfficeLease::kDuration / 5;
+constexpr Duration kRenewalInterval = OfficeLease::kHomeDuration / 5;
+// An office first asks the voters to which it has a link.
+constexpr Duration kOfficeRenewalAge = OfficeLease::kPollAge + 7s;
 // Exceeds the number of a home's lasting neighbours.
 constexpr size_t kMaxSearchCount = 64;
 constexpr uint64_t kRenewalsPerSearch = 5;
@@ -37,13 +39,15 @@ AttestationRequest AttestationExchange::CreateRequest() const {
 // A new link is normally confirmed within a round trip, and the current lease covers that.
 Instant AttestationExchange::GetRenewalTime() const {
   const OfficeLease& lease = catch_up_.GetLease();
-  if (context_.is_office || !catch_up_.IsReady() || lease.HasConfirmedLink()) {
+  const bool needs_renewal = context_.is_office ? lease.GetAge() >= kOfficeRenewalAge
+                                                : !lease.HasConfirmedLink();
+  if (!catch_up_.IsReady() || !needs_renewal) {
     return kDistantFuture;
   }
   const Instant time = std::max(context_.GetNow(), nonce_time_ + kRenewalInterval);
-  return replica_.ListLinkedOffices().empty() || lease.GetExpiry() < time
+  return context_.is_office || replica_.ListLinkedOffices().empty() || lease.GetExpiry() < time
              ? time
-             : std::max(time, lease.GetExpiry() - (OfficeLease::kDuration / 2));
+             : std::max(time, lease.GetExpiry() - (OfficeLease::kHomeDuration / 2));
 }
 
 void AttestationExchange::ScheduleLeaseRenewal() {
@@ -60,8 +64,8 @@ std::vector<NodeId> AttestationExchange::SelectForwarders() const {
   const Instant now = context_.GetNow();
   const Instant expiry = catch_up_.GetLease().GetExpiry();
   const bool is_ending =
-      expiry > now - OfficeLease::kDuration && expiry < now + OfficeLease::kDuration;
-  const bool is_searching = !is_nonce_answered_ && now < nonce_time_ + OfficeLease::kDuration &&
+      expiry > now - OfficeLease::kHomeDuration && expiry < now + OfficeLease::kHomeDuration;
+  const bool is_searching = !is_nonce_answered_ && now < nonce_time_ + OfficeLease::kHomeDuration &&
                             (is_ending || renewal_count_ % kRenewalsPerSearch == 0);
   std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
   context_.KeepRandom(neighbors, is_searching ? kMaxSearchCount : kMaxRendezvousOfficeCount);
@@ -127,7 +131,7 @@ void AttestationExchange::Handle(NodeId peer, const Attestation& attestation) {
   const std::optional<ControlMessage> message = DecodeControlMessage(attestation.status);
   const auto* status = message ? std::get_if<StatusMessage>(&*message) : nullptr;
   const AttestationRequest request = CreateRequest();
-  if ((!catch_up_.IsReady() || !context_.is_office) && status != nullptr &&
+  if (status != nullptr &&
       attestation.office != context_.self &&
       status->revocation_digest == context_.members.GetRevocations().GetDigest() &&
       budget_.TryConsume(context_.GetNow()) &&
@@ -137,7 +141,7 @@ void AttestationExchange::Handle(NodeId peer, const Attestation& attestation) {
     if (status->health.is_ready && !std::exchange(is_nonce_answered_, true)) {
       forwarder_ = peer;
     }
-    catch_up_.HandleRevocationComparison(attestation.office, status->health, nonce_time_);
+    catch_up_.HandleComparison(attestation.office, status->health, nonce_time_);
   }
 }
 

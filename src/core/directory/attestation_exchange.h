@@ -6,7 +6,7 @@
 
 namespace vantage {
 
-// Lets a node that is not ready, or a home that must renew its lease, compare its revocations with
+// Lets a node that is not ready, or one that must renew its lease, compare its revocations with
 // an office to which it has no path. A neighbour forwards its request to an office, and the
 // office's signed answer back. The signature covers a nonce of the requester, so the neighbour can
 // neither forge nor replay it. The revocations themselves arrive through the neighbour's own
@@ -25,7 +25,7 @@ class AttestationExchange {
 
   void RequestAttestation(NodeId neighbor);
   // Keeps requesting attestations, and the status of the linked offices, while this node is a home
-  // without a confirmed link.
+  // without a confirmed link, or an office with an old lease.
   void ScheduleLeaseRenewal();
 
   void Handle(NodeId peer, const AttestationRequest& request);

@@ -10,15 +10,14 @@ namespace {
 constexpr size_t kRequiredHomeCount = 2;
 // Exceeds the required count, because some may turn out to be revoked.
 constexpr size_t kMaxReadyHomeCount = 16;
-constexpr Duration kMinSaveCheckInterval = 10ms;
-constexpr Duration kMaxSaveCheckInterval = 10s;
+// An office follows the age of its lease and the expiry of voters at the first interval, and a save
+// of its revocations at the second.
+constexpr Duration kUpdateInterval = 5s;
+constexpr Duration kSaveCheckInterval = 50ms;
+// Exceeds the transit time of a report, so that offices cannot extend each other's leases.
+constexpr Duration kLeaseAgeMargin = 2s;
 
-using Peers = OfficeState::Peers;
-
-// The ledger of a new office is intact, but lacks every home that has joined.
-bool HasEstablishedLedger(const ReplicaHealth& health) {
-  return health.has_intact_ledger && !health.is_new;
-}
+using Stage = OfficeState::Stage;
 
 }  // namespace
 
@@ -34,36 +33,38 @@ CatchUpMonitor::CatchUpMonitor(const ControlContext& context, Replica& replica,
                           UpdateState();
                         }),
       startup_timer_(context.runtime, [this] { FinishStartup(); }),
-      update_timer_(context.runtime, [this] { UpdateState(); }),
-      save_retry_timer_(context.runtime, [this] { SaveOfficeState(); }) {}
+      update_timer_(context.runtime, [this] { UpdateState(); }) {}
 
 CatchUpMonitor::~CatchUpMonitor() {
-  if (save_retry_timer_.IsArmed()) {
+  if (context_.is_office && is_ready_) {
     SaveOfficeState();
   }
 }
 
 void CatchUpMonitor::Start(std::function<void()> startup_callback) {
   startup_callback_ = std::move(startup_callback);
-  state_store_.Load(OfficeState::kStateName, [this](ByteView saved) {
-    return OfficeState::Decode(saved).map(
-        [this](const OfficeState& state) { office_state_ = state; });
-  });
-  if (office_state_.peers == Peers::kIssued) {
-    offline_revocations_.Load(state_store_);
-    needs_offline_revocations_ = offline_revocations_.HasUnresolved();
-  }
-  // A restore of the revocations that goes undetected must not hide their loss.
-  if (replica_.HasLostRevocations() && std::exchange(office_state_.has_intact_revocations, false)) {
-    *receipt_ = state_store_.Save(OfficeState::kStateName, office_state_.Encode()).has_value();
-  }
-  context_.members.AddRecordCallback(
-      [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
-        HandleRecordChange(previous, current);
+  if (context_.is_office) {
+    state_store_.Load(OfficeState::kStateName, [this](ByteView saved) {
+      return OfficeState::Decode(saved, context_.self).map([this](OfficeState state) {
+        office_state_ = std::move(state);
       });
+    });
+    if (IsNew()) {
+      offline_revocations_.Load(state_store_);
+    }
+    lease_.SetVoters(office_state_.voters);
+    // A restart must not extend the lease of an office that is cut off.
+    const WallTime start_time = office_state_.lease_start_time;
+    lease_.Renew(context_.GetNow() -
+                 (start_time == WallTime()
+                      ? 0s
+                      : std::clamp<std::chrono::seconds>(
+                            context_.runtime.GetWallTime() - start_time, 0s, std::chrono::years(1))));
+    replica_.GetLog().SetChangeCallback([this] { update_timer_.ArmAfter(Duration::zero()); });
+  }
   context_.members.AddRevocationCallback([this](const Revocation& revocation) {
     ready_homes_.erase(GetNodeId(revocation.name));
-    // The mesh may have one office fewer. The caller may have further revocations to add.
+    // The mesh may have one voter fewer. The caller may have further revocations to add.
     update_timer_.ArmAfter(Duration::zero());
   });
   collection_timer_.ArmAfter(kCollectionTime);
@@ -71,22 +72,33 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
   UpdateState();
 }
 
-void CatchUpMonitor::SetSeeds(const SeedSummary& seeds) {
-  if (std::exchange(seeds_, seeds) != seeds) {
+void CatchUpMonitor::SetSilentSeed(bool has_silent_seed) {
+  if (std::exchange(has_silent_seed_, has_silent_seed) != has_silent_seed) {
     UpdateState();
   }
+}
+
+bool CatchUpMonitor::IsNew() const {
+  return !is_ready_ &&
+         (office_state_.stage == Stage::kFirst || office_state_.stage == Stage::kIssued);
 }
 
 Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
   if (requester == context_.self) {
     return {};
   }
+  if (context_.is_office && !lease_.IsValid()) {
+    return MakeError(ErrorCode::kUnreachable,
+                     "{} has been cut off from most offices for max_isolation_s={}, and may lack a "
+                     "revocation; run \"vantage doctor\" there",
+                     context_.GetName(context_.self), ToSeconds(lease_.GetDuration()));
+  }
   if (!context_.IsOffice(requester) && !lease_.IsValid()) {
     return MakeError(
         ErrorCode::kUnreachable,
         "{} has not heard from an office that is ready for {} s, and may lack a revocation; start "
         "an office, or run \"vantage force-ready\" there",
-        context_.GetName(context_.self), ToSeconds(OfficeLease::kDuration));
+        context_.GetName(context_.self), ToSeconds(lease_.GetDuration()));
   }
   if (is_ready_ || (is_collection_complete_ &&
                     ready_homes_.size() - ready_homes_.count(requester) >= kRequiredHomeCount)) {
@@ -97,324 +109,203 @@ Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
                    context_.GetName(context_.self));
 }
 
-bool CatchUpMonitor::NeedsLedgerComparison(NodeId office) const {
-  const auto comparison = ledger_comparisons_.find(office);
-  return context_.is_office && !is_ledger_compared_ &&
-         (comparison == ledger_comparisons_.end() || comparison->second != DiskState::kIntact);
-}
-
-// An office that cannot vote yet may still have merged the ledger of one that does.
-bool CatchUpMonitor::KnowsJoinedHomes() const {
-  return HasEstablishedLedger(GetHealth()) ||
-         std::ranges::any_of(ledger_comparisons_, [](const auto& comparison) {
-           return comparison.second == DiskState::kIntact;
-         });
-}
-
-bool CatchUpMonitor::KnowsHomesOf(NodeId office) const {
-  return replica_.GetLedger().IsIntact() && KnowsJoinedHomes() &&
-         !replica_.GetUncomparedOffices().ContainsOffice(office);
-}
-
-// The disk of a new office holds only what the CA knew when it issued that office. A copy of the CA
-// may not even have known that other offices exist.
 ReplicaHealth CatchUpMonitor::GetHealth() const {
-  const bool is_from_copy = office_state_.peers == Peers::kIssuedByCopy;
-  // An expired record is held until the next cleanup.
-  const auto other_count = std::ranges::count_if(replica_.GetOffices(), [this](NodeId office) {
-    const MemberRecordPtr record = context_.members.FindRecord(office);
-    return record && record->GetCertificate().CheckExpiry(context_.runtime.GetWallTime());
-  });
-  return {.is_ready = is_ready_,
-          .has_intact_revocations =
-              context_.is_office
-                  ? HasIntactRevocations() && office_state_.peers != Peers::kIssued && !is_from_copy
-                  : lease_.IsFromOffice(),
-          .has_intact_ledger = replica_.GetLedger().IsIntact() && !is_from_copy,
-          .office_count = static_cast<uint32_t>(other_count) + (context_.is_office ? 1 : 0),
-          .is_new = IsNew()};
-}
-
-std::vector<std::string> CatchUpMonitor::ListUnresolvedOffices() const {
-  std::vector<std::string> names;
-  for (const auto& [id, certificate] : ListRevocationSources()) {
-    if (id != context_.self && offline_revocations_.IsUnresolved(id)) {
-      names.push_back(certificate.name);
-    }
+  if (!context_.is_office) {
+    return {.is_ready = is_ready_};
   }
-  return names;
+  return {.is_ready = is_ready_ && lease_.IsValid(),
+          .is_intact = is_ready_ || IsIntact(),
+          .is_new = IsNew(),
+          .lease_age_seconds = static_cast<uint32_t>(
+              std::chrono::ceil<std::chrono::seconds>(lease_.GetAge()).count())};
 }
 
-bool CatchUpMonitor::MayBeRevokedOffline(NodeId peer) const {
-  return offline_revocations_.HasUnresolved() &&
-         (!context_.IsOffice(peer) || offline_revocations_.IsUnresolved(peer));
-}
-
-void CatchUpMonitor::HandleRevocationComparison(NodeId peer, const ReplicaHealth& peer_health,
-                                                std::optional<Instant> attested_time) {
-  const bool is_office = context_.IsOffice(peer);
-  // A home may have its readiness and its lease from a revoked office.
+void CatchUpMonitor::HandleComparison(NodeId peer, const ReplicaHealth& peer_health,
+                                      std::optional<Instant> attested_time) {
   if (MayBeRevokedOffline(peer)) {
     return;
   }
-  if (is_office && peer_health.is_ready && attested_time) {
-    lease_.Renew(*attested_time);
-  } else if (is_office && peer_health.is_ready) {
-    lease_.ConfirmLink(peer);
-  }
-  if (is_ready_ ? is_office || peer == office_count_source_
-                : peer_health.office_count >= reported_office_count_) {
-    office_count_source_ = peer;
-    if (std::exchange(reported_office_count_, peer_health.office_count) >
-        peer_health.office_count) {
-      UpdateState();
-    }
+  const bool is_office = context_.IsOffice(peer);
+  if (is_office) {
+    RenewLease(peer, peer_health, attested_time);
   }
   if (is_ready_) {
     return;
   }
-  if (!is_office && peer_health.is_ready && IsReplacementFromCopy()) {
-    unverified_homes_.insert(peer);
-    return;
-  }
-  // Only a mesh that has been founded has a ready member, or an office that vouches for its disk.
-  if (office_state_.peers == Peers::kIssuedByCopy &&
-      (peer_health.is_ready || peer_health.has_intact_revocations)) {
-    office_state_.peers = Peers::kIssued;
-    receipt_ = state_store_.SaveInBackground(OfficeState::kStateName, office_state_.Encode());
-  }
   if (is_office) {
-    has_ready_office_ |= peer_health.is_ready;
-    has_stale_source_ |= MayHaveLostOfficeRevocation();
-    const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kLost;
-    revocation_comparisons_[peer] = peer_health.has_intact_revocations ? DiskState::kIntact : state;
+    compared_offices_[peer] = peer_health;
   } else if (peer_health.is_ready && ready_homes_.size() < kMaxReadyHomeCount &&
-             (!context_.is_office || GetHealth().has_intact_revocations ||
-              (HasIntactRevocations() && peer_health.has_intact_revocations))) {
+             (!context_.is_office || IsIntact())) {
     ready_homes_.insert(peer);
   }
   UpdateState();
 }
 
-// A lease may be from an office that still runs.
-void CatchUpMonitor::HandleIdenticalReplica(NodeId peer, const ReplicaHealth& peer_health) {
-  if (!peer_health.has_intact_revocations && unverified_homes_.erase(peer) > 0) {
-    UpdateState();
-  }
-}
-
-void CatchUpMonitor::HandleLedgerComparison(NodeId peer, const ReplicaHealth& peer_health) {
-  if (HasEstablishedLedger(peer_health)) {
-    replica_.GetUncomparedOffices().RemoveOffice(peer);
-  }
-  if (NeedsLedgerComparison(peer) && !offline_revocations_.IsUnresolved(peer)) {
-    const DiskState state = peer_health.is_new ? DiskState::kNew : DiskState::kIntact;
-    ledger_comparisons_[peer] = peer_health.has_intact_ledger ? state : DiskState::kLost;
-    UpdateState();
+void CatchUpMonitor::RenewLease(NodeId office, const ReplicaHealth& health,
+                                std::optional<Instant> attested_time) {
+  const Instant time = attested_time.value_or(context_.GetNow());
+  if (context_.is_office) {
+    if (health.is_intact) {
+      lease_.ConfirmVoter(office, time);
+    }
+    if (health.is_ready) {
+      lease_.Renew(time - std::chrono::seconds(health.lease_age_seconds) - kLeaseAgeMargin);
+    }
+  } else if (!health.is_ready) {
+    lease_.RemoveConfirmation(office);
+  } else if (attested_time) {
+    lease_.Renew(time);
+  } else {
+    lease_.ConfirmLink(office);
   }
 }
 
 void CatchUpMonitor::ForceReady() {
-  if (context_.is_office && !KnowsJoinedHomes()) {
-    std::set<NodeId> offices;
-    for (const auto& [id, certificate] : replica_.ListMeshOffices()) {
-      offices.insert(id);
-    }
-    // These include the expired ones, whose homes can still renew.
-    for (const auto& [key, certificate] : replica_.GetLedger().Get().GetReservedOffices()) {
-      offices.insert(key.first);
-    }
-    offices.erase(context_.self);
-    replica_.GetUncomparedOffices().AddOffices(offices);
-  }
-  // This office cannot tell which of the CA's other offices have run.
-  if (IsNew()) {
-    for (const auto& [id, certificate] : ListRevocationSources()) {
-      std::ignore = replica_.GetLedger().Insert(certificate);
-    }
-  }
   lease_.Override();
-  reported_office_count_ = 0;
-  UpdateState(true);
-}
-
-CatchUpMonitor::OfficeCounts CatchUpMonitor::CountOffices(const Comparisons& comparisons,
-                                                          const OfficeSet& offices) const {
-  OfficeCounts counts{.total_count = std::max<size_t>(offices.size(), reported_office_count_)};
-  for (const auto& [office, state] : comparisons) {
-    counts.new_count += state == DiskState::kNew ? offices.count(office) : 0;
-    counts.intact_count += state == DiskState::kIntact ? offices.count(office) : 0;
+  if (context_.is_office) {
+    // Without a log, this office cannot tell which of the CA's other offices have run.
+    std::vector<Certificate> founders;
+    for (const auto& [id, office] : replica_.ListMeshOffices(/*includes_unused=*/true)) {
+      founders.push_back(office);
+    }
+    replica_.GetLog().ForceCurrent(founders);
   }
-  return counts;
-}
-
-// Until a new office has compared its ledger, any office that its CA issued may have run.
-OfficeSet CatchUpMonitor::ListRevocationSources() const {
-  return replica_.ListMeshOffices(/*includes_reserved=*/IsNew());
-}
-
-bool CatchUpMonitor::MayHaveLostOfficeRevocation() const {
-  return offline_revocations_.HasUnresolved() &&
-         std::ranges::any_of(ListUnresolvedOffices(), [this](const std::string& name) {
-           return offline_revocations_.MayBeLost(GetNodeId(name), replica_.GetLedger().Get());
-         });
-}
-
-bool CatchUpMonitor::IsNew() const {
-  return office_state_.peers == Peers::kIssued || office_state_.peers == Peers::kNotVoted;
-}
-
-bool CatchUpMonitor::IsFirst() const {
-  return office_state_.peers == Peers::kNotIssued || office_state_.peers == Peers::kIssuedByCopy;
-}
-
-// True for a first office from a copy of the CA that has revoked earlier offices. A ready home is
-// then no evidence of an office that the copy does not know.
-bool CatchUpMonitor::IsReplacementFromCopy() const {
-  return office_state_.peers == Peers::kIssuedByCopy &&
-         std::ranges::any_of(replica_.GetLedger().Get().GetReservedOffices(),
-                             [this](const auto& entry) {
-                               return context_.members.GetRevocations().IsRevoked(entry.second);
-                             });
-}
-
-// True for a CA's first office until it is ready, or meets an office that has been.
-bool CatchUpMonitor::MayFoundMesh() const {
-  return IsFirst() && std::ranges::all_of(revocation_comparisons_, [](const auto& comparison) {
-           return comparison.second == DiskState::kNew;
-         });
-}
-
-bool CatchUpMonitor::CanFoundMesh() const {
-  if (!is_collection_complete_ || !MayFoundMesh() || !HasIntactRevocations() ||
-      (office_state_.peers == Peers::kIssuedByCopy && seeds_.has_silent_seed)) {
-    return false;
+  if (!is_ready_) {
+    BecomeReady(/*has_source=*/false);
   }
-  const OfficeCounts counts = CountOffices(revocation_comparisons_, ListRevocationSources());
-  if (IsReplacementFromCopy()) {
-    return unverified_homes_.empty() && counts.new_count + 1 == counts.total_count;
-  }
-  return 2 * (counts.new_count + 1) > counts.total_count;
-}
-
-// A home that relied on offices that are not ready could in turn make them ready. An office that
-// has lost revocations may have lost that of its source, so it needs two.
-bool CatchUpMonitor::CanTrustOtherDisks() const {
-  if (!context_.is_office) {
-    return false;
-  }
-  const OfficeCounts counts = CountOffices(revocation_comparisons_, ListRevocationSources());
-  return counts.HasCoveringSet() && (HasIntactRevocations() || counts.intact_count > 1);
-}
-
-bool CatchUpMonitor::HasCompleteLedger() const {
-  const OfficeCounts counts = CountOffices(ledger_comparisons_, replica_.ListMeshOffices());
-  const bool is_mesh_new = IsFirst() && counts.new_count + 1 == counts.total_count;
-  return counts.HasCoveringSet() || (is_ready_ && replica_.GetLedger().IsIntact() &&
-                                     (IsOnlyOffice() || is_mesh_new || CanFoundMesh()));
+  UpdateState();
 }
 
 bool CatchUpMonitor::HasIntactRevocations() const {
-  return context_.is_office && office_state_.has_intact_revocations &&
-         state_store_.CheckWritable(kRevocationsStateName);
+  return !replica_.HasLostRevocations() && state_store_.CheckWritable(kRevocationsStateName);
 }
 
-bool CatchUpMonitor::IsOnlyOffice() const {
-  if (!context_.is_office || !replica_.GetOffices().empty() || reported_office_count_ > 1) {
+bool CatchUpMonitor::IsIntact() const {
+  return office_state_.stage == Stage::kEstablished && HasIntactRevocations();
+}
+
+// An office that has lost revocations may have lost that of its witness, so it needs two.
+bool CatchUpMonitor::HasWitnesses() const {
+  if (std::ranges::any_of(compared_offices_,
+                          [](const auto& office) { return office.second.is_ready; })) {
+    return true;
+  }
+  if (!is_collection_complete_) {
     return false;
   }
-  const OfficeSet offices = ListRevocationSources();
-  return offices.size() == offices.count(context_.self);
+  const std::set<NodeId>& voters = lease_.GetVoters();
+  const size_t intact_count = std::ranges::count_if(compared_offices_, [&](const auto& office) {
+    return office.second.is_intact && voters.contains(office.first);
+  });
+  const size_t required_count =
+      std::max<size_t>(lease_.IsOnlyVoter() ? 0 : (voters.size() + 1) / 2, IsIntact() ? 0 : 2);
+  return ready_homes_.size() > kRequiredHomeCount ||
+         (!voters.empty() && intact_count >= required_count);
 }
 
-// A seed that did not answer while this office ran alone names no office that it knows of.
-bool CatchUpMonitor::CanTrustDisk() const {
-  const Peers peers = office_state_.peers;
-  return IsOnlyOffice() && HasIntactRevocations() &&
-         (peers != Peers::kPresent || replica_.GetLedger().IsIntact()) &&
-         (!seeds_.may_name_office || peers == Peers::kNotIssued ||
-          (peers == Peers::kAbsent && office_state_.seed_digest == seeds_.digest));
+// The CA has revoked every office that it issued earlier, or those have expired for good. Unless it
+// is known to have issued no other since, each seed must have answered too.
+bool CatchUpMonitor::MayStartAlone() const {
+  if (!IsNew() || !is_collection_complete_ || !HasIntactRevocations() ||
+      (office_state_.stage != Stage::kFirst && has_silent_seed_)) {
+    return false;
+  }
+  const OfficeSet offices = replica_.ListMeshOffices(/*includes_unused=*/true);
+  return std::ranges::none_of(office_state_.predecessors,
+                              [&](NodeId office) { return offices.contains(office); }) &&
+         std::ranges::all_of(compared_offices_,
+                             [](const auto& office) { return office.second.is_new; });
 }
 
-bool CatchUpMonitor::HasRevocationSource() const {
-  return has_ready_office_ ||
-         (is_collection_complete_ && (ready_homes_.size() > kRequiredHomeCount || CanTrustDisk() ||
-                                      CanFoundMesh() || CanTrustOtherDisks()));
+// The homes of a predecessor that has merely expired are still members, and their names are
+// unknown. The log is then left to ForceReady().
+void CatchUpMonitor::FoundMesh() {
+  lease_.SetVoters({context_.self});
+  MemberLog& log = replica_.GetLog();
+  if (std::ranges::all_of(log.GetRegistry().ListOffices(/*includes_unused=*/true),
+                          [this](const Certificate& office) {
+                            return !office_state_.predecessors.contains(office.GetId()) ||
+                                   context_.members.GetRevocations().IsRevoked(office);
+                          })) {
+    log.Found();
+  }
+  BecomeReady(/*has_source=*/false);
 }
 
-void CatchUpMonitor::HandleRecordChange(const MemberRecordPtr& previous,
-                                        const MemberRecordPtr& current) {
-  const bool was_office = previous && previous->IsOffice();
-  if (was_office != (current && current->IsOffice())) {
-    reported_office_count_ -= was_office && reported_office_count_ > 0 ? 1 : 0;
-    UpdateState();
+// A voter whose certificate has expired can hold no link, whether or not it is renewable.
+void CatchUpMonitor::UpdateVoters() {
+  const MemberLog& log = replica_.GetLog();
+  std::set<NodeId> voters;
+  for (const Voter& voter : log.GetVoters()) {
+    const std::vector<Certificate> certificates = log.GetRegistry().ListCertificates(voter.name);
+    if (voter.GetId() == context_.self || certificates.empty() ||
+        std::ranges::any_of(certificates, [this](const Certificate& certificate) {
+          return certificate.CheckExpiry(context_.runtime.GetWallTime()).has_value();
+        })) {
+      voters.insert(voter.GetId());
+    }
+  }
+  if (!voters.empty() && !log.HasLostDisk()) {
+    lease_.SetVoters(std::move(voters));
   }
 }
 
-void CatchUpMonitor::UpdateState(bool is_forced) {
-  const bool was_ready = is_ready_;
-  is_ready_ = is_ready_ || is_forced || (HasRevocationSource() && !MayHaveLostOfficeRevocation());
+void CatchUpMonitor::UpdateState() {
   if (context_.is_office) {
-    if (is_ready_ && !was_ready) {
-      ResolveOfflineRevocations();
-      replica_.MarkRevocationsComplete();
-    }
-    if (!is_ledger_compared_ && (is_forced || HasCompleteLedger())) {
-      is_ledger_compared_ = true;
-      replica_.GetLedger().MarkIntact();
-    }
-    SaveOfficeState();
+    UpdateVoters();
   }
-  if (is_ready_ && !was_ready) {
-    ready_callback_();
-    FinishStartup();
+  if (!is_ready_ && HasWitnesses()) {
+    BecomeReady(/*has_source=*/true);
+  } else if (MayStartAlone()) {
+    FoundMesh();
+  }
+  if (context_.is_office) {
+    update_timer_.ArmNoLaterThan(context_.GetNow() + kUpdateInterval);
+    if (is_ready_) {
+      SaveOfficeState();
+    }
   }
 }
 
-// Without another office's word, each may have been published. That of a valid office is left to
-// the administrator, because it would revoke that office's homes too.
-void CatchUpMonitor::ResolveOfflineRevocations() {
-  // A source may itself have caught up from an unresolved office.
-  if ((!has_ready_office_ && !CanTrustOtherDisks()) || has_stale_source_ ||
-      !ListUnresolvedOffices().empty()) {
-    offline_revocations_.PublishExcept(ListRevocationSources());
-  } else if (!offline_revocations_.HasResolved()) {
-    // None was published, so the outcome does not depend on the save of the revocations.
-    needs_offline_revocations_ = false;
+// Without a source, each offline revocation may have been published. That of a valid office is left
+// to the administrator, because it would revoke that office's homes too.
+void CatchUpMonitor::BecomeReady(bool has_source) {
+  is_ready_ = true;
+  compared_offices_.clear();
+  if (context_.is_office) {
+    if (!has_source) {
+      const OfficeSet offices = replica_.ListMeshOffices(/*includes_unused=*/true);
+      offline_revocations_.Publish([&](NodeId member) { return offices.contains(member); });
+    }
+    offline_revocations_.Clear();
+    replica_.MarkRevocationsComplete();
   }
-  offline_revocations_.Clear();
+  ready_callback_();
+  FinishStartup();
 }
 
 void CatchUpMonitor::SaveOfficeState() {
-  OfficeState state = office_state_;
-  if (IsNew() && !IsLedgerCurrent()) {
-    state.peers = is_ready_ ? Peers::kNotVoted : state.peers;
-  } else if (!IsOnlyOffice()) {
-    const bool is_undecided = !is_ready_ && (MayFoundMesh() || state.peers == Peers::kIssuedByCopy);
-    state = {.peers = is_undecided ? state.peers : Peers::kPresent};
-  } else if (is_ready_) {
-    state = {.peers = Peers::kAbsent, .seed_digest = seeds_.digest};
-  }
   // The state must not claim more than the saved revocations support.
-  const SaveReceipt revocation_receipt =
-      is_ready_ ? replica_.SaveRevocations().value_or(nullptr) : nullptr;
+  const SaveReceipt revocation_receipt = replica_.SaveRevocations().value_or(nullptr);
   const bool are_revocations_saved = revocation_receipt && *revocation_receipt;
-  state.has_intact_revocations = office_state_.has_intact_revocations || are_revocations_saved;
-  needs_offline_revocations_ &= !are_revocations_saved;
-  if (needs_offline_revocations_) {
-    state = office_state_;
+  if (office_state_.stage != Stage::kEstablished && !are_revocations_saved) {
+    if (revocation_receipt) {
+      update_timer_.ArmNoLaterThan(context_.GetNow() + kSaveCheckInterval);
+    }
+    return;
   }
-  if (state != office_state_ || (!*receipt_ && !save_retry_timer_.IsArmed())) {
+  OfficeState state{.stage = Stage::kEstablished, .voters = lease_.GetVoters()};
+  if (const Duration age = lease_.GetAge(); age >= OfficeLease::kAlarmAge) {
+    state.lease_start_time =
+        context_.runtime.GetWallTime() - std::chrono::floor<std::chrono::seconds>(age);
+    // The two clocks are read at different phases of their seconds.
+    if (std::chrono::abs(state.lease_start_time - office_state_.lease_start_time) <= 1s) {
+      state.lease_start_time = office_state_.lease_start_time;
+    }
+  }
+  if (state != office_state_) {
     office_state_ = state;
-    receipt_ = state_store_.SaveInBackground(OfficeState::kStateName, state.Encode());
-  }
-  if (*receipt_ &&
-      (!revocation_receipt || (state.has_intact_revocations && !needs_offline_revocations_))) {
-    save_check_interval_ = {};
-  } else if (!save_retry_timer_.IsArmed()) {
-    save_check_interval_ =
-        std::clamp(2 * save_check_interval_, kMinSaveCheckInterval, kMaxSaveCheckInterval);
-    save_retry_timer_.ArmAfter(save_check_interval_);
+    std::ignore = state_store_.SaveInBackground(OfficeState::kStateName, state.Encode());
   }
 }
 

@@ -19,9 +19,6 @@ constexpr Duration kMinContactInterval = 700ms;
 constexpr Duration kMaxContactInterval = 30s;
 constexpr size_t kMemberContactCount = 8;
 constexpr size_t kMaxWaitingPeerCount = 8192;
-// Most ledger entries arrive in records, so the ledger waits for those, but at most this long.
-constexpr Duration kMaxLedgerDelay = 5s;
-constexpr Duration kLedgerSynchronizationInterval = 10s;
 // A change has been signed by then, and has had time to reach another office, whose status has had
 // time to reach this node.
 constexpr Duration kPublicationTime = OwnRecord::kMinSigningInterval + 400ms;
@@ -48,20 +45,14 @@ bool IsPrimaryOffice(NodeId office, const MemberRecord& home) {
   return home.rendezvous_offices.empty() || home.rendezvous_offices.front() == office;
 }
 
-bool ConcernsLedger(const DirectoryMessage& request) {
-  const auto* difference = std::get_if<DifferenceRequest>(&request);
-  const auto* items = std::get_if<DirectoryItems>(&request);
-  return std::holds_alternative<LedgerRequest>(request) ||
-         (difference != nullptr && difference->scope == DirectoryScope::kLedger) ||
-         (items != nullptr && !items->ledger_entries.empty());
-}
-
 }  // namespace
 
 Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
                      StateStore& state_store, Rpc& rpc)
     : context_(context),
-      replica_(context, state_store),
+      log_transport_(context, rpc),
+      log_(context.runtime, setup_keys.GetIdentity(), context.members, state_store, log_transport_),
+      replica_(context, state_store, log_),
       own_record_(context, setup_keys, [this] { PublishOwnRecord(); }),
       catch_up_(context, replica_, state_store, [this] { AnnounceReadiness(); }),
       attestations_(context, setup_keys, own_record_, replica_, catch_up_,
@@ -69,7 +60,6 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       synchronizer_(context, replica_, rpc, catch_up_),
       broadcaster_(context),
       join_address_(LoadJoinAddress(state_store)),
-      next_ledger_synchronization_time_(context.GetNow()),
       status_timer_(context.runtime, kMinStatusInterval,
                     context.is_office ? kOfficeStatusInterval : kHomeStatusInterval,
                     [this] { PollStatus(); }),
@@ -80,6 +70,9 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
 
 void Directory::Start(std::function<void()> startup_callback) {
   replica_.Load();
+  if (context_.is_office) {
+    log_transport_.Serve(log_);
+  }
   clone_prober_.Start();
   own_record_.Start();
   context_.members.AddRecordCallback(
@@ -130,8 +123,8 @@ bool Directory::MayBeRevoked(NodeId peer) const {
 }
 
 bool Directory::CanDenyMember(NodeId member) const {
-  return catch_up_.IsLedgerCurrent() &&
-         std::ranges::none_of(replica_.GetLedger().Get().ListCertificates(member),
+  return IsLogCurrent() &&
+         std::ranges::none_of(log_.GetRegistry().ListCertificates(member),
                               [this](const Certificate& certificate) {
                                 return context_.members
                                     .CheckCertificate(certificate, context_.runtime.GetWallTime())
@@ -159,18 +152,12 @@ size_t Directory::GetMemberCount() const {
   return reported_member_count_ > 0 ? reported_member_count_ : held_count;
 }
 
-Result<DirectoryMessage> Directory::Respond(NodeId peer, const DirectoryMessage& request) {
-  if (ConcernsLedger(request) && (!context_.is_office || !context_.IsOffice(peer))) {
-    return MakeError(ErrorCode::kDenied, "only offices exchange the ledger");
-  }
-  if (const auto* ledger_request = std::get_if<LedgerRequest>(&request)) {
-    return Respond(*ledger_request);
-  }
+Result<DirectoryMessage> Directory::Respond(const DirectoryMessage& request) {
   if (const auto* digests = std::get_if<BucketDigests>(&request)) {
     return synchronizer_.Respond(*digests);
   }
   if (const auto* difference = std::get_if<DifferenceRequest>(&request)) {
-    return synchronizer_.Respond(peer, *difference);
+    return synchronizer_.Respond(*difference);
   }
   if (const auto* items = std::get_if<DirectoryItems>(&request)) {
     // A single revocation is probably new to the whole mesh, so it is flooded.
@@ -181,19 +168,6 @@ Result<DirectoryMessage> Directory::Respond(NodeId peer, const DirectoryMessage&
   }
   return MakeError(ErrorCode::kInvalidArgument, "message type {} is not a request",
                    request.index());
-}
-
-Result<LedgerResponse> Directory::Respond(const LedgerRequest& request) {
-  return replica_.GetLedger().Respond(request).map([&](LedgerResponse response) {
-    response.is_current = catch_up_.IsLedgerCurrent();
-    if (const OfficeSet offices = replica_.ListMeshOffices();
-        request.office_digest != 0 && request.office_digest != ComputeOfficeDigest(offices)) {
-      for (const auto& [id, certificate] : offices) {
-        response.entries.push_back(EncodeLedgerEntry(certificate));
-      }
-    }
-    return response;
-  });
 }
 
 void Directory::SetRendezvousOffices(std::vector<NodeId> offices) {
@@ -244,16 +218,18 @@ void Directory::Handle(NodeId peer, const StatusMessage& status) {
   } else {
     CompareStatus(peer, status);
   }
-  if (!IsReady() && status.revocation_digest == context_.members.GetRevocations().GetDigest() &&
-      status.public_digest == replica_.GetDigest(DirectoryScope::kPublicRecords)) {
-    catch_up_.HandleIdenticalReplica(peer, status.health);
-  }
   // A broadcast status has no fields that concern its receiver.
   const bool is_addressed = status.observed_address.port != 0;
   const bool is_follower = context_.is_office || Contains(rendezvous_offices_, peer);
   if (is_from_office && is_follower && is_addressed &&
       status.held_fingerprint != own_record_.Get()->GetFingerprint()) {
     context_.Send(peer, CreateRecordMessage(*own_record_.Get()));
+  }
+  if (is_from_office && context_.is_office) {
+    clocks_.HandleReport(peer, status.wall_time);
+    if (status.log_digest != 0) {
+      log_.HandlePeerDigest(peer, status.log_digest);
+    }
   }
   if (is_from_office && is_follower) {
     // An office that is not ready may not have heard another office's count yet.
@@ -304,7 +280,9 @@ StatusMessage Directory::CreateStatus() const {
 void Directory::SendStatus(NodeId peer, bool requests_reply) {
   StatusMessage status = CreateStatus();
   status.requests_reply = requests_reply;
-  status.ledger_digest = context_.IsOffice(peer) ? replica_.GetDigest(DirectoryScope::kLedger) : 0;
+  if (context_.is_office && context_.IsOffice(peer)) {
+    status.log_digest = log_.GetHead().GetFingerprint();
+  }
   if (const MemberRecordPtr held = context_.members.FindRecord(peer)) {
     status.held_fingerprint = held->GetFingerprint();
   }
@@ -318,37 +296,20 @@ void Directory::SendStatus(NodeId peer, bool requests_reply) {
   }
 }
 
-// A new office stays a source until it votes, so a uniform sample alone would need many polls to
-// reach every office of a new mesh.
-std::vector<NodeId> Directory::SelectLedgerSources(std::vector<NodeId> offices) const {
-  std::vector<NodeId> selected = offices;
-  context_.KeepRandom(selected, kMemberContactCount);
-  std::erase_if(offices, [&](NodeId office) {
-    return Contains(selected, office) || catch_up_.HasComparedLedger(office);
-  });
-  context_.KeepRandom(offices, kMemberContactCount);
-  selected.insert(selected.end(), offices.begin(), offices.end());
-  return selected;
-}
-
 void Directory::PollStatus() {
-  SynchronizeLedgerWithoutLink();
   attestations_.ScheduleLeaseRenewal();
   std::vector<NodeId> peers =
       context_.is_office ? replica_.ListLinkedOffices() : rendezvous_offices_;
   std::erase_if(peers, [this](NodeId peer) { return !context_.FindLink(peer); });
   const bool needs_members =
       IsReady() ? peers.empty() && !context_.is_office : peers.empty() || !catch_up_.IsStarting();
-  const auto needs_ledger = std::bind_front(&CatchUpMonitor::NeedsLedgerComparison, &catch_up_);
-  std::vector<NodeId> ledger_sources;
-  if (IsReady()) {
-    std::ranges::copy_if(peers, std::back_inserter(ledger_sources), needs_ledger);
-    std::erase_if(peers, needs_ledger);
-  }
   context_.KeepRandom(peers, context_.is_office && IsReady() ? 1 : kMaxRendezvousOfficeCount);
-  std::ranges::copy(SelectLedgerSources(std::move(ledger_sources)), std::back_inserter(peers));
-  if (context_.is_office && IsReady() && peers.empty() && catch_up_.HasUnknownOffice()) {
-    peers.push_back(catch_up_.GetOfficeCountSource());
+  // Until an office is ready, and while its lease is old, it needs the voters in particular.
+  if (const OfficeLease& lease = catch_up_.GetLease();
+      context_.is_office && (!IsReady() || lease.GetAge() >= OfficeLease::kPollAge)) {
+    std::ranges::copy_if(lease.GetVoters(), std::back_inserter(peers), [&](NodeId voter) {
+      return context_.FindLink(voter) && !Contains(peers, voter);
+    });
   }
   if (needs_members) {
     std::vector<NodeId> neighbors = context_.neighbors.ListNeighbors();
@@ -365,9 +326,11 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
   const bool has_same_revocations =
       status.revocation_digest == context_.members.GetRevocations().GetDigest();
   if (has_same_revocations) {
-    catch_up_.HandleRevocationComparison(peer, status.health);
+    catch_up_.HandleComparison(peer, status.health);
   } else {
-    catch_up_.GetLease().HandleDigestMismatch(peer);
+    catch_up_.GetLease().RemoveConfirmation(peer);
+  }
+  if (!has_same_revocations || !status.health.is_ready) {
     attestations_.ScheduleLeaseRenewal();
   }
   DirectoryScope scope = DirectoryScope::kRevocations;
@@ -376,9 +339,6 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
     scope = context_.is_office ? DirectoryScope::kAllRecords : DirectoryScope::kPublicRecords;
     has_same_records = replica_.GetDigest(scope) ==
                        (context_.is_office ? status.full_digest : status.public_digest);
-  }
-  if (scope == DirectoryScope::kAllRecords && status.ledger_digest != 0) {
-    CompareLedger(peer, status, has_same_records);
   }
   // Each synchronization opens a session, so a home stays with its own offices.
   const bool may_fetch_records = context_.GetNow() >= next_record_synchronization_time_ &&
@@ -391,48 +351,6 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
       (!has_same_revocations || (!has_same_records && may_fetch_records))) {
     next_record_synchronization_time_ = context_.GetNow() + kMinRecordSynchronizationInterval;
     synchronizer_.Synchronize(peer, scope);
-  }
-}
-
-void Directory::CompareLedger(NodeId peer, const StatusMessage& status, bool has_same_records) {
-  const Instant now = context_.GetNow();
-  if (status.ledger_digest == replica_.GetDigest(DirectoryScope::kLedger)) {
-    catch_up_.HandleLedgerComparison(peer, status.health);
-    next_ledger_synchronization_time_ = now;
-  } else if (!synchronizer_.IsBusy() &&
-             now >= next_ledger_synchronization_time_ + (has_same_records ? 0s : kMaxLedgerDelay)) {
-    // The digest of release 0.2.0 can differ for good, and the nearest office always answers first.
-    if (!catch_up_.IsLedgerCurrent() && !catch_up_.NeedsLedgerComparison(peer)) {
-      if (now < next_repeated_synchronization_time_) {
-        return;
-      }
-      next_repeated_synchronization_time_ = now + kLedgerSynchronizationInterval;
-    }
-    next_ledger_synchronization_time_ =
-        now + (catch_up_.IsLedgerCurrent() ? kLedgerSynchronizationInterval : 0s);
-    synchronizer_.Synchronize(peer, DirectoryScope::kLedger);
-  }
-}
-
-// A session can reach another office through relays.
-void Directory::SynchronizeLedgerWithoutLink() {
-  if (!context_.is_office || !IsReady() || catch_up_.IsLedgerCurrent() || synchronizer_.IsBusy() ||
-      context_.GetNow() < next_relayed_synchronization_time_) {
-    return;
-  }
-  std::vector<NodeId> offices;
-  std::ranges::copy_if(replica_.GetOffices(), std::back_inserter(offices), [this](NodeId office) {
-    return catch_up_.NeedsLedgerComparison(office) && !context_.FindLink(office);
-  });
-  // A call to an office that is down keeps the synchronizer busy, so the links get time first.
-  if (context_.GetNow() < start_time_ + kLedgerSynchronizationInterval &&
-      !replica_.ListLinkedOffices().empty()) {
-    return;
-  }
-  context_.KeepRandom(offices, 1);
-  for (const NodeId office : offices) {
-    next_relayed_synchronization_time_ = context_.GetNow() + kLedgerSynchronizationInterval;
-    synchronizer_.Synchronize(office, DirectoryScope::kLedger);
   }
 }
 
@@ -458,6 +376,9 @@ void Directory::ContactMembers() {
 
 void Directory::AnnounceReadiness() {
   contact_timer_.Cancel();
+  if (context_.is_office) {
+    log_.Activate();
+  }
   const std::set<NodeId> peers = std::exchange(waiting_peers_, {});
   broadcaster_.Send({peers.begin(), peers.end()}, CreateStatus());
 }

@@ -8,7 +8,9 @@
 #include "directory/attestation_exchange.h"
 #include "directory/backoff_timer.h"
 #include "directory/broadcaster.h"
+#include "directory/clock_monitor.h"
 #include "directory/clone_prober.h"
+#include "directory/log_transport.h"
 #include "directory/own_record.h"
 #include "directory/replica.h"
 #include "directory/synchronizer.h"
@@ -25,6 +27,8 @@ class Directory {
   // CatchUpMonitor::Start() describes `startup_callback`.
   void Start(std::function<void()> startup_callback);
   bool IsReady() const { return catch_up_.IsReady(); }
+  // True at an office that is ready, and whose log has everything that was committed before its start.
+  bool IsLogCurrent() const { return IsReady() && log_.IsCurrent(); }
   // True if the public records are known to include every change that was made before `time`.
   bool HasPublicRecords(Instant time) const;
   // Compares the public records with those of other offices, unless that was just done.
@@ -41,14 +45,16 @@ class Directory {
   size_t GetMemberCount() const;
 
   AttestationExchange& GetAttestations() { return attestations_; }
+  const ClockMonitor& GetClockMonitor() const { return clocks_; }
+  // Stays empty at a home.
+  MemberLog& GetLog() { return log_; }
   CloneProber& GetCloneProber() { return clone_prober_; }
   OwnRecord& GetOwnRecord() { return own_record_; }
   const OwnRecord& GetOwnRecord() const { return own_record_; }
   Replica& GetReplica() { return replica_; }
   const Replica& GetReplica() const { return replica_; }
   // Answers the synchronization requests of the "_directory" service.
-  Result<DirectoryMessage> Respond(NodeId peer, const DirectoryMessage& request);
-  Result<LedgerResponse> Respond(const LedgerRequest& request);
+  Result<DirectoryMessage> Respond(const DirectoryMessage& request);
 
   // The offices that a home publishes its record to and follows, nearest first.
   void SetRendezvousOffices(std::vector<NodeId> offices);
@@ -68,11 +74,8 @@ class Directory {
  private:
   StatusMessage CreateStatus() const;
   void SendStatus(NodeId peer, bool requests_reply);
-  std::vector<NodeId> SelectLedgerSources(std::vector<NodeId> offices) const;
   void PollStatus();
   void CompareStatus(NodeId peer, const StatusMessage& status);
-  void CompareLedger(NodeId peer, const StatusMessage& status, bool has_same_records);
-  void SynchronizeLedgerWithoutLink();
   void ContactMembers();
   void AnnounceReadiness();
   void PublishOwnRecord();
@@ -80,7 +83,10 @@ class Directory {
   void AnnounceRevocationDigest();
 
   const ControlContext& context_;
+  RpcLogTransport log_transport_;
+  MemberLog log_;
   Replica replica_;
+  ClockMonitor clocks_{context_};
   OwnRecord own_record_;
   CloneProber clone_prober_{context_, replica_, own_record_};
   CatchUpMonitor catch_up_;
@@ -97,9 +103,6 @@ class Directory {
   Instant record_match_time_ = kDistantPast;
   Instant next_record_comparison_time_ = kDistantPast;
   Instant next_record_synchronization_time_ = kDistantPast;
-  Instant next_ledger_synchronization_time_;
-  Instant next_repeated_synchronization_time_ = kDistantPast;
-  Instant next_relayed_synchronization_time_ = kDistantPast;
   // Public records that an office has not yet sent to its homes.
   std::set<NodeId> unannounced_members_;
   // True if one of them changes an office's addresses.

@@ -1,25 +1,74 @@
 #include "directory/office_lease.h"
 
+#include <utility>
+
 namespace vantage {
 
-bool OfficeLease::IsValid() const {
-  return context_.is_office || context_.GetNow() < expiry_ || HasConfirmedLink();
+Duration OfficeLease::GetAge() const {
+  if (is_overridden_ || IsOnlyVoter() || HasConfirmedLink()) {
+    return Duration::zero();
+  }
+  return renewal_time_ ? context_.GetNow() - *renewal_time_ : GetDuration();
 }
 
-bool OfficeLease::IsFromOffice() const {
-  return expiry_ == kDistantFuture ? HasConfirmedLink() : IsValid();
+Instant OfficeLease::GetExpiry() const {
+  if (is_overridden_) {
+    return kDistantFuture;
+  }
+  return renewal_time_ ? *renewal_time_ + GetDuration() : kDistantPast;
 }
 
 bool OfficeLease::HasConfirmedLink() const {
+  if (confirmed_offices_.empty() || WasPaused()) {
+    return false;
+  }
   const MemberRecordPtr record = context_.members.FindRecord(context_.self);
-  return record && !WasPaused() &&
-         std::ranges::any_of(record->rendezvous_offices, [this](NodeId office) {
+  return record && std::ranges::any_of(record->rendezvous_offices, [this](NodeId office) {
            return confirmed_offices_.contains(office) && context_.FindLink(office);
          });
 }
 
+void OfficeLease::SetVoters(std::set<NodeId> voters) {
+  if (IsOnlyVoter()) {
+    Renew(context_.GetNow());
+  }
+  voters_ = std::move(voters);
+  CountVoters();
+}
+
 void OfficeLease::Renew(Instant time) {
-  expiry_ = std::max(time + kDuration, expiry_ == kDistantFuture ? kDistantPast : expiry_);
+  renewal_time_ = std::max(renewal_time_.value_or(time), time);
+  is_overridden_ = false;
+}
+
+void OfficeLease::Override() {
+  if (context_.is_office) {
+    Renew(context_.GetNow());
+  } else {
+    is_overridden_ = true;
+  }
+}
+
+void OfficeLease::ConfirmVoter(NodeId voter, Instant time) {
+  Instant& latest_time = comparison_times_.try_emplace(voter, time).first->second;
+  latest_time = std::max(latest_time, time);
+  CountVoters();
+}
+
+// The lease starts at the oldest comparison of the most recent majority.
+void OfficeLease::CountVoters() {
+  std::vector<Instant> times;
+  for (const NodeId voter : voters_) {
+    if (voter == context_.self) {
+      times.push_back(context_.GetNow());
+    } else if (const auto time = comparison_times_.find(voter); time != comparison_times_.end()) {
+      times.push_back(time->second);
+    }
+  }
+  if (const size_t index = voters_.size() / 2; index < times.size()) {
+    std::ranges::sort(times, std::greater());
+    Renew(times[index]);
+  }
 }
 
 void OfficeLease::ConfirmLink(NodeId office) {
@@ -28,9 +77,7 @@ void OfficeLease::ConfirmLink(NodeId office) {
     return;
   }
   Renew(context_.GetNow());
-  // Release 0.2.0 stops announcing a revocation sooner than an outage ends a link.
-  if (const MemberRecordPtr record = context_.members.FindRecord(office);
-      record && !record->IsRelease020() && context_.FindLink(office)) {
+  if (context_.FindLink(office)) {
     confirmed_offices_.insert(office);
   } else {
     confirmed_offices_.erase(office);
@@ -38,22 +85,22 @@ void OfficeLease::ConfirmLink(NodeId office) {
 }
 
 // The digest follows a revocation by up to 2 s, so half a lease remains to fetch it.
-void OfficeLease::HandleDigestMismatch(NodeId peer) {
+void OfficeLease::RemoveConfirmation(NodeId peer) {
   if (!confirmed_offices_.contains(peer)) {
     return;
   }
-  if (HasConfirmedLink()) {
-    expiry_ = std::max(expiry_, context_.GetNow() + (kDuration / 2));
+  if (HasConfirmedLink() && !is_overridden_) {
+    Renew(context_.GetNow() - (kHomeDuration / 2));
   }
   confirmed_offices_.clear();
 }
 
 void OfficeLease::HandleLinkChange(NodeId peer) {
-  if (confirmed_offices_.erase(peer) == 0 || WasPaused()) {
+  if (confirmed_offices_.erase(peer) == 0 || WasPaused() || is_overridden_) {
     return;
   }
   if (const std::optional<LinkMetrics> link = context_.neighbors.GetLinkMetrics(peer)) {
-    expiry_ = std::max(expiry_, link->last_receive_time + kDuration);
+    Renew(link->last_receive_time);
   }
 }
 

@@ -1,51 +1,77 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "directory/control_context.h"
+#include "membership/lease_duration.h"
 
 namespace vantage {
 
-// Whether a home has been in contact with a ready office recently enough to know every revocation
-// that is older than 10 s. Offices push revocations over their links, so the link to a rendezvous
-// office suffices while it is confirmed: the revocations have been compared since the link came up,
-// since this process was last paused, and since the office last reported other revocations.
+// Bounds how long a node that is cut off admits members: it must have compared its revocations with
+// an office within the lease's duration. journal/membership_readiness.md explains the durations.
+//
+// A home needs a ready office. Offices push revocations over their links, so the link to a
+// rendezvous office suffices while it is confirmed: the revocations have been compared since the
+// link came up, since this process was last paused, and since the office last reported others.
+//
+// An office needs a majority of the voters, itself included. It also takes over the lease of any
+// ready office with which it compares.
 class OfficeLease {
  public:
-  static constexpr Duration kDuration = 10s;
+  static constexpr Duration kHomeDuration = 10s;
+  // At these ages of its lease, an office asks every voter, and reports itself as cut off.
+  static constexpr Duration kPollAge = 20s;
+  static constexpr Duration kAlarmAge = 45s;
 
   explicit OfficeLease(const ControlContext& context) : context_(context) {}
 
-  // Always true at an office, which must serve while the others are down.
-  bool IsValid() const;
-  // True if the lease is valid, and not merely by an override.
-  bool IsFromOffice() const;
-  bool HasConfirmedLink() const;
+  bool IsValid() const { return GetAge() < GetDuration(); }
+  Duration GetDuration() const { return context_.is_office ? office_duration_ : kHomeDuration; }
+  // The time since the latest renewal. Zero while the lease needs none.
+  Duration GetAge() const;
   // When the lease ends unless a link is confirmed.
-  Instant GetExpiry() const { return expiry_; }
+  Instant GetExpiry() const;
+  bool HasConfirmedLink() const;
 
-  // A ready office had no further revocation at `time`. Ends an override.
+  void SetOfficeDuration(Duration duration) { office_duration_ = duration; }
+  void SetVoters(std::set<NodeId> voters);
+  const std::set<NodeId>& GetVoters() const { return voters_; }
+  bool IsOnlyVoter() const { return voters_.size() == 1 && voters_.contains(context_.self); }
+  // Starts the lease at `time`, unless it starts later.
   void Renew(Instant time);
-  // `office` is ready, and has no further revocation now.
+  // The administrator's statement that no office is left to hear from. It lasts for one duration at
+  // an office, and until the next renewal at a home.
+  void Override();
+
+  // At an office: `voter` had no further revocation at `time`.
+  void ConfirmVoter(NodeId voter, Instant time);
+
+  // At a home: `office` is ready, and has no further revocation now.
   void ConfirmLink(NodeId office);
-  // The revocations of `peer` differ from this node's.
-  void HandleDigestMismatch(NodeId peer);
+  // `peer` has other revocations than this node, or is no longer ready.
+  void RemoveConfirmation(NodeId peer);
   // The link to `peer` went down or was replaced, so `peer` may have restarted.
   void HandleLinkChange(NodeId peer);
-  // Call on every turn of the event loop. Keepalives cause one within kDuration, so a longer gap is
-  // a pause: drops every confirmation, and returns true.
+  // Call on every turn of the event loop. Keepalives cause one within kHomeDuration, so a longer
+  // gap is a pause: drops every confirmation, and returns true.
   bool DetectPause();
   // Call before each datagram is handled, with the time at which the kernel received it.
   void SetDatagramTime(Instant time) { datagram_time_ = time; }
-  // The administrator's statement that no office is left to hear from.
-  void Override() { expiry_ = kDistantFuture; }
 
  private:
-  bool WasPaused() const { return context_.GetNow() > turn_time_ + kDuration; }
+  bool WasPaused() const { return context_.GetNow() > turn_time_ + kHomeDuration; }
+  void CountVoters();
 
   const ControlContext& context_;
+  Duration office_duration_ = kDefaultMaxIsolation;
+  // Empty until the first renewal.
+  std::optional<Instant> renewal_time_;
+  bool is_overridden_ = false;
+  std::set<NodeId> voters_;
+  // Of the latest comparison with each office.
+  std::map<NodeId, Instant> comparison_times_;
   std::set<NodeId> confirmed_offices_;
-  Instant expiry_ = kDistantPast;
   Instant turn_time_ = context_.GetNow();
   // The end of the latest pause.
   Instant resume_time_ = kDistantPast;

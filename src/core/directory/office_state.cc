@@ -2,17 +2,54 @@
 
 #include <algorithm>
 
-#include "directory/ledger_replica.h"
 #include "directory/offline_revocations.h"
+#include "member_log/log_format.h"
+#include "member_log/released_ledger.h"
 #include "membership/stored_items.h"
 #include "membership/stored_value.h"
 
 namespace vantage {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
-// kIssuedByCopy is stored as kNotIssued with this seed digest, which release 0.2.0 can read.
-constexpr uint64_t kCopyMarker = 1;
+constexpr uint8_t kReleasedFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
+
+using Stage = OfficeState::Stage;
+
+OfficeState ReadReleasedState(ByteReader& reader, NodeId office) {
+  enum class Peers : uint8_t { kPresent, kIssued, kNotIssued, kAbsent, kNotVoted };
+  // With kNotIssued, this value says that the CA directory was a copy.
+  constexpr uint64_t kCopyMarker = 1;
+  const auto peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kNotVoted))};
+  const uint64_t marker = reader.ReadU64();
+  if (const bool has_intact_revocations = reader.ReadBoundedU8(1) != 0; !has_intact_revocations) {
+    return {};
+  }
+  if (peers == Peers::kNotIssued) {
+    return {.stage = marker == kCopyMarker ? Stage::kIssued : Stage::kFirst};
+  }
+  // The predecessors are unknown, so the office itself stands for them.
+  if (peers == Peers::kIssued) {
+    return {.stage = Stage::kIssued, .predecessors = {office}};
+  }
+  return {.stage = Stage::kEstablished,
+          .voters = peers == Peers::kAbsent ? std::set{office} : std::set<NodeId>()};
+}
+
+std::set<NodeId> ReadOffices(ByteReader& reader) {
+  std::set<NodeId> offices;
+  for (uint64_t count = reader.ReadVarint(); count > 0 && reader.IsValid(); --count) {
+    offices.insert(NodeId{reader.ReadU64()});
+  }
+  return offices;
+}
+
+void WriteOffices(ByteWriter& writer, const std::set<NodeId>& offices) {
+  writer.WriteVarint(offices.size());
+  for (const NodeId office : offices) {
+    writer.WriteU64(static_cast<uint64_t>(office));
+  }
+}
 
 Bytes EncodeRevocations(const std::vector<Revocation>& revocations) {
   StoredItems items;
@@ -20,40 +57,31 @@ Bytes EncodeRevocations(const std::vector<Revocation>& revocations) {
   return items.Encode();
 }
 
-// No other office can then name the homes that have joined, and they are still members.
-bool ReplacesExpiredOffice(const OfficeOrigin& origin) {
-  return origin.is_first_office &&
-         std::ranges::any_of(origin.certificates, [&](const Certificate& office) {
-           return office.role == Role::kOffice &&
-                  std::ranges::none_of(origin.revocations, [&](const Revocation& revocation) {
-                    return revocation.name == office.name &&
-                           office.issued_at <= revocation.issued_until;
-                  });
-         });
-}
-
 }  // namespace
 
-Result<OfficeState> OfficeState::Decode(ByteView encoded) {
+Result<OfficeState> OfficeState::Decode(ByteView encoded, NodeId office) {
+  const bool is_released = !encoded.empty() && encoded[0] == kReleasedFormatVersion;
   OfficeState state;
   const auto parse = [&](ByteReader& reader) {
-    state = {.peers = Peers{reader.ReadBoundedU8(static_cast<uint8_t>(Peers::kNotVoted))},
-             .seed_digest = reader.ReadU64(),
-             .has_intact_revocations = reader.ReadBoundedU8(1) != 0};
-    if (state.peers == Peers::kNotIssued && state.seed_digest == kCopyMarker) {
-      state.peers = Peers::kIssuedByCopy;
-      state.seed_digest = 0;
+    if (is_released) {
+      state = ReadReleasedState(reader, office);
+      return;
     }
+    state = {.stage = Stage{reader.ReadBoundedU8(static_cast<uint8_t>(Stage::kEstablished))},
+             .predecessors = ReadOffices(reader),
+             .voters = ReadOffices(reader),
+             .lease_start_time = WallTime(std::chrono::seconds(reader.ReadU32()))};
   };
-  return DecodeStoredValue(encoded, kFormatVersion, parse).map([&] { return state; });
+  return DecodeStoredValue(encoded, is_released ? kReleasedFormatVersion : kFormatVersion, parse)
+      .map([&] { return state; });
 }
 
 Bytes OfficeState::Encode() const {
-  const bool is_from_copy = peers == Peers::kIssuedByCopy;
-  Bytes body = {static_cast<uint8_t>(is_from_copy ? Peers::kNotIssued : peers)};
+  Bytes body = {static_cast<uint8_t>(stage)};
   ByteWriter writer(body);
-  writer.WriteU64(is_from_copy ? kCopyMarker : seed_digest);
-  writer.WriteU8(has_intact_revocations ? 1 : 0);
+  WriteOffices(writer, predecessors);
+  WriteOffices(writer, voters);
+  writer.WriteU32(static_cast<uint32_t>(lease_start_time.time_since_epoch().count()));
   return EncodeStoredValue(kFormatVersion, body);
 }
 
@@ -61,17 +89,14 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
   const auto create_value = [&](std::string_view name, ByteView value) {
     return state_store.IsAbsent(name) ? state_store.Save(name, value) : Result<>();
   };
-  EnrolmentLedger ledger;
-  EnrolmentLedger reservations;
+  OfficeState state{.stage = origin.is_first_office ? Stage::kFirst : Stage::kIssued};
+  std::vector<Fact> facts;
   for (const Certificate& certificate : origin.certificates) {
-    std::ignore = certificate.role == Role::kOffice
-                      ? reservations.Insert(NameReservation{certificate}, WallTime())
-                      : ledger.Insert(certificate, WallTime());
+    facts.emplace_back(CertificateFact{certificate, /*is_unused=*/true});
+    if (certificate.role == Role::kOffice && certificate.GetId() != origin.office) {
+      state.predecessors.insert(certificate.GetId());
+    }
   }
-  using Peers = OfficeState::Peers;
-  const Peers first_peers = origin.is_ca_copy ? Peers::kIssuedByCopy : Peers::kNotIssued;
-  const OfficeState state{.peers = origin.is_first_office ? first_peers : Peers::kIssued,
-                          .has_intact_revocations = true};
   return create_value(kRevocationsStateName, EncodeRevocations(origin.revocations))
       .and_then([&] {
         return origin.offline_revocations.empty()
@@ -80,29 +105,29 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
                                   EncodeRevocations(origin.offline_revocations));
       })
       .and_then([&] {
-        return create_value(kLedgerStateName,
-                            EncodeStoredLedger(ledger, !ReplacesExpiredOffice(origin)));
-      })
-      .and_then([&] {
-        return reservations.GetEntries().empty()
-                   ? Result<>()
-                   : create_value(kReservationsStateName, EncodeStoredLedger(reservations, true));
+        return create_value(kLogStateName, EncodeInitialLog(std::move(facts), /*is_intact=*/true));
       })
       .and_then([&] { return create_value(OfficeState::kStateName, state.Encode()); });
 }
 
-std::vector<std::string_view> ListUnusedOfficeValues(StateStore& state_store) {
-  using Peers = OfficeState::Peers;
-  Peers peers = Peers::kPresent;
+OfficeState::Stage ReadOfficeStage(StateStore& state_store) {
+  Stage stage = Stage::kLost;
   state_store.Load(OfficeState::kStateName, [&](ByteView saved) {
-    return OfficeState::Decode(saved).map([&](const OfficeState& state) { peers = state.peers; });
+    return OfficeState::Decode(saved, NodeId()).map([&](const OfficeState& state) {
+      stage = state.stage;
+    });
   });
-  if (!state_store.IsAbsent(kRecordsStateName) ||
-      (peers != Peers::kIssued && peers != Peers::kNotIssued && peers != Peers::kIssuedByCopy)) {
+  return stage;
+}
+
+std::vector<std::string_view> ListUnusedOfficeValues(StateStore& state_store) {
+  if (const Stage stage = ReadOfficeStage(state_store);
+      !state_store.IsAbsent(kRecordsStateName) ||
+      (stage != Stage::kFirst && stage != Stage::kIssued)) {
     return {};
   }
-  return {kRevocationsStateName, OfflineRevocations::kStateName, kLedgerStateName,
-          kReservationsStateName, OfficeState::kStateName};
+  return {kRevocationsStateName, OfflineRevocations::kStateName, kLogStateName,
+          kReleasedReservationsName, OfficeState::kStateName};
 }
 
 }  // namespace vantage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -9,32 +10,33 @@
 
 namespace vantage {
 
-// What an office stores to decide, after a restart, whether it may trust its own disk.
+// What an office needs after a restart to catch up. It is stored apart from the membership log, so
+// that a damaged log stops joins but no streams.
 struct OfficeState {
   static constexpr std::string_view kStateName = "office";
 
   // The values are stored: append only.
-  enum class Peers : uint8_t {
-    // The mesh has another office, or the state was lost.
-    kPresent,
-    // The office has not been ready yet, and its CA had issued another before it.
+  enum class Stage : uint8_t {
+    // The state is absent or unreadable.
+    kLost,
+    // The office has never been ready, and is the first of a CA directory that is no copy.
+    kFirst,
+    // Any other office that has never been ready.
     kIssued,
-    // The office has not been ready yet, and is its CA's first.
-    kNotIssued,
-    // The office was ready and knew of no other, with the seeds of `seed_digest`.
-    kAbsent,
-    // As kIssued, but the office has been ready, and has yet to catch up with the ledger.
-    kNotVoted,
-    // As kNotIssued, but the CA directory was a copy, which may predate other offices.
-    kIssuedByCopy,
+    // The office has been ready, and has saved its revocations since.
+    kEstablished,
   };
 
-  Peers peers = Peers::kPresent;
-  uint64_t seed_digest = 0;
-  // False from the loss of the saved revocations until the office has caught up and saved them.
-  bool has_intact_revocations = false;
+  Stage stage = Stage::kLost;
+  // Until the office has been ready: the other offices that its CA had issued before it.
+  std::set<NodeId> predecessors;
+  // As the log last named them.
+  std::set<NodeId> voters;
+  // The start of the office's lease if it is cut off, and otherwise zero.
+  WallTime lease_start_time;
 
-  static Result<OfficeState> Decode(ByteView encoded);
+  // Also reads the format of releases 0.2.0 and 0.2.1, which `office` wrote.
+  static Result<OfficeState> Decode(ByteView encoded, NodeId office);
   Bytes Encode() const;
 
   bool operator==(const OfficeState&) const = default;
@@ -42,8 +44,9 @@ struct OfficeState {
 
 // What the CA knew when it issued an office.
 struct OfficeOrigin {
+  // The CA directory is no copy, and held no other valid office.
   bool is_first_office = false;
-  bool is_ca_copy = false;
+  NodeId office{};
   std::vector<Revocation> revocations;
   std::vector<Certificate> certificates;
   std::vector<Revocation> offline_revocations;
@@ -51,6 +54,7 @@ struct OfficeOrigin {
 
 // Writes each value that an office needs to trust its disk, unless that value exists.
 Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& origin);
+OfficeState::Stage ReadOfficeStage(StateStore& state_store);
 // If InitializeOfficeState() has run and no office has used its values, returns their names in the
 // order in which to remove them.
 std::vector<std::string_view> ListUnusedOfficeValues(StateStore& state_store);

@@ -28,48 +28,21 @@ void OfflineRevocations::Clear() {
   is_unreadable_ = false;
 }
 
-void OfflineRevocations::PublishExcept(const OfficeSet& excluded_offices) {
+void OfflineRevocations::Publish(const std::function<bool(NodeId)>& is_excluded) {
   // The MemberStore's callbacks may use this object.
   for (const auto& [member, revocation] : std::exchange(revocations_, {})) {
-    if (!excluded_offices.contains(member)) {
+    if (!is_excluded(member)) {
       std::ignore = members_.AddRevocation(revocation.Encode());
     }
   }
 }
 
 bool OfflineRevocations::IsUnresolved(NodeId member) const {
-  const auto found = revocations_.find(member);
-  return is_unreadable_ ||
-         (found != revocations_.end() &&
-          !members_.GetRevocations().GetEntries().contains(found->second.GetFingerprint()));
-}
-
-bool OfflineRevocations::MayBeLost(NodeId member, const EnrolmentLedger& ledger) const {
-  const auto found = revocations_.find(member);
-  if (found == revocations_.end() || !IsUnresolved(member)) {
-    return false;
-  }
-  const auto is_later_removal = [&](const auto& entry) {
-    const Revocation& other = entry.second;
-    return !other.is_retirement && other.name != found->second.name &&
-           std::ranges::any_of(ledger.ListCertificates(other.name), [&](const Certificate& office) {
-             return office.role == Role::kOffice &&
-                    std::max(other.issued_until, office.issued_at) >= found->second.issued_until;
-           });
-  };
-  return std::ranges::any_of(revocations_, is_later_removal) ||
-         std::ranges::any_of(members_.GetRevocations().GetEntries(), is_later_removal);
-}
-
-bool OfflineRevocations::HasResolved() const {
-  return is_unreadable_ || std::ranges::any_of(revocations_, [this](const auto& entry) {
-           return !IsUnresolved(entry.first);
-         });
-}
-
-bool OfflineRevocations::HasUnresolved() const {
-  return is_unreadable_ || std::ranges::any_of(revocations_, [this](const auto& entry) {
-           return IsUnresolved(entry.first);
+  const auto [begin, end] = revocations_.equal_range(member);
+  return is_unreadable_ || std::any_of(begin, end, [&](const auto& entry) {
+           const MemberRecordPtr record = members_.FindRecord(member);
+           return !members_.GetRevocations().GetEntries().contains(entry.second.GetFingerprint()) &&
+                  (!record || record->GetCertificate().issued_at <= entry.second.issued_until);
          });
 }
 

@@ -33,7 +33,7 @@ OwnRecord::OwnRecord(const ControlContext& context, SetupKeyRing& setup_keys,
   content_.software_version = VANTAGE_VERSION;
   if (setup_keys.GetIdentity().issuer) {
     content_.features |=
-        GetFeatureMask(Feature::kSignsCertificates) | GetFeatureMask(Feature::kSupportsWithdrawals);
+        GetFeatureMask(Feature::kSignsCertificates);
   }
 }
 

@@ -19,18 +19,10 @@ constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
 }  // namespace
 
-uint64_t ComputeOfficeDigest(const OfficeSet& offices) {
-  uint64_t digest = 0;
-  for (const auto& [id, certificate] : offices) {
-    digest ^= static_cast<uint64_t>(id);
-  }
-  return digest;
-}
-
-Replica::Replica(const ControlContext& context, StateStore& state_store)
+Replica::Replica(const ControlContext& context, StateStore& state_store, MemberLog& log)
     : context_(context),
       state_store_(state_store),
-      ledger_(context, state_store),
+      log_(log),
       revocation_save_timer_(context.runtime, [this] { std::ignore = SaveRevocations(); }),
       record_save_timer_(context.runtime, [this] { SaveRecords(); }),
       record_retry_timer_(context.runtime,
@@ -56,10 +48,6 @@ Replica::~Replica() {
 }
 
 void Replica::Load() {
-  uncompared_offices_.Load();
-  if (context_.is_office) {
-    ledger_.Load();
-  }
   bool is_incomplete = false;
   const auto parse = [&](ByteView saved) {
     return StoredItems::Decode(saved).and_then([&](const StoredItems& items) {
@@ -71,6 +59,33 @@ void Replica::Load() {
   has_lost_revocations_ = context_.is_office && (outcome == LoadOutcome::kAbsent || is_incomplete ||
                                                  state_store_.IsCopy(kRevocationsStateName));
   state_store_.Load(kRecordsStateName, parse);
+  if (!context_.is_office) {
+    return;
+  }
+  log_.Load();
+  const auto record_certificate = [this](const MemberRecordPtr& previous,
+                                         const MemberRecordPtr& current) {
+    if (current && (!previous ||
+                    previous->GetCertificate().signature != current->GetCertificate().signature)) {
+      RecordCertificate(current->GetCertificate());
+    }
+  };
+  for (const auto& [id, record] : context_.members.GetRecords()) {
+    record_certificate(nullptr, record);
+  }
+  context_.members.AddRecordCallback(record_certificate);
+}
+
+// A use of a token that the log lacks shows that the earlier uses have happened too.
+void Replica::RecordCertificate(const Certificate& certificate) {
+  const Registry& registry = log_.GetRegistry();
+  if (const std::optional<InvitationUse>& use = certificate.invitation_use;
+      use && !registry.HasUser(use->invitation_id, certificate)) {
+    if (const std::optional<Invitation> invitation = registry.FindInvitation(use->invitation_id)) {
+      std::ignore = log_.Record(InvitationFact{*invitation, use->index + 1U});
+    }
+  }
+  std::ignore = log_.Record(CertificateFact{certificate});
 }
 
 void Replica::MarkRevocationsComplete() {
@@ -145,38 +160,25 @@ void Replica::SaveRecords() {
 }
 
 uint64_t Replica::GetDigest(DirectoryScope scope) const {
-  if (scope == DirectoryScope::kLedger) {
-    return ledger_.Get().GetDigest();
-  }
   if (scope == DirectoryScope::kRevocations) {
     return 0;
   }
   return scope == DirectoryScope::kPublicRecords ? public_digest_ : full_digest_;
 }
 
-OfficeSet Replica::ListMeshOffices(bool includes_reserved) const {
+OfficeSet Replica::ListMeshOffices(bool includes_unused) const {
   OfficeSet offices;
-  // Neither the CA nor an office that has not compared its ledger knows of a renewal.
-  const auto add_office = [&](NodeId id, const Certificate& certificate,
-                              bool may_lack_renewal = false) {
-    const bool ignores_expiry = may_lack_renewal && certificate.is_renewable;
+  // An office may have renewed itself without this one's knowledge.
+  const auto add_office = [&](const Certificate& certificate) {
     if (context_.members.CheckCertificate(
-            certificate, ignores_expiry ? WallTime() : context_.runtime.GetWallTime())) {
-      offices.try_emplace(id, certificate);
+            certificate, certificate.is_renewable ? WallTime() : context_.runtime.GetWallTime())) {
+      offices.try_emplace(certificate.GetId(), certificate);
     }
   };
-  for (const auto& [key, certificate] : ledger_.Get().GetOfficeCertificates()) {
-    add_office(key.first, certificate,
-               uncompared_offices_.ContainsOffice(key.first) && !context_.IsOffice(key.first));
-  }
-  if (includes_reserved) {
-    for (const auto& [key, certificate] : ledger_.Get().GetReservedOffices()) {
-      add_office(key.first, certificate, !context_.IsOffice(key.first));
-    }
-  }
+  std::ranges::for_each(log_.GetRegistry().ListOffices(includes_unused), add_office);
   for (const NodeId id : public_members_) {
     if (const MemberRecordPtr record = context_.members.FindRecord(id); record->IsOffice()) {
-      add_office(id, record->GetCertificate());
+      add_office(record->GetCertificate());
     }
   }
   return offices;
@@ -202,20 +204,6 @@ bool Replica::HasOtherSigner(NodeId excluded) const {
                              [&](NodeId id) { return id != excluded && IsSigner(id); });
 }
 
-bool Replica::HasOfficeOfRelease020() const {
-  return std::ranges::any_of(offices_, [this](NodeId office) {
-    return context_.members.FindRecord(office)->IsRelease020();
-  });
-}
-
-bool Replica::HasSignerOfRelease020() const {
-  return std::ranges::any_of(offices_, [this](NodeId office) {
-    const MemberRecordPtr record = context_.members.FindRecord(office);
-    return record->HasFeature(Feature::kSignsCertificates) &&
-           !record->HasFeature(Feature::kSupportsWithdrawals);
-  });
-}
-
 std::vector<uint64_t> Replica::ListFingerprints(DirectoryScope scope) const {
   std::vector<uint64_t> fingerprints;
   for (const auto& [fingerprint, revocation] : context_.members.GetRevocations().GetEntries()) {
@@ -223,11 +211,6 @@ std::vector<uint64_t> Replica::ListFingerprints(DirectoryScope scope) const {
   }
   VisitRecords(
       scope, [&](const MemberRecord& record) { fingerprints.push_back(record.GetFingerprint()); });
-  if (scope == DirectoryScope::kLedger) {
-    for (const auto& [fingerprint, entry] : ledger_.Get().GetEntries()) {
-      fingerprints.push_back(fingerprint);
-    }
-  }
   return fingerprints;
 }
 
@@ -245,20 +228,13 @@ DirectoryItems Replica::CollectItems(DirectoryScope scope,
       items.records.push_back(CopyBytes(record.GetEncoded()));
     }
   });
-  if (scope == DirectoryScope::kLedger) {
-    for (const auto& [fingerprint, entry] : ledger_.Get().GetEntries()) {
-      if (items.GetCount() < max_count && filter(fingerprint)) {
-        items.ledger_entries.push_back(entry);
-      }
-    }
-  }
   return items;
 }
 
 // Public records come first, because routing needs them first.
 void Replica::VisitRecords(DirectoryScope scope,
                            const std::function<void(const MemberRecord&)>& visit) const {
-  if (scope == DirectoryScope::kRevocations || scope == DirectoryScope::kLedger) {
+  if (scope == DirectoryScope::kRevocations) {
     return;
   }
   for (const NodeId id : public_members_) {

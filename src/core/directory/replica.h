@@ -8,8 +8,7 @@
 
 #include "base/state_store.h"
 #include "directory/control_context.h"
-#include "directory/ledger_replica.h"
-#include "directory/uncompared_offices.h"
+#include "member_log/member_log.h"
 #include "membership/stored_items.h"
 #include "wire/directory_message.h"
 
@@ -17,17 +16,15 @@ namespace vantage {
 
 using OfficeSet = std::map<NodeId, Certificate>;
 
-// The XOR of the offices' IDs.
-uint64_t ComputeOfficeDigest(const OfficeSet& offices);
-
 // This node's copy of the directory: indexes and digests of the MemberStore, and its saved state.
 class Replica {
  public:
-  Replica(const ControlContext& context, StateStore& state_store);
+  Replica(const ControlContext& context, StateStore& state_store, MemberLog& log);
   // Saves the remaining changes.
   ~Replica();
 
-  // Adds the saved revocations and records to the MemberStore, and saves later changes.
+  // Adds the saved revocations and records to the MemberStore, and saves later changes. At an office,
+  // loads the log, and records there the certificate of each later record.
   void Load();
   // Starts to save every revocation in the MemberStore. Fails if the saved ones are unreadable.
   Result<SaveReceipt> SaveRevocations();
@@ -37,15 +34,14 @@ class Replica {
   // Takes effect on disk with the next SaveRevocations().
   void MarkRevocationsComplete();
 
-  LedgerReplica& GetLedger() { return ledger_; }
-  const LedgerReplica& GetLedger() const { return ledger_; }
+  MemberLog& GetLog() const { return log_; }
 
   // The XOR of the fingerprints of the items that `scope` adds to the revocations.
   uint64_t GetDigest(DirectoryScope scope) const;
-  // The mesh's offices, for every quorum and confirmation: each name with an unrevoked, unexpired
-  // office certificate in the ledger or in a record. `includes_reserved` adds those that the CA has
-  // issued, but that are not known to have run.
-  OfficeSet ListMeshOffices(bool includes_reserved = false) const;
+  // The offices that must store a revocation: each name with an office certificate, in the log or
+  // in a record, that is neither revoked nor expired for good. `includes_unused` adds those that the
+  // CA has issued, but that are not known to have run.
+  OfficeSet ListMeshOffices(bool includes_unused = false) const;
   // The offices whose record is held, and which can therefore be contacted, except this node.
   const std::set<NodeId>& GetOffices() const { return offices_; }
   std::vector<NodeId> ListLinkedOffices() const;
@@ -53,9 +49,6 @@ class Replica {
   bool IsSigner(NodeId member) const;
   // True if an office other than `excluded`, which may be this node, can sign certificates.
   bool HasOtherSigner(NodeId excluded) const;
-  bool HasSignerOfRelease020() const;
-  bool HasOfficeOfRelease020() const;
-  UncomparedOffices& GetUncomparedOffices() { return uncompared_offices_; }
 
   // Revocations come first.
   std::vector<uint64_t> ListFingerprints(DirectoryScope scope) const;
@@ -66,6 +59,7 @@ class Replica {
  private:
   Result<> AddStoredItems(const StoredItems& items);
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
+  void RecordCertificate(const Certificate& certificate);
   // Adds `record` to the indexes and digests, or removes it.
   void IndexRecord(const MemberRecord& record, bool is_present);
   void VisitRecords(DirectoryScope scope,
@@ -76,8 +70,7 @@ class Replica {
 
   const ControlContext& context_;
   StateStore& state_store_;
-  LedgerReplica ledger_;
-  UncomparedOffices uncompared_offices_{state_store_};
+  MemberLog& log_;
   std::set<NodeId> offices_;
   std::set<NodeId> public_members_;
   uint64_t public_digest_ = 0;

@@ -35,7 +35,7 @@ struct RevocationReport {
 // What the offices know about the certificates of one name.
 struct NameReport {
   bool is_office = false;
-  // An office with an intact ledger answered. Otherwise the following fields may be too low.
+  // An office with an intact log answered. Otherwise the following fields may be too low.
   bool has_answer = false;
   // The names of all offices, and of those that did not answer.
   std::set<std::string> offices;
@@ -50,11 +50,6 @@ struct NameReport {
   bool is_home_count_complete = false;
   // Another office that is not retired holds an intermediate.
   bool has_other_signer = false;
-  // For a request with a certificate: as in NameResponse, and the offices that have stored it.
-  WallTime other_issued_at;
-  std::set<std::string> reserving_offices;
-  // More than half of the offices may vote, and have done what such a request asks.
-  bool has_majority = false;
 };
 
 }  // namespace vantage

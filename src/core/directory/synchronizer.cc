@@ -98,15 +98,11 @@ void Synchronizer::RequestDifference(Bytes bucket_mask) {
 // An item that fails verification is skipped: the peer's clock or revocations may differ.
 void Synchronizer::ImportItem(size_t index) {
   const DirectoryItems& items = job_->difference.items;
-  const size_t record_index = index - items.revocations.size();
   if (index < items.revocations.size()) {
     std::ignore = context_.members.AddRevocation(items.revocations[index]);
-  } else if (record_index < items.records.size()) {
-    std::ignore =
-        context_.members.AddRecord(items.records[record_index], context_.runtime.GetWallTime());
-  } else if (job_->scope == DirectoryScope::kLedger) {
-    std::ignore =
-        replica_.GetLedger().AddEntry(items.ledger_entries[record_index - items.records.size()]);
+  } else {
+    std::ignore = context_.members.AddRecord(items.records[index - items.revocations.size()],
+                                             context_.runtime.GetWallTime());
   }
 }
 
@@ -121,21 +117,11 @@ void Synchronizer::ImportBatch() {
   // Revocations come first, so a response with another item has all of them.
   if (end >= revocation_count && (!difference.is_truncated || item_count > revocation_count) &&
       !std::exchange(job_->has_all_revocations, true)) {
-    // A peer that lacks a revocation may still count the revoked office.
-    ReplicaHealth health = difference.health;
-    if (std::ranges::any_of(difference.missing_fingerprints, [this](uint64_t fingerprint) {
-          return context_.members.GetRevocations().GetEntries().contains(fingerprint);
-        })) {
-      health.office_count = 0;
-    }
-    catch_up_.HandleRevocationComparison(job_->peer, health);
+    catch_up_.HandleComparison(job_->peer, difference.health);
   }
   if (end < item_count) {
     import_timer_.ArmAfter(kImportBatchInterval);
     return;
-  }
-  if (job_->scope == DirectoryScope::kLedger && !difference.is_truncated) {
-    catch_up_.HandleLedgerComparison(job_->peer, difference.health);
   }
   ExportMissingItems();
 }
@@ -166,9 +152,6 @@ void Synchronizer::ExportMissingItems() {
 void Synchronizer::FinishRound(bool has_more) {
   if (has_more && ++job_->round_count < kMaxRoundCount) {
     StartRound();
-  } else if (job_->scope == DirectoryScope::kAllRecords && catch_up_.IsReady() &&
-             catch_up_.NeedsLedgerComparison(job_->peer)) {
-    Synchronize(job_->peer, DirectoryScope::kLedger);
   } else {
     job_.reset();
   }
@@ -189,15 +172,7 @@ Result<BucketDigests> Synchronizer::Respond(const BucketDigests& request) const 
   });
 }
 
-Result<DifferenceResponse> Synchronizer::Respond(NodeId peer,
-                                                 const DifferenceRequest& request) const {
-  // Entries that `peer` cannot store would truncate every response.
-  const MemberRecordPtr record = context_.members.FindRecord(peer);
-  const auto is_supported = [&](uint64_t fingerprint) {
-    const std::map<uint64_t, Bytes>& entries = replica_.GetLedger().Get().GetEntries();
-    return !record || !record->IsRelease020() || !entries.contains(fingerprint) ||
-           IsKnownToRelease020(entries.at(fingerprint));
-  };
+Result<DifferenceResponse> Synchronizer::Respond(const DifferenceRequest& request) const {
   return CheckBucketCount(request.bucket_mask.size()).map([&] {
     const std::vector<uint64_t> remote = SortFingerprints(request.fingerprints);
     DifferenceResponse response{.health = catch_up_.GetHealth()};
@@ -205,7 +180,7 @@ Result<DifferenceResponse> Synchronizer::Respond(NodeId peer,
         request.scope,
         [&](uint64_t fingerprint) {
           return IsSelected(request.bucket_mask, fingerprint) &&
-                 !std::ranges::binary_search(remote, fingerprint) && is_supported(fingerprint);
+                 !std::ranges::binary_search(remote, fingerprint);
         },
         kMaxResponseItemCount);
     response.is_truncated = response.items.GetCount() == kMaxResponseItemCount;
@@ -225,9 +200,6 @@ Result<DirectoryItems> Synchronizer::Respond(const DirectoryItems& request) {
     if (const Result<bool> added = context_.members.AddRevocation(revocation); !added) {
       result = tl::unexpected(added.error());
     }
-  }
-  for (const Bytes& entry : request.ledger_entries) {
-    std::ignore = replica_.GetLedger().AddEntry(entry);
   }
   DirectoryItems newer;
   for (const Bytes& encoded : request.records) {

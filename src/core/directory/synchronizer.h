@@ -34,7 +34,7 @@ class Synchronizer {
   void Synchronize(NodeId peer, DirectoryScope scope);
 
   Result<BucketDigests> Respond(const BucketDigests& request) const;
-  Result<DifferenceResponse> Respond(NodeId peer, const DifferenceRequest& request) const;
+  Result<DifferenceResponse> Respond(const DifferenceRequest& request) const;
   Result<DirectoryItems> Respond(const DirectoryItems& request);
 
  private:

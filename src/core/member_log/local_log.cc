@@ -70,14 +70,15 @@ void LocalLog::Load() {
     has_import_ = false;
     ScheduleSave();
   }
-  if (ran_with_ledger) {
-    Found();
+  if (ran_with_ledger && trust_ != DiskTrust::kLost) {
+    CreateGenesis(0, {});
   }
 }
 
 void LocalLog::Found() {
   if (!state_.HasLog() && trust_ != DiskTrust::kLost) {
-    CreateGenesis(0, {});
+    ReplaceState(
+        LogState::CreateGenesis(0, {Voter::FromCertificate(context_.identity.certificate)}));
   }
 }
 

@@ -26,8 +26,8 @@ class MemberLog {
   // Call once, after the revocations and records are in the MemberStore. An office that ran with an
   // intact ledger of release 0.2 founds the log from it, as each of the others does.
   void Load() { log_.Load(); }
-  // Creates the genesis, whose voters are this office and those known to have run. Does nothing if
-  // there is a log, or if HasLostDisk().
+  // Creates the genesis, whose only voter is this office. Does nothing if there is a log, or if
+  // HasLostDisk().
   void Found() { log_.Found(); }
   // Starts to submit. Call once the node has the mesh's revocations. It votes even before.
   void Activate();

@@ -39,7 +39,7 @@ struct Invitation {
   InvitationTerms terms;
   // The office that created it.
   std::string office;
-  // Only offices of release 0.2.0 read it: if false, they need no office but `office` for a use.
+  // Has no meaning, but is among the signed fields of stored invitations.
   bool needs_majority = false;
   bool is_cancelled = false;
   Extensions unknown_extensions;

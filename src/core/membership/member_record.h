@@ -26,8 +26,7 @@ inline constexpr size_t kMaxSoftwareVersionSize = 32;
 enum class Feature : uint8_t {
   // An office that holds an intermediate key.
   kSignsCertificates = 0,
-  // Such an office hands out only certificates that it signed, so others may withdraw theirs.
-  kSupportsWithdrawals = 1,
+  // Release 0.2.1 set bit 1, and saved records may still have it.
 };
 
 constexpr uint64_t GetFeatureMask(Feature feature) {

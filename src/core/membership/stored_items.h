@@ -11,9 +11,8 @@ namespace vantage {
 // Names in a node's StateStore.
 inline constexpr std::string_view kRevocationsStateName = "revocations";
 inline constexpr std::string_view kRecordsStateName = "records";
-inline constexpr std::string_view kLedgerStateName = "invitations";
 
-// The stored format of the first two: encoded revocations and records. Its version is independent
+// The stored format of both: encoded revocations and records. Its version is independent
 // of the wire protocol's.
 struct StoredItems {
   std::vector<Bytes> revocations;

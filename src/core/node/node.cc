@@ -71,7 +71,7 @@ class Node::Components final : public CircuitHandler {
 
   RouterConfig BuildRouterConfig(std::vector<std::string> service_names) const {
     return {config.seeds,  config.local_addresses, std::move(service_names),  OffersRelay(),
-            config.tuning, config.seed_digest,     config.has_unresolved_seed};
+            config.tuning, config.max_isolation,   config.has_unresolved_seed};
   }
 
   void ReconfigureRouter() {

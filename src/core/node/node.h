@@ -14,6 +14,7 @@
 #include "base/timer.h"
 #include "base/tuning.h"
 #include "link/neighbors.h"
+#include "membership/lease_duration.h"
 #include "transport/route_policy.h"
 
 namespace vantage {
@@ -28,8 +29,6 @@ class VerificationCache;
 struct NodeConfig {
   // Resolved addresses of offices. May be empty, unreachable or include this node.
   std::vector<SocketAddress> seeds;
-  // Identifies the configured seeds, whatever they resolve to.
-  uint64_t seed_digest = 0;
   bool has_unresolved_seed = false;
   // Addresses of the host's interfaces at which this node listens.
   std::vector<SocketAddress> local_addresses;
@@ -41,6 +40,8 @@ struct NodeConfig {
   // Relayed bytes per calendar month (UTC), counted across restarts in the StateStore.
   std::optional<uint64_t> relay_monthly_quota;
 
+  // The duration of an office's lease: see directory/office_lease.h.
+  Duration max_isolation = kDefaultMaxIsolation;
   size_t max_streams = 131'072;
   Duration stall_timeout = 10s;
   // See StreamLimits.

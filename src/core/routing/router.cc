@@ -8,7 +8,7 @@
 #include "anycast/service_catalog.h"
 #include "anycast/state_announcer.h"
 #include "directory/administration.h"
-#include "directory/ledger_client.h"
+#include "directory/name_reserver.h"
 #include "routing/address_observer.h"
 #include "routing/path_estimator.h"
 #include "routing/ping_client.h"
@@ -41,7 +41,7 @@ class Router::Components final : public NeighborObserver {
           HandleRecordChange(previous, current);
         });
     rpc.Serve(std::string(kDirectoryService),
-              [this](NodeId peer, ByteView request) { return ServeDirectory(peer, request); });
+              [this](NodeId, ByteView request) { return ServeDirectory(request); });
     exchange.Start();
     ping_server.Start();
     health.Start();
@@ -57,15 +57,13 @@ class Router::Components final : public NeighborObserver {
   void ApplyRecordConfig() {
     directory.GetOwnRecord().SetOffers(config.service_names, config.relay_enabled);
     addresses.SetLocalAddresses(config.local_addresses);
+    directory.GetCatchUpMonitor().GetLease().SetOfficeDuration(config.max_isolation);
   }
 
   void ReportSeeds() {
-    SeedSummary summary{config.seed_digest, config.has_unresolved_seed, config.has_unresolved_seed};
-    for (const SeedReport& seed : seeds.GetSeeds()) {
-      summary.may_name_office |= seed.state != SeedReport::State::kThisNode;
-      summary.has_silent_seed |= seed.state == SeedReport::State::kNoAnswer;
-    }
-    directory.GetCatchUpMonitor().SetSeeds(summary);
+    directory.GetCatchUpMonitor().SetSilentSeed(
+        config.has_unresolved_seed ||
+        std::ranges::count(seeds.GetSeeds(), SeedReport::State::kNoAnswer, &SeedReport::state) > 0);
   }
 
   // Returns a callback that passes its result to `callback` from a timer.
@@ -151,7 +149,7 @@ class Router::Components final : public NeighborObserver {
   Rpc rpc{context};
   Directory directory;
   Administration administration{context, directory, rpc};
-  LedgerClient ledger_client{context, directory, rpc};
+  NameReserver name_reserver{context, directory, rpc};
   RecordResolver resolver{context, directory, [this](NodeId member, const Error& error) {
                             route_selector.HandleLookupFailure(member, error);
                           }};
@@ -203,7 +201,7 @@ class Router::Components final : public NeighborObserver {
     (offer(components), ...);
   }
 
-  Result<Bytes> ServeDirectory(NodeId peer, ByteView encoded) {
+  Result<Bytes> ServeDirectory(ByteView encoded) {
     const std::optional<DirectoryMessage> request = DecodeDirectoryMessage(encoded);
     if (!request) {
       return MakeError(ErrorCode::kInvalidArgument, "malformed directory request");
@@ -214,7 +212,10 @@ class Router::Components final : public NeighborObserver {
     if (const auto* name_request = std::get_if<NameRequest>(&*request)) {
       return EncodeDirectoryMessage(administration.Respond(*name_request));
     }
-    return directory.Respond(peer, *request).map(EncodeDirectoryMessage);
+    if (const auto* reservation = std::get_if<ReservationRequest>(&*request)) {
+      return name_reserver.Respond(*reservation).map(EncodeDirectoryMessage);
+    }
+    return directory.Respond(*request).map(EncodeDirectoryMessage);
   }
 
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current) {
@@ -234,7 +235,6 @@ class Router::Components final : public NeighborObserver {
     cleanup_timer_.ArmAfter(context.DrawInterval(kCleanupInterval));
     context.members.RemoveExpiredRecords(context.runtime.GetWallTime());
     if (context.is_office) {
-      directory.GetReplica().GetLedger().RemoveExpiredInvitations();
       return;
     }
     std::vector<NodeId> unused;
@@ -278,7 +278,7 @@ Directory& Router::GetDirectory() { return components_->directory; }
 
 Administration& Router::GetAdministration() { return components_->administration; }
 
-LedgerClient& Router::GetLedgerClient() { return components_->ledger_client; }
+NameReserver& Router::GetNameReserver() { return components_->name_reserver; }
 
 const ControlContext& Router::GetContext() const { return components_->context; }
 

@@ -12,6 +12,7 @@
 #include "base/timer.h"
 #include "base/tuning.h"
 #include "link/neighbors.h"
+#include "membership/lease_duration.h"
 #include "routing/reports.h"
 #include "transport/route_policy.h"
 
@@ -21,8 +22,8 @@ class Administration;
 struct ControlContext;
 class Directory;
 struct Identity;
-class LedgerClient;
 class MemberStore;
+class NameReserver;
 class PeerHealth;
 class ServiceCatalog;
 class SetupKeyRing;
@@ -37,7 +38,7 @@ struct RouterConfig {
   bool relay_enabled = true;
   Tuning tuning;
   // As in NodeConfig.
-  uint64_t seed_digest = 0;
+  Duration max_isolation = kDefaultMaxIsolation;
   bool has_unresolved_seed = false;
 };
 
@@ -62,7 +63,7 @@ class Router {
   RoutePolicy& GetRoutePolicy();
   Directory& GetDirectory();
   Administration& GetAdministration();
-  LedgerClient& GetLedgerClient();
+  NameReserver& GetNameReserver();
   const ControlContext& GetContext() const;
   PeerHealth& GetPeerHealth();
   ServiceCatalog& GetServiceCatalog();

@@ -28,8 +28,8 @@ struct StatusMessage {
   // The receiver's address as the sender sees it.
   SocketAddress observed_address;
   WallTime wall_time;
-  // Between offices only.
-  uint64_t ledger_digest = 0;
+  // Between offices only: the fingerprint of the membership log's head.
+  uint64_t log_digest = 0;
 
   bool operator==(const StatusMessage&) const = default;
 };

@@ -7,14 +7,14 @@ namespace vantage {
 template <>
 struct FieldList<DirectoryItems> {
   static void Visit(auto& codec, auto& items) {
-    codec(items.revocations, items.records, items.ledger_entries);
+    codec(items.revocations, items.records);
   }
 };
 
 template <>
 struct FieldList<BucketDigests> {
   static void Visit(auto& codec, auto& message) {
-    codec.Enumerate(message.scope, DirectoryScope::kLedger);
+    codec.Enumerate(message.scope, DirectoryScope::kAllRecords);
     codec(message.digests);
   }
 };
@@ -22,7 +22,7 @@ struct FieldList<BucketDigests> {
 template <>
 struct FieldList<DifferenceRequest> {
   static void Visit(auto& codec, auto& request) {
-    codec.Enumerate(request.scope, DirectoryScope::kLedger);
+    codec.Enumerate(request.scope, DirectoryScope::kAllRecords);
     codec(request.bucket_mask, request.fingerprints);
   }
 };
@@ -55,35 +55,30 @@ struct FieldList<MemberListResponse> {
 };
 
 template <>
-struct FieldList<LedgerRequest> {
+struct FieldList<ReservationRequest> {
   static void Visit(auto& codec, auto& request) {
-    codec(request.entry, request.invitation_id, request.min_use_index, request.name,
-          request.use_fingerprints, request.earlier_use_digest, request.office_digest,
-          request.further_entries, request.further_names);
+    codec(request.certificate, request.is_check, request.revoked_until);
   }
 };
 
 template <>
-struct FieldList<LedgerResponse> {
+struct FieldList<ReservationResponse> {
   static void Visit(auto& codec, auto& response) {
-    codec(response.is_saved, response.is_current, response.entries, response.has_more_uses,
-          response.has_pending_claim, response.wall_time, response.further_name_count);
+    codec(response.other_issued_at, response.is_reserved);
   }
 };
 
 template <>
 struct FieldList<NameRequest> {
-  static void Visit(auto& codec, auto& request) {
-    codec(request.name, request.certificate, request.reserves_name, request.revoked_until);
-  }
+  static void Visit(auto& codec, auto& request) { codec(request.name); }
 };
 
 template <>
 struct FieldList<NameResponse> {
   static void Visit(auto& codec, auto& response) {
-    codec(response.has_intact_ledger, response.has_unrevoked_certificate, response.latest_issued_at,
+    codec(response.has_intact_log, response.has_unrevoked_certificate, response.latest_issued_at,
           response.dependent_home_count, response.offices, response.is_issued_by_ca,
-          response.other_issued_at, response.is_reserved, response.is_current);
+          response.may_predate_log);
   }
 };
 

@@ -12,9 +12,9 @@
 
 namespace vantage {
 
-// The requests and responses of the "_directory" service: one of each per stream. Records,
-// revocations and ledger entries are "items", identified by their fingerprints. With N buckets, an
-// item is in bucket fingerprint % N.
+// The requests and responses of the "_directory" service: one of each per stream. Records and
+// revocations are "items", identified by their fingerprints. With N buckets, an item is in bucket
+// fingerprint % N.
 
 // Each scope includes the revocations.
 enum class DirectoryScope : uint8_t {
@@ -22,8 +22,6 @@ enum class DirectoryScope : uint8_t {
   // The records of offices and of members that offer a service.
   kPublicRecords,
   kAllRecords,
-  // The entries of the offices' EnrolmentLedger.
-  kLedger,
 };
 
 // Encoded items. As a request, the receiver stores them, revocations durably, and
@@ -31,9 +29,8 @@ enum class DirectoryScope : uint8_t {
 struct DirectoryItems {
   std::vector<Bytes> revocations;
   std::vector<Bytes> records;
-  std::vector<Bytes> ledger_entries;
 
-  size_t GetCount() const { return revocations.size() + records.size() + ledger_entries.size(); }
+  size_t GetCount() const { return revocations.size() + records.size(); }
   bool operator==(const DirectoryItems&) const = default;
 };
 
@@ -93,60 +90,37 @@ struct MemberListResponse {
   bool operator==(const MemberListResponse&) const = default;
 };
 
-// From one office to another: store `entry`, unless it is empty, and return the invitation, its
-// uses from `min_use_index` on, and the certificates of `name`.
-struct LedgerRequest {
-  Bytes entry;
-  uint64_t invitation_id = 0;
-  uint16_t min_use_index = 0;
-  std::string name;
-  // The requester's uses from `min_use_index` on, which the response omits.
-  std::vector<uint64_t> use_fingerprints;
-  // The XOR of the fingerprints of the requester's earlier uses.
-  uint64_t earlier_use_digest = 0;
-  // The XOR of the IDs of the requester's offices. If the responder's differs, it adds the
-  // certificates of its own.
-  uint64_t office_digest = 0;
-  // As `entry` and `name`, for other joins with the same invitation.
-  std::vector<Bytes> further_entries;
-  std::vector<std::string> further_names;
+// Asks an office to commit a certificate from the root, so that no token can take its name. The
+// requester repeats it until the response shows the outcome.
+struct ReservationRequest {
+  Bytes certificate;
+  // The responder only looks for another holder.
+  bool is_check = false;
+  // A holder that the CA has revoked, and so was issued until then, does not prevent it.
+  WallTime revoked_until;
 
-  bool operator==(const LedgerRequest&) const = default;
+  bool operator==(const ReservationRequest&) const = default;
 };
 
-struct LedgerResponse {
-  // False while the request's entry is not on disk yet: the requester asks again.
-  bool is_saved = false;
-  // False if the responder may have forgotten entries that it once stored.
-  bool is_current = false;
-  std::vector<Bytes> entries;
-  // The responder may hold uses that neither side has listed: the requester asks again for all.
-  bool has_more_uses = false;
-  // The responder has signed a certificate of the invitation or the name that it may withdraw.
-  bool has_pending_claim = false;
-  // Zero from release 0.2.0.
-  WallTime wall_time;
-  // The size of the request's `further_names`. Zero from release 0.2.0, which ignores them.
-  uint32_t further_name_count = 0;
+struct ReservationResponse {
+  // The latest `issued_at` of a holder of the name with another key.
+  WallTime other_issued_at;
+  // The certificate is committed.
+  bool is_reserved = false;
 
-  bool operator==(const LedgerResponse&) const = default;
+  bool operator==(const ReservationResponse&) const = default;
 };
 
 // Asks an office what a revocation of `name` must cover, and what it would take with it.
 struct NameRequest {
   std::string name;
-  // Empty, or an encoded certificate of `name` from the root.
-  Bytes certificate;
-  // The responder stores `certificate`, so that no token can take the name.
-  bool reserves_name = false;
-  // A holder that the CA has revoked, and so was issued until then, does not prevent that.
-  WallTime revoked_until;
 
   bool operator==(const NameRequest&) const = default;
 };
 
 struct NameResponse {
-  bool has_intact_ledger = false;
+  // The responder holds the membership log, and has not lost part of it.
+  bool has_intact_log = false;
   bool has_unrevoked_certificate = false;
   // Of all certificates of the name.
   WallTime latest_issued_at;
@@ -156,13 +130,8 @@ struct NameResponse {
   std::vector<Bytes> offices;
   // Each unrevoked certificate of the name is from the root, or renews one that is.
   bool is_issued_by_ca = false;
-  // The latest `issued_at` of a holder of the name whose key is not that of the request's
-  // certificate.
-  WallTime other_issued_at;
-  // The request's certificate is on the responder's disk.
-  bool is_reserved = false;
-  // The request has a certificate, and the responder may vote and knows no claim to the name.
-  bool is_current = false;
+  // The name is that of an office that may have run before the responder's log began.
+  bool may_predate_log = false;
 
   bool operator==(const NameResponse&) const = default;
 };
@@ -170,7 +139,7 @@ struct NameResponse {
 // The index of an alternative is its type on the wire: append only.
 using DirectoryMessage = std::variant<DirectoryItems, BucketDigests, DifferenceRequest,
                                       DifferenceResponse, MemberListRequest, MemberListResponse,
-                                      LedgerRequest, LedgerResponse, NameRequest, NameResponse>;
+                                      ReservationRequest, ReservationResponse, NameRequest, NameResponse>;
 
 Bytes EncodeDirectoryMessage(const DirectoryMessage& message);
 // Returns std::nullopt for a malformed message or one of another version.

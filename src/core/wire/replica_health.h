@@ -6,14 +6,16 @@ namespace vantage {
 
 // How far a peer may rely on the sender's copy of the directory.
 struct ReplicaHealth {
+  // The sender has caught up since its start. At an office, its lease has not expired either.
   bool is_ready = false;
-  // Offices only: the sender has not lost these from its disk, although they may be old.
-  bool has_intact_revocations = false;
-  bool has_intact_ledger = false;
-  // The offices whose record the sender holds, itself included.
-  uint32_t office_count = 0;
-  // The sender is an office that has never voted, and not the first of its mesh.
+  // The remaining fields are for offices only.
+  //
+  // The sender has been ready, and has not lost its revocations since, although they may be old.
+  bool is_intact = false;
+  // The sender has never been ready.
   bool is_new = false;
+  // The time since a majority of the voters last confirmed the sender's revocations, rounded up.
+  uint32_t lease_age_seconds = 0;
 
   bool operator==(const ReplicaHealth&) const = default;
 };
@@ -24,8 +26,7 @@ struct FieldList;
 template <>
 struct FieldList<ReplicaHealth> {
   static void Visit(auto& codec, auto& health) {
-    codec(health.is_ready, health.has_intact_revocations, health.has_intact_ledger,
-          health.office_count, health.is_new);
+    codec(health.is_ready, health.is_intact, health.is_new, health.lease_age_seconds);
   }
 };
 

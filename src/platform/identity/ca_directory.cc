@@ -272,25 +272,18 @@ Result<> ReadEarlierRevocations(const std::filesystem::path& ca_directory,
                      });
 }
 
-// Releases until 0.2.0 wrote neither an origin file nor the marker of an offline revocation.
-Result<> MarkUnpublishedRevocations(const std::filesystem::path& ca_directory,
-                                    const CaContents& contents, const IssueOptions& options) {
-  if (!options.is_unpublished || !IsMissingPath(GetOriginPath(ca_directory))) {
-    return {};
-  }
-  std::vector<Revocation> earlier_revocations;
-  Result<> result = ReadEarlierRevocations(ca_directory, earlier_revocations);
-  const auto mark_file = [&](const std::string& file_name, const Revocation& revocation) {
-    const std::filesystem::path marker = GetOfflineMarkerPath(ca_directory, file_name);
-    if (result && IsMissingPath(marker) && options.is_unpublished(revocation)) {
-      result = WriteDurableFile(marker, {}, ExistingFile::kReplace);
+// Releases until 0.2.0 wrote neither an origin file nor the marker of an offline revocation, so any
+// of their revocations may be unpublished.
+Result<> MarkRevocationsOfEarlierRelease(const std::filesystem::path& ca_directory,
+                                         const CaContents& contents) {
+  Result<> result;
+  if (IsMissingPath(GetOriginPath(ca_directory))) {
+    for (const Revocation& revocation : contents.revocations) {
+      result = result.and_then([&] {
+        return WriteDurableFile(GetOfflineMarkerPath(ca_directory, revocation.name), {},
+                                ExistingFile::kReplace);
+      });
     }
-  };
-  for (const Revocation& revocation : contents.revocations) {
-    mark_file(revocation.name, revocation);
-  }
-  for (const Revocation& revocation : earlier_revocations) {
-    mark_file(GetEarlierFileName(revocation), revocation);
   }
   return result;
 }
@@ -378,7 +371,7 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
                                          RandomSource& random) {
   return CaEntry::Open(ca_directory, options.name).and_then([&](CaEntry entry) {
     return LoadCaContents(ca_directory).and_then([&](CaContents contents) -> Result<IssuedOffice> {
-      if (const Result<> marked = MarkUnpublishedRevocations(ca_directory, contents, options);
+      if (const Result<> marked = MarkRevocationsOfEarlierRelease(ca_directory, contents);
           !marked) {
         return tl::unexpected(marked.error());
       }
@@ -392,20 +385,11 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
       }
       const bool is_first = !published.HasValidOffice(now);
       const bool is_ca_copy = IsCaCopy(ca_directory);
-      // A refused name must leave the origin file absent, for MarkUnpublishedRevocations().
-      options.check_name = [&, check_name = options.check_name](const Certificate& certificate,
-                                                                WallTime time) {
-        return (check_name ? check_name(certificate, time) : Result<>()).and_then([&] {
-          return is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {});
-        });
-      };
-      return ReadEarlierRevocations(ca_directory, published.revocations)
+      return (is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {}))
+          .and_then([&] { return ReadEarlierRevocations(ca_directory, published.revocations); })
           .and_then([&] { return IssueEntry(entry, options, state_directory, now, random); })
           .map([&](const Identity& identity) {
-            // No other office can tell a first office which revocations were published.
-            return is_first ? IssuedOffice{identity, is_first, is_ca_copy, contents}
-                            : IssuedOffice{identity, is_first, is_ca_copy, published,
-                                           offline_revocations};
+            return IssuedOffice{identity, is_first && !is_ca_copy, published, offline_revocations};
           });
     });
   });

@@ -49,8 +49,6 @@ struct IssueOptions {
   // If set, runs before anything is stored, and its error prevents that. `revoked_until` is the
   // `issued_until` of the name's latest revocation in the CA directory.
   std::function<Result<>(const Certificate& certificate, WallTime revoked_until)> check_name;
-  // Offices only. If set, returns true if the mesh is known to lack `revocation`.
-  std::function<bool(const Revocation& revocation)> is_unpublished;
 };
 
 // Issues a new identity into `state_directory`. Fails if that directory holds an identity, or if
@@ -62,10 +60,8 @@ Result<Identity> IssueIdentity(const std::filesystem::path& ca_directory,
 
 struct IssuedOffice {
   Identity identity;
-  // The CA had no valid office before.
+  // The CA had no valid office before, and its directory is no copy, which could lack one.
   bool is_first = false;
-  // The CA directory has been restored or moved, so it may lack offices.
-  bool is_ca_copy = false;
   // As they were just before this office was issued.
   CaContents ca_contents;
   // Signed offline, so possibly never published. They are not in `ca_contents`.
