@@ -111,3 +111,17 @@ def test_wide_check_catches_planted_misses_in_saved_results(tmp_path: Path) -> N
     assert process.returncode == 1
     for condition in ["goodput ratio", "lowest share", "worse than ledbat_delay_only", "no result"]:
         assert f"  {condition}: 1" in process.stdout
+
+
+def test_degradation_sweep_catches_a_baseline_that_fills_the_buffers(tmp_path: Path) -> None:
+    baseline = tmp_path / "baseline"
+    baseline.write_text(
+        f'#!/bin/sh\nexec {SIMULATOR} --set=link_control=false --set=controller=bbr "$@"\n')
+    baseline.chmod(0o755)
+
+    process = run_program("env", f"PYTHONPATH={ROOT / 'tools'}", sys.executable, "-m",
+                          "simulator.sweep_degradation", "4", f"--program={SIMULATOR}",
+                          f"--baseline={baseline}")
+
+    assert process.returncode == 0, process.stderr
+    assert "before      p99    0 higher,    1 lower" in process.stdout

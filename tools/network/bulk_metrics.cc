@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxIntervalCount = 64;
 // A shorter stream has no meaningful rate of its own.
 constexpr Duration kMinStreamTime = 1s;
+constexpr Duration kMinStallTime = 3s;
 // Of the bulk goodput. A node that sends less carries only control traffic, and is not reported.
 constexpr double kMinRelayShare = 0.01;
 
@@ -65,8 +66,17 @@ void ReserveInteractivePayload(const WorkloadPlan& plan, Duration begin, Duratio
   }
 }
 
-void AddFairBytes(const WorkloadPlan& plan, Topology& topology,
-                  std::vector<StreamTotals>& streams) {
+void AddFairRate(Bandwidth rate, Duration begin, Duration end,
+                 std::vector<SecondMetrics>& seconds) {
+  for (Duration second = std::chrono::floor<std::chrono::seconds>(begin); second < end;
+       second += 1s) {
+    const Duration overlap = std::min(end, second + 1s) - std::max(begin, second);
+    seconds.at(second / 1s).fair_mbit += rate.ToMbps() * ToSeconds(overlap);
+  }
+}
+
+void AddFairBytes(const WorkloadPlan& plan, Topology& topology, std::vector<StreamTotals>& streams,
+                  std::vector<SecondMetrics>& seconds) {
   const Scenario& scenario = topology.GetScenario();
   const std::vector<Duration> bounds = FindIntervalBounds(scenario, streams);
   for (size_t index = 1; index < bounds.size(); ++index) {
@@ -87,9 +97,12 @@ void AddFairBytes(const WorkloadPlan& plan, Topology& topology,
         active.push_back(&streams[stream]);
       }
     }
+    Bandwidth overlay_rate;
     for (size_t flow = 0; const Bandwidth rate : solver.Solve(demands)) {
+      overlay_rate += demands[flow].may_use_relays ? rate : Bandwidth();
       active[flow++]->fair_bytes += rate.GetBytesIn(length);
     }
+    AddFairRate(overlay_rate, bounds[index - 1], bounds[index], seconds);
   }
 }
 
@@ -164,7 +177,7 @@ void AddBulkMetrics(const Scenario& scenario, const WorkloadPlan& plan, const Ra
          .end = std::min({planned.stop, topology.FindOutage(planned.client, planned.start),
                           topology.FindOutage(planned.server, planned.start)})});
   }
-  AddFairBytes(plan, topology, streams);
+  AddFairBytes(plan, topology, streams, metrics.seconds);
 
   const Duration window = scenario.duration - scenario.warmup;
   const BulkResult missing_result;
@@ -195,8 +208,9 @@ void AddBulkMetrics(const Scenario& scenario, const WorkloadPlan& plan, const Ra
     bulk.goodput_mbit += ComputeMbit(received_bytes, window);
     bulk.fair_mbit += ComputeMbit(stream.fair_bytes, window);
     if (!lost_endpoint) {
-      bulk.longest_stall_ms =
-          std::max(bulk.longest_stall_ms, ToMilliseconds(GetLongestStall(result, stream)));
+      const Duration stall = GetLongestStall(result, stream);
+      bulk.longest_stall_ms = std::max(bulk.longest_stall_ms, ToMilliseconds(stall));
+      bulk.stalled_count += stall >= kMinStallTime ? 1 : 0;
     }
     if (stream.end - stream.begin >= kMinStreamTime && stream.fair_bytes > 0) {
       shares.emplace_back(received_bytes / stream.fair_bytes, &plan.bulk[index]);

@@ -40,23 +40,34 @@ size_t FairShareSolver::GetPathResource(SiteIndex from, SiteIndex to) {
   return entry->second;
 }
 
-void FairShareSolver::AppendHop(NodeIndex sender, NodeIndex receiver, ResourceList& resources) {
-  resources.push_back(GetUplinkResource(sender));
-  resources.push_back(GetDownlinkResource(receiver));
-  const SiteIndex from = scenario_.nodes[sender].site;
-  const SiteIndex to = scenario_.nodes[receiver].site;
-  if (const PathSpec* path = topology_.FindPath(from, to);
-      path != nullptr && path->HasBottleneck()) {
-    resources.push_back(GetPathResource(from, to));
+FairShareSolver::ResourceList FairShareSolver::ListResources(std::span<const NodeIndex> route) {
+  ResourceList resources;
+  for (size_t hop = 1; hop < route.size(); ++hop) {
+    resources.push_back(GetUplinkResource(route[hop - 1]));
+    resources.push_back(GetDownlinkResource(route[hop]));
+    const SiteIndex from = scenario_.nodes[route[hop - 1]].site;
+    const SiteIndex to = scenario_.nodes[route[hop]].site;
+    if (const PathSpec* path = topology_.FindPath(from, to);
+        path != nullptr && path->HasBottleneck()) {
+      resources.push_back(GetPathResource(from, to));
+    }
   }
+  return resources;
 }
 
 void FairShareSolver::Reserve(std::span<const NodeIndex> nodes, bool is_forward, Bandwidth rate) {
-  ResourceList resources;
-  for (size_t hop = 1; hop < nodes.size(); ++hop) {
-    AppendHop(nodes[is_forward ? hop - 1 : hop], nodes[is_forward ? hop : hop - 1], resources);
+  std::vector<NodeIndex> route(nodes.begin(), nodes.end());
+  if (!is_forward) {
+    std::ranges::reverse(route);
   }
-  for (const size_t resource : resources) {
+  const auto is_hop_full = [&](NodeIndex sender, NodeIndex receiver) {
+    return !IsHopOpen(sender, receiver);
+  };
+  if (std::ranges::adjacent_find(route, is_hop_full) != route.end()) {
+    RankRelays();
+    route = FindOpenRoute({.sender = route.front(), .receiver = route.back()});
+  }
+  for (const size_t resource : ListResources(route)) {
     resources_[resource].residual -= rate.ToBytesPerSecond();
   }
 }
@@ -131,11 +142,7 @@ void FairShareSolver::Reroute(const FlowDemand& demand, ResourceList& resources)
   for (const size_t resource : resources) {
     --resources_[resource].flow_count;
   }
-  resources.clear();
-  const std::vector<NodeIndex> nodes = FindOpenRoute(demand);
-  for (size_t hop = 1; hop < nodes.size(); ++hop) {
-    AppendHop(nodes[hop - 1], nodes[hop], resources);
-  }
+  resources = ListResources(FindOpenRoute(demand));
   for (const size_t resource : resources) {
     ++resources_[resource].flow_count;
   }

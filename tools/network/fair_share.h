@@ -24,7 +24,8 @@ class FairShareSolver {
   // Uses the current state of `topology`, and each link's mean capacity over [begin, end).
   FairShareSolver(const Topology& topology, Duration begin, Duration end);
 
-  // Sets aside capacity along `nodes`, in the order given or its reverse.
+  // Sets aside capacity along `nodes`, in the order given or its reverse. If a core bottleneck on
+  // that route is full, it takes the capacity from another route between the same ends.
   void Reserve(std::span<const NodeIndex> nodes, bool is_forward, Bandwidth rate);
   // Returns the rate of each flow. Call once.
   std::vector<Bandwidth> Solve(std::span<const FlowDemand> demands);
@@ -37,7 +38,7 @@ class FairShareSolver {
   using ResourceList = std::vector<size_t>;
 
   size_t GetPathResource(SiteIndex from, SiteIndex to);
-  void AppendHop(NodeIndex sender, NodeIndex receiver, ResourceList& resources);
+  ResourceList ListResources(std::span<const NodeIndex> route);
   bool HasRoom(size_t resource) const;
   bool IsHopOpen(NodeIndex sender, NodeIndex receiver) const;
   void RankRelays();

@@ -19,10 +19,10 @@ BOOST_DESCRIBE_STRUCT(LabelMetrics, (),
                        accepted_floor_ratio, bands, worst_client))
 BOOST_DESCRIBE_STRUCT(BulkMetrics, (),
                       (stream_count, failed_count, refused_count, goodput_mbit, fair_mbit,
-                       goodput_ratio, lowest_share, jain_index, longest_stall_ms,
+                       goodput_ratio, lowest_share, jain_index, longest_stall_ms, stalled_count,
                        cross_traffic_mbit))
 BOOST_DESCRIBE_STRUCT(RelayMetrics, (), (name, mean_mbit, variation))
-BOOST_DESCRIBE_STRUCT(SecondMetrics, (), (goodput_mbit, floor_ratio, slowest_ms))
+BOOST_DESCRIBE_STRUCT(SecondMetrics, (), (goodput_mbit, fair_mbit, floor_ratio, slowest_ms))
 BOOST_DESCRIBE_STRUCT(Metrics, (),
                       (scenario, seed, slowest_request_ms, corrupt_count, idle_failed_count,
                        no_route_count, labels, bulk, relays, seconds, slowest))

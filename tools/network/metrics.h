@@ -66,6 +66,7 @@ struct BulkMetrics {
   std::string lowest_share_stream;  // "CLIENT>SERVER"; only in the text report.
   double jain_index = 0;            // Over goodput / fair share.
   double longest_stall_ms = 0;
+  size_t stalled_count = 0;  // Streams that delivered nothing for 3 s or more.
   double cross_traffic_mbit = 0;
 };
 
@@ -79,6 +80,7 @@ struct RelayMetrics {
 // One second from time zero, warm-up included. Requests belong to the second of their start.
 struct SecondMetrics {
   double goodput_mbit = 0;
+  double fair_mbit = 0;  // Zero during the warm-up.
   Percentiles floor_ratio;
   double slowest_ms = 0;
 };

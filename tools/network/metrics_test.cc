@@ -111,6 +111,38 @@ TEST(MetricsTest, FloorFollowsAnEventResolvedAtRunTime) {
   EXPECT_NEAR(metrics.seconds[5].floor_ratio.max, 1, 1e-6);
 }
 
+// The direct path has 40 ms and no bottleneck, except from 3 s to 7 s. The relay has 10 Mbit/s and
+// a round trip of 60 ms.
+std::string FormatDegradingPath(std::string_view change) {
+  const std::string between = "between = ['home', 'office']\n";
+  return FormatNode("home", 8, 80) + FormatNode("relay", 10, 10) + FormatNode("office", 100, 100) +
+         FormatPath("*", "*", 30) + FormatPath("home", "office", 40) +
+         FormatEvent(3, "set_path", between + std::string(change)) +
+         FormatEvent(7, "set_path", between + "rtt_ms = 40\nunlimited = true");
+}
+
+TEST(MetricsTest, FloorFollowsAPathThatDegradesAndRecovers) {
+  for (const auto& [change, floor_ms] :
+       {std::pair("rate_mbit = 4", 40 + 2 + 20), std::pair("rtt_ms = 200", 60 + 1 + 8)}) {
+    const Scenario scenario = MakeTestScenario(FormatDegradingPath(change) + FormatLookups());
+    const WorkloadPlan plan = PlanWorkload(scenario);
+    const Metrics metrics = ComputeMetrics(scenario, plan, CompleteRequests(plan, 84ms));
+    for (size_t second = 0; second < 10; ++second) {
+      EXPECT_NEAR(metrics.seconds[second].floor_ratio.max,
+                  second >= 3 && second < 7 ? 84.0 / floor_ms : 2, 1e-6);
+    }
+  }
+}
+
+TEST(MetricsTest, FairRateFollowsAPathThatDegradesAndRecovers) {
+  // The responses take 0.8 Mbit/s. What the narrow path cannot carry takes the relay's capacity.
+  const Metrics metrics = Evaluate(FormatDegradingPath("rate_mbit = 0.3") + FormatLookups() +
+                                   FormatTraffic("bulk", "home", "office"));
+  for (size_t second = 0; second < 10; ++second) {
+    EXPECT_NEAR(metrics.seconds[second].fair_mbit, second >= 3 && second < 7 ? 9.5 : 79.2, 1e-3);
+  }
+}
+
 TEST(MetricsTest, OnlyAnOutageOfAnEndpointExcusesAFailure) {
   const std::string tables = FormatDetour(16) + FormatLookups();
   EXPECT_EQ(Evaluate(tables + FormatEvent(0, "kill", "node = 'relay'")).labels.at(0).failed_count,
@@ -151,6 +183,7 @@ TEST(MetricsTest, SharesAreMaxMinFair) {
   EXPECT_NEAR(bulk.lowest_share, 0.5, 1e-6);
   EXPECT_NEAR(bulk.jain_index, 0.9, 1e-6);
   EXPECT_NEAR(bulk.longest_stall_ms, 5050, 1e-3);
+  EXPECT_EQ(bulk.stalled_count, 1);
 }
 
 TEST(MetricsTest, RelayVariationIsOverSeconds) {

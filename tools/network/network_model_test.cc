@@ -220,6 +220,25 @@ TEST(NetworkModelTest, EventsIsolateOneDirectionLimitSizeAndChangeThePath) {
   EXPECT_EQ(drops, (std::vector{DropReason::kIsolated, DropReason::kTooLarge}));
 }
 
+TEST(NetworkModelTest, PathEventsReplaceAndRemoveTheBottleneck) {
+  const auto format_change = [](double at_s, const std::string& keys) {
+    return FormatEvent(at_s, "set_path", "between = ['a', 'b']\n" + keys);
+  };
+  const Scenario scenario =
+      MakePair("buffer_ms = 100", "",
+               format_change(1, "rate_mbit = 0.08\nbuffer_ms = 450") +
+                   format_change(3, "rate_mbit = 0.08\nbuffer_ms = 0\nburst_kb = 7") +
+                   format_change(5, "unlimited = true"));
+  NetworkModel model(scenario);
+  std::vector<std::pair<size_t, int64_t>> deliveries;  // The count, and the last one's delay in ms.
+  for (const EventSpec& event : scenario.events) {
+    model.ApplyEvent(event);
+    const Times times = GetTimes(Transfer(model, 20, 0s, event.time));
+    deliveries.emplace_back(times.size(), (times.back() - event.time) / 1ms);
+  }
+  EXPECT_EQ(deliveries, (decltype(deliveries){{4, 413}, {7, 25}, {20, 51}}));
+}
+
 TEST(NetworkModelTest, SplitModelsEqualOneModel) {
   const Scenario scenario =
       MakePair("buffer_ms = 20\njitter_ms = 2", "loss_percent = 5\nrate_mbit = 6");

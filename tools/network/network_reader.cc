@@ -101,8 +101,7 @@ class NetworkReader {
                                         size_t count) {
     const Range mbit = table.ReadRange(direction + "_mbit", kMbit);
     const Range buffer_ms = table.ReadRange("buffer_ms", kMilliseconds);
-    BottleneckSpec common{.burst_bytes =
-                              1000 * table.ReadNumber("burst_kb", {.low = 2, .high = 1e6}, 0)};
+    BottleneckSpec common{.burst_bytes = ReadBurstBytes(table)};
     const std::string trace_key = direction + "_trace";
     if (const std::string file = table.ReadText(trace_key, ""); !file.empty()) {
       common.trace = Unwrap(table, trace_key,
@@ -243,6 +242,7 @@ class NetworkReader {
     path.rate = ReadOptionalRate(table, "rate_mbit").value_or(path.rate);
     path.buffer_bytes = path.rate.GetBytesIn(FromMilliseconds(
         table.ReadNumber("buffer_ms", kMilliseconds, ToMilliseconds(kDefaultPathBuffer))));
+    path.burst_bytes = ReadBurstBytes(table);
     path.reorder = table.ReadNumber("reorder_percent", kPercent, 0) / 100;
     path.duplicate = table.ReadNumber("duplicate_percent", kPercent, 0) / 100;
     path.corrupt = table.ReadNumber("corrupt_percent", kPercent, 0) / 100;
@@ -300,6 +300,10 @@ SitePairs ReadSitePairs(TableReader& table, const std::vector<std::string>& site
 std::optional<Bandwidth> ReadOptionalRate(TableReader& table, std::string_view key) {
   const double mbit = table.ReadNumber(key, kMbit, 0);
   return mbit > 0 ? std::optional(Bandwidth::FromMbps(mbit)) : std::nullopt;
+}
+
+double ReadBurstBytes(TableReader& table) {
+  return 1000 * table.ReadNumber("burst_kb", {.low = 2, .high = 1e6}, 0);
 }
 
 bool MatchGlob(const std::string& pattern, const std::string& name) {

@@ -86,7 +86,7 @@ NetworkStages::CoreLink& NetworkStages::GetCoreLink(size_t path_index) {
   }
   CoreLink link{.random = FastRandom(scenario_.seed, kCoreStream + path_index)};
   if (const PathSpec& path = paths_[path_index]; path.HasBottleneck()) {
-    link.fifo.emplace(BottleneckSpec{.rate = path.rate, .buffer_bytes = path.buffer_bytes});
+    link.fifo.emplace(path.GetBottleneck());
   }
   return core_links_.emplace(path_index, std::move(link)).first->second;
 }
@@ -153,10 +153,12 @@ void NetworkStages::ApplyPath(const EventSpec& event, SiteIndex from, SiteIndex 
   CoreLink& link = GetCoreLink(path_index);
   PathSpec& path = paths_[path_index];
   path.ApplyEvent(event);
-  if (event.path_rate && link.fifo) {
-    link.fifo->GetCapacity().SetRate(event.time, path.rate);
+  if (!path.HasBottleneck()) {
+    link.fifo.reset();
+  } else if (!link.fifo || event.path_buffer) {
+    link.fifo.emplace(path.GetBottleneck());
   } else if (event.path_rate) {
-    link.fifo.emplace(BottleneckSpec{.rate = path.rate, .buffer_bytes = path.buffer_bytes});
+    link.fifo->GetCapacity().SetRate(event.time, path.rate);
   }
 }
 

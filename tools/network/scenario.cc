@@ -14,8 +14,9 @@ double Range::InterpolateLogarithmic(double fraction) const {
 }
 
 void PathSpec::ApplyEvent(const EventSpec& event) {
-  if (event.path_rate && !HasBottleneck()) {
-    buffer_bytes = event.path_rate->GetBytesIn(kDefaultPathBuffer);
+  if (event.path_rate && (event.path_buffer || !HasBottleneck())) {
+    buffer_bytes = event.path_rate->GetBytesIn(event.path_buffer.value_or(kDefaultPathBuffer));
+    burst_bytes = event.path_burst_bytes;
   }
   rtt = event.rtt.value_or(rtt);
   loss = event.loss.value_or(loss);

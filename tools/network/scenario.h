@@ -86,6 +86,7 @@ struct PathSpec {
   Duration rtt = kNever;
   Bandwidth rate = Bandwidth::Unlimited();
   double buffer_bytes = 0;
+  double burst_bytes = 0;
   double loss = 0;  // Probabilities, as are `reorder`, `duplicate` and `corrupt`.
   double burst_length = 1;
   // One loss decision covers all packets of a GSO batch.
@@ -98,6 +99,9 @@ struct PathSpec {
   bool HasBottleneck() const { return rate < Bandwidth::Unlimited(); }
   // Takes the values of a set_path event.
   void ApplyEvent(const EventSpec& event);
+  BottleneckSpec GetBottleneck() const {
+    return {.rate = rate, .buffer_bytes = buffer_bytes, .burst_bytes = burst_bytes};
+  }
 };
 
 // The `class` of the service that a workload uses.
@@ -172,7 +176,10 @@ struct EventSpec {
   std::vector<std::pair<SiteIndex, SiteIndex>> site_pairs;  // kSetPath.
   std::optional<Duration> rtt;
   std::optional<double> loss;
-  std::optional<Bandwidth> path_rate;
+  std::optional<Bandwidth> path_rate;  // Bandwidth::Unlimited() removes the bottleneck.
+  // If set, a new and empty bottleneck of `path_rate` replaces the path's current one.
+  std::optional<Duration> path_buffer;
+  double path_burst_bytes = 0;
 };
 
 // A scenario with every count, glob and per-node range expanded from its seed.

@@ -46,6 +46,8 @@ void ReadNetwork(TableReader& root, ScenarioBuilder& builder);
 // only if both name it.
 SitePairs ReadSitePairs(TableReader& table, const std::vector<std::string>& sites);
 std::optional<Bandwidth> ReadOptionalRate(TableReader& table, std::string_view key);
+// Reads `burst_kb`. Returns 0 without it.
+double ReadBurstBytes(TableReader& table);
 bool MatchGlob(const std::string& pattern, const std::string& name);
 
 }  // namespace vantage::testbed

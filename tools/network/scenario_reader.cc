@@ -171,7 +171,15 @@ class ScenarioReader {
 
   void ReadPathChange(TableReader& table, EventSpec& event) const {
     event.site_pairs = ReadSitePairs(table, scenario_.sites);
-    event.path_rate = ReadOptionalRate(table, "rate_mbit");
+    event.path_rate = table.ReadFlag("unlimited", false) ? Bandwidth::Unlimited()
+                                                         : ReadOptionalRate(table, "rate_mbit");
+    if (table.Has("buffer_ms") || table.Has("burst_kb")) {
+      if (!table.Has("rate_mbit")) {
+        table.Fail("action", "buffer_ms and burst_kb of set_path need rate_mbit");
+      }
+      event.path_buffer = FromMilliseconds(table.ReadNumber("buffer_ms", kMilliseconds));
+      event.path_burst_bytes = ReadBurstBytes(table);
+    }
     if (table.Has("rtt_ms")) {
       event.rtt = FromMilliseconds(table.ReadNumber("rtt_ms", kMilliseconds));
     }
@@ -181,7 +189,7 @@ class ScenarioReader {
       event.loss = builder_.overrides.disable_loss && percent < 100 ? 0 : percent / 100;
     }
     if (!event.path_rate && !event.rtt && !event.loss) {
-      table.Fail("action", "set_path needs rtt_ms, loss_percent or rate_mbit");
+      table.Fail("action", "set_path needs rtt_ms, loss_percent, rate_mbit or unlimited");
     }
   }
 
