@@ -10,8 +10,8 @@
 namespace vantage::testbed {
 namespace {
 
-// Each interval costs one max-min solution.
-constexpr size_t kMaxIntervalCount = 64;
+// In a shorter interval, a single request would seem to fill its links.
+constexpr Duration kMinRequestWindow = 1s;
 // A shorter stream has no meaningful rate of its own.
 constexpr Duration kMinStreamTime = 1s;
 constexpr Duration kMinStallTime = 3s;
@@ -32,30 +32,29 @@ double ComputeMbit(double byte_count, Duration interval) {
   return Bandwidth::FromBytes(byte_count, interval).ToMbps();
 }
 
-// Returns the times between which demand and topology are constant, to within a grid.
+// Returns the times between which demand and topology are constant. Each interval costs one max-min
+// solution.
 std::vector<Duration> FindIntervalBounds(const Scenario& scenario,
                                          const std::vector<StreamTotals>& streams) {
-  std::vector<Duration> changes;
+  std::set<Duration> bounds = {scenario.warmup, scenario.duration};
+  const auto add_bound = [&](Duration time) {
+    bounds.insert(std::clamp(time, scenario.warmup, scenario.duration));
+  };
   for (const StreamTotals& stream : streams) {
-    changes.insert(changes.end(), {stream.begin, stream.end});
+    add_bound(stream.begin);
+    add_bound(stream.end);
   }
   for (const EventSpec& event : scenario.events) {
-    changes.push_back(event.time);
+    add_bound(event.time);
   }
-  for (Duration grid = kBulkBinWidth;; grid *= 2) {
-    std::set<Duration> bounds = {scenario.warmup, scenario.duration};
-    for (const Duration time : changes) {
-      bounds.insert(
-          std::clamp((time + (grid / 2)) / grid * grid, scenario.warmup, scenario.duration));
-    }
-    if (bounds.size() <= kMaxIntervalCount) {
-      return {bounds.begin(), bounds.end()};
-    }
-  }
+  return {bounds.begin(), bounds.end()};
 }
 
 void ReserveInteractivePayload(const WorkloadPlan& plan, Duration begin, Duration end,
                                Topology& topology, FairShareSolver& solver) {
+  const Duration margin = std::max<Duration>(kMinRequestWindow - (end - begin), 0s) / 2;
+  begin = std::max<Duration>(begin - margin, 0s);
+  end = std::min(end + margin, topology.GetScenario().duration);
   auto request = std::ranges::lower_bound(plan.requests, begin, {}, &PlannedRequest::start);
   for (; request != plan.requests.end() && request->start < end; ++request) {
     if (const IdealRoute* route = topology.FindBestRoute(request->client, request->server)) {
@@ -80,15 +79,15 @@ void AddFairBytes(const WorkloadPlan& plan, Topology& topology, std::vector<Stre
   const Scenario& scenario = topology.GetScenario();
   const std::vector<Duration> bounds = FindIntervalBounds(scenario, streams);
   for (size_t index = 1; index < bounds.size(); ++index) {
-    const Duration length = bounds[index] - bounds[index - 1];
-    const Duration middle = bounds[index] - (length / 2);
-    topology.AdvanceTo(middle);
-    FairShareSolver solver(topology, bounds[index - 1], bounds[index]);
-    ReserveInteractivePayload(plan, bounds[index - 1], bounds[index], topology, solver);
+    const Duration begin = bounds[index - 1];
+    const Duration end = bounds[index];
+    topology.AdvanceTo(begin);
+    FairShareSolver solver(topology, begin, end);
+    ReserveInteractivePayload(plan, begin, end, topology, solver);
     std::vector<FlowDemand> demands;
     std::vector<StreamTotals*> active;
     for (size_t stream = 0; stream < streams.size(); ++stream) {
-      if (streams[stream].begin <= middle && middle < streams[stream].end) {
+      if (streams[stream].begin <= begin && begin < streams[stream].end) {
         const PlannedStream& planned = plan.bulk[stream];
         const BulkSpec& spec = scenario.bulk[planned.spec_index];
         demands.push_back({.sender = spec.is_push ? planned.client : planned.server,
@@ -100,9 +99,9 @@ void AddFairBytes(const WorkloadPlan& plan, Topology& topology, std::vector<Stre
     Bandwidth overlay_rate;
     for (size_t flow = 0; const Bandwidth rate : solver.Solve(demands)) {
       overlay_rate += demands[flow].may_use_relays ? rate : Bandwidth();
-      active[flow++]->fair_bytes += rate.GetBytesIn(length);
+      active[flow++]->fair_bytes += rate.GetBytesIn(end - begin);
     }
-    AddFairRate(overlay_rate, bounds[index - 1], bounds[index], seconds);
+    AddFairRate(overlay_rate, begin, end, seconds);
   }
 }
 

@@ -186,6 +186,22 @@ TEST(MetricsTest, SharesAreMaxMinFair) {
   EXPECT_EQ(bulk.stalled_count, 1);
 }
 
+TEST(MetricsTest, FairRatesAreExactForManyConsecutiveStreams) {
+  std::string tables = FormatDetour(10);
+  RawResults results;
+  for (uint32_t index = 0; index < 100; ++index) {
+    const double start_s = (index * 6.1) + 0.03;
+    tables += FormatTraffic("bulk", "home", "office",
+                            fmt::format("start_s = {}\nstop_s = {}", start_s, start_s + 1.04));
+    // 1.04 s at 9 Mbit/s.
+    results.bulk[index].RecordDelivery(FromSeconds(start_s + 1), 1'170'000, 0s);
+  }
+  const Scenario scenario = MakeTestScenario(tables, "duration_s = 610");
+  const BulkMetrics bulk = ComputeMetrics(scenario, PlanWorkload(scenario), results).bulk;
+  EXPECT_NEAR(bulk.goodput_ratio, 0.9, 1e-6);
+  EXPECT_NEAR(bulk.lowest_share, 0.9, 1e-6);
+}
+
 TEST(MetricsTest, RelayVariationIsOverSeconds) {
   RawResults results{.bulk = {{0, DeliverSteadily(10)}}};
   for (size_t second = 0; second < 10; ++second) {
