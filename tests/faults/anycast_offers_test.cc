@@ -78,7 +78,7 @@ TEST_F(OffersTest, UnlistedServiceIsFoundAndThenTakesOneRoundTrip) {
   }
 }
 
-// Release 0.2.0 does not serve its list.
+// An office whose list cannot be fetched is tried anyway.
 TEST_F(OffersTest, UnlistedServiceIsFoundWithoutLists) {
   StartMesh({7}, 100);
   for (NodeIndex office = 0; office < kOfficeCount; ++office) {

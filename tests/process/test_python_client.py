@@ -403,7 +403,7 @@ def test_second_daemon_cannot_take_the_socket_of_a_running_one(office, home):
     home.config["socket"] = str(office.socket_path)
     home.write_config()
     assert "is running with socket" in home.run("run", expected_code=1).stderr
-    # A daemon of release 0.2.0 holds no lock.
+    # The socket stays protected if its lock file is deleted.
     os.remove(f"{office.socket_path}.lock")
     assert "is running with socket" in home.run("run", expected_code=1).stderr
     assert office.get_status()["name"] == "london"

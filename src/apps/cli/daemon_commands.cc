@@ -25,13 +25,12 @@ Result<> CheckConfig(const std::string& path, bool is_json) {
   return config.map([](const Config&) {});
 }
 
-// A daemon in a container has another path for the same settings. One of 0.2.0 sends no digest.
+// A daemon in a container has another path for the same settings.
 Result<boost::json::value> CheckReloadedFile(const Config& config, boost::json::value reply) {
-  const boost::json::value* digest = reply.as_object().if_contains("settings_digest");
   const std::string_view daemon_path = GetText(reply, "file");
   std::error_code error;
-  if (digest == nullptr || config.settings_digest.empty() ||
-      digest->as_string() == config.settings_digest ||
+  if (config.settings_digest.empty() ||
+      GetText(reply, "settings_digest") == config.settings_digest ||
       std::filesystem::equivalent(config.file_path, daemon_path, error)) {
     return reply;
   }

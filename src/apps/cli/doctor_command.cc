@@ -178,10 +178,8 @@ class Doctor {
         AddCheck("udp", Severity::kWarning, fmt::format("seed {} does not answer", address),
                  "Check that it runs, and that firewalls pass UDP to that port.");
       } else if (seed.at("state") == "rejected") {
-        // While other members accept this node, the cause is at the seed. A daemon of release 0.2.0
-        // does not report "revoked".
-        const json::value* is_revoked = seed.as_object().if_contains("revoked");
-        const bool is_seed_fault = link_count > 0 || (is_revoked != nullptr && *is_revoked == true);
+        // While other members accept this node, the cause is at the seed.
+        const bool is_seed_fault = link_count > 0 || seed.at("revoked") == true;
         AddCheck(
             "udp", is_seed_fault ? Severity::kWarning : Severity::kError,
             fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
@@ -198,7 +196,7 @@ class Doctor {
     if (GetNumber(status.at("counters"), "incompatible_datagrams") > 0) {
       AddCheck("version", Severity::kWarning,
                "a node with an incompatible protocol version made contact",
-               "Upgrade the older nodes; \"vantage members\" lists the versions.");
+               "Upgrade every node that runs a release before 0.3.0.");
     }
   }
 

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kRetransmissionInterval = 500ms;
 // The link to a recipient that is offline for longer goes down, and HandleLinkUp() starts anew.
-// Release 0.2.0 never acknowledges.
 constexpr Duration kRetransmissionTimeout = 10s;
 // After an outage of this node, a healthy office has answered by then.
 constexpr Duration kReconnectionTime = 1400ms;

@@ -26,9 +26,8 @@ constexpr Duration kAnswerLifetime = 30s;
 }  // namespace
 
 void PeerHealth::Start() {
-  rpc_.Serve(std::string(kHealthService), [this](NodeId peer, ByteView) {
-    const ServingState state =
-        reports_stopping_(peer) ? ServingState::kStopping : GetState(context_.self);
+  rpc_.Serve(std::string(kHealthService), [this](NodeId, ByteView) {
+    const ServingState state = GetState(context_.self);
     const bool is_starting = state == ServingState::kServing && !directory_.IsReady();
     Bytes response(kCheckSize);
     response.front() = static_cast<uint8_t>(is_starting ? ServingState::kStarting : state);

@@ -18,10 +18,6 @@ class PeerHealth {
   void Start();
   // `callback` runs after each health check of a peer.
   void SetCheckCallback(std::function<void()> callback) { check_callback_ = std::move(callback); }
-  // The health checks of a peer for which `condition` holds are answered with kStopping.
-  void SetStoppingCondition(std::function<bool(NodeId)> condition) {
-    reports_stopping_ = std::move(condition);
-  }
 
   // `peer` may be this node. Ignores a home that has not offered a service.
   void SetState(NodeId peer, ServingState state);
@@ -86,7 +82,6 @@ class PeerHealth {
   const Directory& directory_;
   Rpc& rpc_;
   std::function<void()> check_callback_ = [] {};
-  std::function<bool(NodeId)> reports_stopping_ = [](NodeId) { return false; };
   // At most one for each record.
   std::map<NodeId, Entry> entries_;
 };

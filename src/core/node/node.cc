@@ -51,10 +51,6 @@ class Node::Components final : public CircuitHandler {
     });
     streams.SetListenerWaitCondition(
         std::bind_front(&AwaitedListeners::ShouldHoldStream, &awaited_listeners));
-    streams.SetPostponementCondition(
-        std::bind_front(&AwaitedListeners::TryPostponeStream, &awaited_listeners));
-    router.GetPeerHealth().SetStoppingCondition(
-        std::bind_front(&AwaitedListeners::HasPostponedStream, &awaited_listeners));
     router.Start([this] { streams.HoldIncomingStreams(false); });
   }
 

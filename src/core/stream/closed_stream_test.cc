@@ -77,59 +77,6 @@ TEST(ClosedStreamTest, OnlyADenialDiscardsAMessageThatWasAdmitted) {
   }
 }
 
-// Release 0.2.0 keeps a message beyond its session only if it knows of the close.
-TEST(ClosedStreamTest, CloseReachesAnOlderAcceptorBeforeItsAccept) {
-  TestStreamPair pair;
-  pair.accepts_streams = false;
-  pair.client.peer_keeps_complete_streams = false;
-  SendClosedMessage(pair);
-  pair.RunFor(1s);
-  // A complete stream leaves its session once the close is known.
-  EXPECT_EQ(pair.server.multiplexer->GetStreamCount(), 0U);
-  EXPECT_EQ(pair.client.host.GetStatistics().stream_count, 0U);
-
-  AcceptBacklog(pair);
-  EXPECT_EQ(pair.GetAccepted().read, kMessageSize);
-  EXPECT_TRUE(pair.GetAccepted().has_read_end);
-}
-
-// Two expected failures. Release 0.2.0 discards the message with its session until it knows of the
-// close, and sends no refusal afterwards.
-TEST(ClosedStreamTest, OlderAcceptorBothKeepsAndRefusesAMessage) {
-  int failure_count = 0;
-  TestStreamPair pair;
-  pair.accepts_streams = false;
-  pair.client.peer_keeps_complete_streams = false;
-  pair.client.host.SetClosedFailureObserver(
-      [&](const StreamInfo&, const Error&) { ++failure_count; });
-  SendClosedMessage(pair);
-  pair.RunFor(200ms);
-  ASSERT_EQ(pair.server.applications.size(), 1U);
-  const bool is_close_known = pair.server.multiplexer->GetStreamCount() == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_close_known), "is_close_known");
-
-  pair.RunFor(1s);
-  pair.server.host.Refuse(pair.GetAccepted().handle, {ErrorCode::kConnectionRefused, "no server"});
-  pair.RunFor(1s);
-  const bool is_refusal_reported = failure_count == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refusal_reported), "is_refusal_reported");
-}
-
-TEST(ClosedStreamTest, PromptRefusalOfAnOlderAcceptorIsReported) {
-  int failure_count = 0;
-  TestStreamPair pair;
-  pair.accepts_streams = false;
-  pair.client.peer_keeps_complete_streams = false;
-  pair.client.host.SetClosedFailureObserver(
-      [&](const StreamInfo&, const Error&) { ++failure_count; });
-  SendClosedMessage(pair);
-  pair.RunFor(200ms);
-  pair.server.host.Refuse(pair.GetAccepted().handle, {ErrorCode::kConnectionRefused, "no server"});
-  pair.RunFor(1s);
-  EXPECT_EQ(failure_count, 1);
-  EXPECT_TRUE(pair.IsDrained());
-}
-
 TEST(ClosedStreamTest, StoppingOpenerLeavesItsMessagesInTheBacklog) {
   TestStreamPair pair;
   pair.accepts_streams = false;

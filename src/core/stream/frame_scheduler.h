@@ -54,11 +54,6 @@ class FrameScheduler {
   void HandleAbortAcked(uint64_t stream_id);
   void HandleAbortLost(uint64_t stream_id);
   // Returns the code of the stream's refusal, if the peer has yet to acknowledge one.
-  std::optional<ErrorCode> FindPendingRefusal(uint64_t stream_id) const {
-    const auto entry = aborts_.find(stream_id);
-    return entry != aborts_.end() && entry->second.is_refusal ? std::optional(entry->second.code)
-                                                              : std::nullopt;
-  }
   size_t GetAbortCount() const { return aborts_.size(); }
 
   size_t GetBulkStreamCount() const { return priorities_[GetIndex(Priority::kBulk)].size(); }

@@ -170,7 +170,7 @@ struct Stream {
   bool is_released : 1 = false;
   // True if the failure discarded data of the application that the peer may not have.
   bool has_lost_output : 1 = false;
-  // See StreamMultiplexer::ScheduleEarlyClose().
+  // See StreamMultiplexer::ReportEarlyCloses().
   bool reports_early_close : 1 = false;
   // True if the FIN of the sending or the receiving direction is not a clean end.
   bool sends_reset_end : 1 = false;

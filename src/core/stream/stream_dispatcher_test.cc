@@ -1,7 +1,5 @@
 #include "stream/stream_dispatcher.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "stream/test_stream_pair.h"
 
 namespace vantage {
@@ -52,26 +50,6 @@ TEST(StreamDispatcherTest, RefusedMessagesDoNotHoldThoseOfAnotherService) {
   pair.RunFor(1s);
   ASSERT_EQ(pair.server.applications.size(), 1);
   EXPECT_EQ(pair.GetAccepted().read, 100);
-}
-
-// An expected failure. Release 0.2.0 discards the message with its session until it knows of the
-// close, which the opener withholds for as long as a refusal could move the stream.
-TEST(StreamDispatcherTest, OlderAcceptorKeepsTheAnycastMessageOfAnOpenerThatDies) {
-  TestStreamPair pair;
-  pair.accepts_streams = false;
-  pair.client.peer_keeps_complete_streams = false;
-  RestartPolicy policy;
-  policy.is_restarting = false;
-  StreamDispatcher dispatcher(pair.client.host, policy);
-  TestApplication& application = pair.Open();
-  application.Send(100);
-  pair.client.host.Close(application.handle);
-  const auto is_close_known = [&] { return pair.server.multiplexer->GetStreamCount() == 0; };
-  pair.RunFor(5s);
-  ASSERT_EQ(pair.server.applications.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_close_known()), "is_close_known");
-  pair.RunFor(2s);
-  EXPECT_TRUE(is_close_known());
 }
 
 }  // namespace

@@ -98,12 +98,8 @@ void StreamHost::SetDeferralCondition(std::function<bool(NodeId)> condition) {
   table_->SetDeferralCondition(std::move(condition));
 }
 
-void StreamHost::SetListenerWaitCondition(std::function<bool(NodeId, std::string_view)> condition) {
+void StreamHost::SetListenerWaitCondition(std::function<bool(std::string_view)> condition) {
   table_->SetListenerWaitCondition(std::move(condition));
-}
-
-void StreamHost::SetPostponementCondition(std::function<bool(NodeId, std::string_view)> condition) {
-  table_->SetPostponementCondition(std::move(condition));
 }
 
 void StreamHost::SetClosedFailureObserver(ClosedFailureObserver observer) {

@@ -49,12 +49,9 @@ class StreamHost {
   void SetRequesterCheck(RequesterCheck check);
   // Before that check, a stream waits for up to 2.5 s while `condition` holds for its opener.
   void SetDeferralCondition(std::function<bool(NodeId)> condition);
-  // So does one without a listener while `condition` holds for its opener and service. If its
-  // opener can then no longer hear of a refusal, either waits for up to 10 minutes more.
-  void SetListenerWaitCondition(std::function<bool(NodeId, std::string_view)> condition);
-  // Any other stream without a listener is refused: with kPeerRestarted if `condition` returns
-  // true, and otherwise with kUnknownService.
-  void SetPostponementCondition(std::function<bool(NodeId, std::string_view)> condition);
+  // So does one without a listener while `condition` holds for its service. If its opener can then
+  // no longer hear of a refusal, either waits for up to 10 minutes more.
+  void SetListenerWaitCondition(std::function<bool(std::string_view)> condition);
   // `observer` runs when a stream fails after Close() with data that may be undelivered, which no
   // application can be told. It must not call the host.
   void SetClosedFailureObserver(ClosedFailureObserver observer);

@@ -11,11 +11,6 @@ namespace {
 
 // A reply that is written within this time also tells the opener of the accept.
 constexpr Duration kAcceptDelay = 25ms;
-// How long after the last acknowledgment a refusal is awaited from a peer that does not keep
-// complete streams. One from SERVICE.any lets the stream move, so that also outlasts the 5 s for
-// which an office tries to connect to its server.
-constexpr Duration kEarlyCloseDelay = 250ms;
-constexpr Duration kAnycastEarlyCloseDelay = 6s;
 // A lost packet that has blocked a bulk stream for this long is resent at interactive priority: a
 // starved hop may hold or drop bulk for seconds.
 constexpr Duration kMaxBulkBlockedTime = 200ms;
@@ -38,10 +33,6 @@ LargeMessageBudget::Sender MakeSender(const Stream& stream) {
   return {stream.id, stream.classifier.IsSelfPaced(), stream.is_successor};
 }
 
-bool CanCloseEarly(const Stream& stream) {
-  return stream.is_opener && !stream.reports_early_close && stream.IsWaitingOnlyForAccept();
-}
-
 }  // namespace
 
 StreamMultiplexer::StreamMultiplexer(StreamHost& host, Delegate& delegate, Role role, NodeId peer,
@@ -52,7 +43,6 @@ StreamMultiplexer::StreamMultiplexer(StreamHost& host, Delegate& delegate, Role 
       peer_(peer),
       peer_certificate_(std::move(peer_certificate)),
       scheduler_([&delegate](Priority priority) { delegate.HandlePriorityReady(priority); }),
-      early_close_timer_(table_.GetRuntime(), [this] { SendDueEarlyCloses(); }),
       accept_timer_(table_.GetRuntime(), [this] { SendDeferredAccepts(); }),
       stall_timer_(table_.GetRuntime(), [this] { ExpediteStalledStreams(); }) {}
 
@@ -159,39 +149,14 @@ void StreamMultiplexer::SendDeferredAccepts() {
   }
 }
 
-void StreamMultiplexer::ScheduleEarlyClose(const Stream& stream) {
-  if (CanCloseEarly(stream) && !delegate_.PeerKeepsCompleteStreams()) {
-    early_closes_.emplace(
-        GetNow() + (stream.is_anycast ? kAnycastEarlyCloseDelay : kEarlyCloseDelay), stream.id);
-    early_close_timer_.ArmAt(early_closes_.begin()->first);
-  }
-}
-
-void StreamMultiplexer::SendDueEarlyCloses() {
-  while (!early_closes_.empty() && early_closes_.begin()->first <= GetNow()) {
-    // The record of a peer that has just been upgraded may have arrived meanwhile.
-    Stream* stream = FindStream(early_closes_.extract(early_closes_.begin()).mapped());
-    if (stream != nullptr && !delegate_.PeerKeepsCompleteStreams()) {
-      ReportEarlyClose(*stream);
-    }
-  }
-  if (!early_closes_.empty()) {
-    early_close_timer_.ArmAt(early_closes_.begin()->first);
-  }
-}
-
 void StreamMultiplexer::ReportEarlyCloses() {
   // A stream stays attached until its new state is acknowledged.
   for (const auto& [stream_id, stream] : streams_) {
-    ReportEarlyClose(*stream);
-  }
-}
-
-void StreamMultiplexer::ReportEarlyClose(Stream& stream) {
-  if (CanCloseEarly(stream)) {
-    stream.reports_early_close = true;
-    stream.state.MarkChanged();
-    table_.Update(stream);
+    if (stream->is_opener && !stream->reports_early_close && stream->IsWaitingOnlyForAccept()) {
+      stream->reports_early_close = true;
+      stream->state.MarkChanged();
+      table_.Update(*stream);
+    }
   }
 }
 

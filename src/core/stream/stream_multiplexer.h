@@ -4,7 +4,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <list>
-#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -52,9 +51,6 @@ class StreamMultiplexer {
     // What one more bulk stream would get on the route of large messages, or Bandwidth::Unlimited()
     // if they pass no bulk there.
     virtual Bandwidth GetFairRate() const { return Bandwidth::Unlimited(); }
-    // False for release 0.2.0. Its acceptor discards an unaccepted stream with its session unless
-    // it knows of the close, and its opener forgets a closed stream once that is acknowledged.
-    virtual bool PeerKeepsCompleteStreams() const { return true; }
   };
 
   // With at least this much room, WriteFrames() writes a frame whenever HasData() is true.
@@ -83,9 +79,6 @@ class StreamMultiplexer {
   // Handles the frames of a packet from the first type byte of 0x10 or more. An error is a protocol
   // violation by the peer: close the session.
   Result<> HandleFrames(ByteView frames);
-  // Returns true, once, if the packet of those frames must not be acknowledged: the peer would
-  // forget a closed stream before the refusal arrives that lets it move or wait.
-  bool TakeAckSuppression() { return std::exchange(suppresses_ack_, false); }
   // Both may be called for one record, in either order and repeatedly.
   void HandleAcked(const SentFrames& record);
   void HandleLost(const SentFrames& record);
@@ -195,10 +188,6 @@ class StreamMultiplexer {
   // first.
   void DeferAnnouncement(const Stream& stream);
   void SendDeferredAccepts();
-  // If the peer does not keep complete streams, waits only a limited time for a refusal.
-  void ScheduleEarlyClose(const Stream& stream);
-  void SendDueEarlyCloses();
-  void ReportEarlyClose(Stream& stream);
 
   // Fits a route whose MTU has just been reduced.
   static constexpr uint64_t kMaxExpeditedSize = 900;
@@ -274,14 +263,10 @@ class StreamMultiplexer {
   IntrusiveList<UnansweredOpen, &UnansweredOpen::hook> unanswered_;
   UnverifiedStreams unverified_;
   Instant working_route_time_ = kDistantPast;
-  // Stream IDs by deadline. An ID may occur several times.
-  std::multimap<Instant, uint64_t> early_closes_;
-  Timer early_close_timer_;
 
   // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
   RangeSet used_stream_ids_;
   uint64_t internal_stream_count_ = 0;
-  bool suppresses_ack_ = false;
   std::list<DeferredAccept> deferred_accepts_;
   Timer accept_timer_;
   // Armed from the first paced packet until the streams hold no data.

@@ -20,10 +20,6 @@ constexpr uint64_t kMinReportedBacklog = 4096;
 // File transfers send requests on their bulk stream too, but need only throughput.
 constexpr std::string_view kBuiltInServicePrefix = "vantage-";
 
-bool ReportsClose(const StreamDataFrame& frame) { return frame.end == StreamEnd::kCleanAndClosed; }
-bool ReportsClose(const StreamStateFrame& frame) { return frame.is_closed; }
-bool ReportsClose(const StreamDatagramFrame& /*frame*/) { return false; }
-
 }  // namespace
 
 template <typename Frame>
@@ -33,11 +29,6 @@ Result<> StreamMultiplexer::HandleFrame(const Frame& frame) {
     return tl::unexpected(stream.error());
   }
   if (*stream == nullptr) {
-    const std::optional<ErrorCode> refusal =
-        ReportsClose(frame) ? scheduler_.FindPendingRefusal(frame.header.stream_id) : std::nullopt;
-    // The peer takes such a packet for lost, and its probes would add to an overload.
-    suppresses_ack_ |=
-        refusal && refusal != ErrorCode::kOverloaded && !delegate_.PeerKeepsCompleteStreams();
     return {};
   }
   RecordActivity(**stream);
@@ -116,9 +107,8 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
 
 Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   internal_stream_count_ += IsInternalService(header.service) ? 1 : 0;
-  const Result<Stream*> created = table_.CheckListener(peer_, header.service).and_then([&] {
-    return CreateStream(header.service);
-  });
+  const Result<Stream*> created =
+      table_.CheckListener(header.service).and_then([&] { return CreateStream(header.service); });
   if (!created) {
     // The ID is already recorded as used, so a second copy of the open creates nothing.
     scheduler_.QueueAbort(header.stream_id, /*is_refusal=*/true, created.error());

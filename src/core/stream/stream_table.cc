@@ -56,17 +56,10 @@ Result<StreamListener*> StreamTable::FindListener(std::string_view service) cons
   return entry->second;
 }
 
-Result<> StreamTable::CheckListener(NodeId peer, std::string_view service) const {
+Result<> StreamTable::CheckListener(std::string_view service) const {
   const Result<StreamListener*> listener = FindListener(service);
-  if (!listener && !IsInternalService(service)) {
-    if (is_stopping_ || (awaits_listener_ && awaits_listener_(peer, service))) {
-      return {};
-    }
-    if (postpones_stream_ && postpones_stream_(peer, service)) {
-      return MakeError(ErrorCode::kPeerRestarted,
-                       "the node has just started, and service \"{}\" has no listener yet",
-                       service);
-    }
+  if (!listener && !IsInternalService(service) && (is_stopping_ || IsAwaitingListener(service))) {
+    return {};
   }
   return listener.map([](StreamListener*) {});
 }
@@ -154,7 +147,6 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
     if (stream.IsFinished()) {
       stream.multiplexer->Detach(stream);
     } else {
-      stream.multiplexer->ScheduleEarlyClose(stream);
       stream.multiplexer->scheduler_.Schedule(stream, runtime_.GetNow());
     }
   }
@@ -358,8 +350,7 @@ void StreamTable::DispatchIncoming(const IncomingStream& incoming) {
 
 bool StreamTable::ShouldDefer(const IncomingStream& incoming) const {
   return (defers_requester_ && defers_requester_(incoming.peer)) ||
-         (awaits_listener_ && !listeners_.contains(incoming.service) &&
-          awaits_listener_(incoming.peer, incoming.service));
+         (!listeners_.contains(incoming.service) && IsAwaitingListener(incoming.service));
 }
 
 void StreamTable::DispatchDeferred() {

@@ -41,14 +41,11 @@ class StreamTable {
   void RemoveListener(std::string_view service);
   void HoldIncoming(bool is_holding);
   void StopServing() { is_stopping_ = true; }
-  void SetListenerWaitCondition(std::function<bool(NodeId, std::string_view)> condition) {
+  void SetListenerWaitCondition(std::function<bool(std::string_view)> condition) {
     awaits_listener_ = std::move(condition);
   }
-  void SetPostponementCondition(std::function<bool(NodeId, std::string_view)> condition) {
-    postpones_stream_ = std::move(condition);
-  }
-  // Fails if a new stream of `peer` must be refused because `service` has no listener.
-  Result<> CheckListener(NodeId peer, std::string_view service) const;
+  // Fails if a new stream must be refused because `service` has no listener.
+  Result<> CheckListener(std::string_view service) const;
   void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
   void SetDeferralCondition(std::function<bool(NodeId)> condition) {
     defers_requester_ = std::move(condition);
@@ -121,6 +118,9 @@ class StreamTable {
   void DispatchIncoming(const IncomingStream& incoming);
   // Until `retention_deadline`, only a denial or a stop discards the only copy of a stream.
   void DeliverIncoming(Stream& stream, const IncomingStream& incoming, Instant retention_deadline);
+  bool IsAwaitingListener(std::string_view service) const {
+    return awaits_listener_ && awaits_listener_(service);
+  }
   bool ShouldDefer(const IncomingStream& incoming) const;
   void DispatchDeferred();
   void DispatchRetained();
@@ -148,8 +148,7 @@ class StreamTable {
   std::deque<std::pair<Instant, IncomingStream>> deferred_;
   bool is_deferral_check_due_ = false;
   Timer deferral_timer_{runtime_, [this] { is_deferral_check_due_ = true; }};
-  std::function<bool(NodeId, std::string_view)> awaits_listener_;
-  std::function<bool(NodeId, std::string_view)> postpones_stream_;
+  std::function<bool(std::string_view)> awaits_listener_;
   // The only copies that could not be delivered yet, each with its deadline.
   std::deque<std::pair<Instant, IncomingStream>> retained_;
   bool is_retention_check_due_ = false;

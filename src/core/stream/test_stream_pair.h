@@ -167,7 +167,6 @@ struct TestEndpoint final : StreamMultiplexer::Delegate {
   // Packets are pulled only after this notification, so a missing one stalls the test.
   void HandlePriorityReady(Priority priority) override { is_ready[GetIndex(priority)] = true; }
   Result<> AdmitStream() override { return admission; }
-  bool PeerKeepsCompleteStreams() const override { return peer_keeps_complete_streams; }
 
   TestApplication& AddApplication(StreamHandle handle) {
     applications.push_back(std::make_unique<TestApplication>(host));
@@ -176,7 +175,6 @@ struct TestEndpoint final : StreamMultiplexer::Delegate {
   }
 
   Result<> admission;
-  bool peer_keeps_complete_streams = true;
   StreamHost host;
   std::array<bool, kPriorityCount> is_ready{};
   std::shared_ptr<StreamMultiplexer> multiplexer;

@@ -18,9 +18,6 @@ class AckScheduler {
   Instant AddPacket(Instant now, const CircuitHeader& header, uint64_t number,
                     const PacketFrames& frames, const IncomingPayload& payload, Duration rtt,
                     const BatchGrid& grid = {});
-  void SuppressAck(Priority priority, uint64_t number) {
-    received_[GetIndex(priority)].SuppressAck(number);
-  }
   // WriteAcks() would acknowledge bulk and nothing else.
   bool HasOnlyBulk() const;
   // When WriteAcks() is due, or kDistantFuture.

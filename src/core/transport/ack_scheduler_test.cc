@@ -54,15 +54,5 @@ TEST_F(AckSchedulerTest, RepairPacketAfterALostTailDrawsAnAck) {
   EXPECT_EQ(scheduler.GetDeadline(), kNow + 1ms);
 }
 
-TEST_F(AckSchedulerTest, SuppressedPacketIsNeitherAcknowledgedNorFresh) {
-  ReceivePackets({0, 1});
-  scheduler.SuppressAck(Priority::kInteractive, 1);
-  ReceivePackets({2});
-  ReceivedPackets received = scheduler.GetReceived(Priority::kInteractive);
-  EXPECT_FALSE(received.IsFresh(1));
-  EXPECT_TRUE(std::ranges::equal(received.TakeAck(kNow, Priority::kInteractive).ranges,
-                                 std::array{Range{2, 3}, Range{0, 1}}));
-}
-
 }  // namespace
 }  // namespace vantage

@@ -136,9 +136,6 @@ bool Circuit::HandlePlaintext(uint64_t number, ByteView plaintext, const Circuit
     HandleProbe(*frames.probe, header);
   }
   owner_.HandleFrames(*this, priority, frames);
-  if (!frames.stream_frames.empty() && owner_.GetStreams().TakeAckSuppression()) {
-    acks_.SuppressAck(priority, number);
-  }
   const ReceivedPackets& received = acks_.GetReceived(priority);
   for (const auto& packet :
        redundancy_.RecoverPackets(priority, number, plaintext, frames.repair, received)) {

@@ -31,12 +31,6 @@ void ReceivedPackets::AddPacket(uint64_t number, Instant receive_time, bool is_a
   unacknowledged_count_ += is_ack_eliciting ? 1 : 0;
 }
 
-void ReceivedPackets::SuppressAck(uint64_t number) {
-  ranges_.Erase(number, number + 1);
-  new_ranges_.Erase(number, number + 1);
-  unacknowledged_count_ -= std::min<size_t>(unacknowledged_count_, 1);
-}
-
 AckFrame ReceivedPackets::TakeAck(Instant now, Priority priority) {
   const uint64_t lowest = std::ranges::min(lowest_new_numbers_);
   while (ranges_.GetRangeCount() > 1 && ranges_.GetLowest().end <= lowest) {

@@ -20,8 +20,6 @@ class ReceivedPackets {
   bool HasAll(uint64_t first_number, size_t count) const;
   // `number` must be fresh. `queue_delay` is the encoded value that an acknowledgment echoes.
   void AddPacket(uint64_t number, Instant receive_time, bool is_ack_eliciting, uint8_t queue_delay);
-  // Excludes the ack-eliciting packet that was just added from all acknowledgments.
-  void SuppressAck(uint64_t number);
 
   // Ack-eliciting packets since the last TakeAck().
   size_t GetUnacknowledgedCount() const { return unacknowledged_count_; }

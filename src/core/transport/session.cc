@@ -208,12 +208,6 @@ Bandwidth Session::GetFairRate() const {
   return interactive_ != nullptr ? interactive_->GetFairRate() : Bandwidth::Unlimited();
 }
 
-bool Session::PeerKeepsCompleteStreams() const {
-  const MemberRecordPtr record = context_.members.FindRecord(GetPeerId());
-  // No other release of this protocol version discards them.
-  return !record || record->software_version != "0.2.0";
-}
-
 void Session::HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) {
   if (interactive_ != nullptr && context_.link_context.tuning.reply_reservation) {
     context_.links.ReserveDownlink(interactive_->GetNextHop(), prediction.size, prediction.delay);

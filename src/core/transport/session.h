@@ -116,7 +116,6 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Refuses new streams while the node drains or interactive demand exceeds a link.
   Result<> AdmitStream() override;
   Bandwidth GetFairRate() const override;
-  bool PeerKeepsCompleteStreams() const override;
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.

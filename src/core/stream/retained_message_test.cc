@@ -1,7 +1,6 @@
-// An opener of release 0.2.0 reports its close with its data, and forgets the stream once that is
-// acknowledged.
+// A stopping opener reports its close before the accept and then forgets the stream, so the
+// acceptor has the only copy of the message.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "stream/test_stream_pair.h"
@@ -11,10 +10,9 @@ namespace {
 
 constexpr size_t kMessageSize = 100;
 
-class OlderOpenerTest : public testing::Test {
+class RetainedMessageTest : public testing::Test {
  protected:
   void SetUp() override {
-    pair_.server.peer_keeps_complete_streams = false;
     server_.SetClosedFailureObserver([this](const StreamInfo&, const Error&) { ++failure_count_; });
     server_.SetRequesterCheck([this](const Certificate&) { return access_; });
     server_.SetDeferralCondition([this](NodeId) { return !access_; });
@@ -46,23 +44,13 @@ class OlderOpenerTest : public testing::Test {
   StreamHost& server_ = pair_.server.host;
 };
 
-TEST_F(OlderOpenerTest, RefusedMessageAndItsRetransmissionAreNotAcknowledged) {
-  pair_.server.admission = tl::unexpected(Error{ErrorCode::kPeerRestarted});
-  for (int index = 0; index < 2; ++index) {
-    ReceiveClosedMessage();
-    EXPECT_TRUE(pair_.server.multiplexer->TakeAckSuppression());
-  }
-  EXPECT_FALSE(pair_.server.multiplexer->TakeAckSuppression());
-}
-
-TEST_F(OlderOpenerTest, AdmittedMessageIsAcknowledged) {
+TEST_F(RetainedMessageTest, RepeatedMessageIsDeliveredOnce) {
   ReceiveClosedMessage();
   ReceiveClosedMessage();
-  EXPECT_FALSE(pair_.server.multiplexer->TakeAckSuppression());
   EXPECT_TRUE(IsDelivered());
 }
 
-TEST_F(OlderOpenerTest, MessageOutlastsAnExpiredLease) {
+TEST_F(RetainedMessageTest, MessageOutlastsAnExpiredLease) {
   ExpireLease();
   ReceiveClosedMessage();
   pair_.RunFor(1min);
@@ -72,7 +60,7 @@ TEST_F(OlderOpenerTest, MessageOutlastsAnExpiredLease) {
   EXPECT_EQ(failure_count_, 0);
 }
 
-TEST_F(OlderOpenerTest, DenialDiscardsARetainedMessage) {
+TEST_F(RetainedMessageTest, DenialDiscardsARetainedMessage) {
   ExpireLease();
   ReceiveClosedMessage();
   pair_.RunFor(5s);
@@ -81,7 +69,7 @@ TEST_F(OlderOpenerTest, DenialDiscardsARetainedMessage) {
   EXPECT_EQ(server_.GetStatistics().stream_count, 0U);
 }
 
-TEST_F(OlderOpenerTest, OpenStreamWaitsOnlyBrieflyForTheLease) {
+TEST_F(RetainedMessageTest, OpenStreamWaitsOnlyBrieflyForTheLease) {
   ExpireLease();
   const TestApplication& refused = pair_.Open();
   pair_.RunFor(1s);
@@ -93,15 +81,15 @@ TEST_F(OlderOpenerTest, OpenStreamWaitsOnlyBrieflyForTheLease) {
   EXPECT_TRUE(accepted.is_accepted);
 }
 
-TEST_F(OlderOpenerTest, MessageWaitsForALateListener) {
-  server_.SetListenerWaitCondition([](NodeId, std::string_view) { return true; });
+TEST_F(RetainedMessageTest, MessageWaitsForALateListener) {
+  server_.SetListenerWaitCondition([](std::string_view) { return true; });
   ReceiveClosedMessage("late");
   pair_.RunFor(5s);
   ASSERT_TRUE(server_.Listen("late", pair_));
   EXPECT_TRUE(IsDelivered());
 }
 
-TEST_F(OlderOpenerTest, EndOfRetentionIsReported) {
+TEST_F(RetainedMessageTest, EndOfRetentionIsReported) {
   ExpireLease();
   ReceiveClosedMessage();
   pair_.RunFor(11min);
@@ -109,7 +97,7 @@ TEST_F(OlderOpenerTest, EndOfRetentionIsReported) {
   EXPECT_EQ(server_.GetStatistics().stream_count, 0U);
 }
 
-TEST_F(OlderOpenerTest, StopReportsAHeldMessage) {
+TEST_F(RetainedMessageTest, StopReportsAHeldMessage) {
   server_.HoldIncomingStreams(true);
   ReceiveClosedMessage();
   pair_.RunFor(1s);
@@ -117,28 +105,13 @@ TEST_F(OlderOpenerTest, StopReportsAHeldMessage) {
   EXPECT_EQ(failure_count_, 1);
 }
 
-// An expected failure: the message is acknowledged, so only the server's log shows its loss.
-TEST_F(OlderOpenerTest, BacklogOfAStoppingServerReturnsToItsOpener) {
+TEST_F(RetainedMessageTest, StopReportsAMessageInTheBacklog) {
   pair_.accepts_streams = false;
   ReceiveClosedMessage();
   pair_.RunFor(1s);
   server_.StopServing();
   server_.Refuse(pair_.GetAccepted().handle, {ErrorCode::kConnectionRefused});
   EXPECT_EQ(failure_count_, 1);
-  const bool is_returned = pair_.server.multiplexer->GetAbortCount() == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_returned), "is_returned");
-}
-
-// An expected failure. A crash before the read loses the message, and leaves no log at either end.
-TEST_F(OlderOpenerTest, MessageInFlightAtACrashIsDeliveredOrReported) {
-  pair_.accepts_streams = false;
-  ReceiveClosedMessage();
-  // The server crashes after its acknowledgment, while the listener's accept is on its way.
-  pair_.RunFor(30ms);
-  ASSERT_EQ(server_.GetStatistics().stream_count, 1U);
-  const bool is_lost_silently = !pair_.server.multiplexer->TakeAckSuppression() &&
-                                pair_.GetAccepted().read == 0 && failure_count_ == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost_silently), "is_lost_silently");
 }
 
 }  // namespace
