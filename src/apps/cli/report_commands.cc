@@ -29,14 +29,9 @@ std::string FormatLoss(const json::value& hop) {
 std::string FormatAccess(const json::value& access, const std::string& direction,
                          std::string_view rate_key) {
   const json::value& capacity = access.at(direction + "_capacity_mbit");
-  const double peak = GetNumber(access, direction + "_peak_mbit");
-  std::string description = "not measured yet";
-  if (!capacity.is_null()) {
-    description = fmt::format("{:.1f} Mbit/s", capacity.to_number<double>());
-  } else if (peak > 0) {
-    description = fmt::format("at least {:.1f} Mbit/s", peak);
-  }
-  return fmt::format("{:.1f} Mbit/s in use, capacity {}", GetNumber(access, rate_key), description);
+  return fmt::format(
+      "{:.1f} Mbit/s in use, capacity {}", GetNumber(access, rate_key),
+      capacity.is_null() ? "unknown" : fmt::format("{:.1f} Mbit/s", capacity.to_number<double>()));
 }
 
 void PrintLinks(const json::array& links) {
@@ -97,7 +92,7 @@ void PrintStatus(const json::value& status) {
              FormatByteCount(GetNumber(status, "relayed_bytes_this_month")));
   const json::array& findings = status.at("diagnosis").as_array();
   if (findings.empty()) {
-    fmt::print("Limit:     none in the network; the applications set the rate\n");
+    fmt::print("Limit:     unknown; no hop that this node measures is full\n");
   }
   for (const json::value& finding : findings) {
     fmt::print("Limit:     {}\n", GetText(finding, "detail"));

@@ -73,9 +73,10 @@ class Diagnosis {
       AddFinding("stalled", "no route to {} works", get_name_(session.peer));
     }
     for (const CircuitMetrics& circuit : session.circuits) {
-      // Only the opener knows which circuits are meant for its uploads.
+      // Only the opener knows which circuits are meant for bulk.
       if (session.is_opener ? session.roles.CarriesBulk(circuit.number)
-                            : session.stream_count > 0 && circuit.bulk_bytes_received > 0) {
+                            : session.stream_count > 0 &&
+                                  circuit.bulk_bytes_received + circuit.bulk_bytes_delivered > 0) {
         ExamineBulkRoute(session, circuit);
       }
     }
@@ -100,7 +101,10 @@ class Diagnosis {
       return;
     }
     const auto narrowest = std::ranges::min_element(hops, {}, &HopMetrics::allowed_rate);
-    if (rate < narrowest->allowed_rate * kSaturatedShare) {
+    // `rate` includes the neighbour's other circuits, so it alone does not show that the hop is
+    // full.
+    if (const Bandwidth full_rate = narrowest->allowed_rate * kSaturatedShare;
+        rate < full_rate || narrowest->available_rate >= full_rate) {
       return;
     }
     // Counted from this node, whichever way the data travels.
@@ -156,12 +160,10 @@ class Diagnosis {
   }
 
   void ExamineStream(const StreamInfo& stream) {
-    const bool has_unsent_data = stream.written_bytes != stream.acknowledged_bytes;
     if (stream.is_flow_blocked) {
       AddFinding("application", "the application on {} reads a stream of service {} slowly",
                  get_name_(stream.peer), stream.service);
-    } else if (!has_unsent_data &&
-               stream.buffer_bytes >= std::max(kMinBacklogSize, stream.receive_window * 3 / 4)) {
+    } else if (stream.unread_bytes >= std::max(kMinBacklogSize, stream.receive_window * 3 / 4)) {
       AddFinding("application", "the local application reads a stream of service {} from {} slowly",
                  stream.service, get_name_(stream.peer));
     }

@@ -53,7 +53,7 @@ struct LinkMetrics {
 struct AccessMetrics {
   std::optional<Bandwidth> uplink_capacity;
   std::optional<Bandwidth> downlink_capacity;
-  // Highest rates that packet trains have shown: lower bounds on the raw link rates, or zero.
+  // Highest rates that packet trains have shown, or zero. Batching on the path can inflate them.
   Bandwidth uplink_bottleneck_bandwidth;
   Bandwidth downlink_bottleneck_bandwidth;
   Bandwidth send_rate;

@@ -77,10 +77,11 @@ StreamInfo Stream::GetInfo() const {
           .is_opener = is_opener,
           .is_accepted = is_accepted,
           .is_bulk = classifier.GetPriority() == Priority::kBulk,
-          .is_flow_blocked = send.IsFlowBlocked(),
+          .is_flow_blocked = send.IsFlowBlocked() && send.GetAckedOffset() == send.GetSentOffset(),
           .written_bytes = send.GetWrittenOffset(),
           .acknowledged_bytes = send.GetAckedOffset(),
           .read_bytes = receive.GetConsumedOffset(),
+          .unread_bytes = receive.GetUnreadBytes(),
           .receive_window = receive.GetWindow(),
           .buffer_bytes = GetAllocatedBytes()};
 }

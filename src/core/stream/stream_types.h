@@ -95,12 +95,15 @@ struct StreamInfo {
   bool is_accepted = false;
   // The current class of the sending direction.
   bool is_bulk = false;
-  // True if data waits because the peer's application does not read.
+  // True if data waits because the peer's application does not read: the peer has received
+  // everything that its credit allows, so no lost packet holds it back.
   bool is_flow_blocked = false;
   uint64_t written_bytes = 0;
   // Received by the peer's transport, which does not mean saved.
   uint64_t acknowledged_bytes = 0;
   uint64_t read_bytes = 0;
+  // Ready for the application, unlike the buffered bytes behind a lost packet.
+  uint64_t unread_bytes = 0;
   uint64_t receive_window = 0;
   uint64_t buffer_bytes = 0;
 };
