@@ -62,6 +62,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 
 ## Membership, transfers and operation
 
+- [True diagnoses, or "unknown"](status_diagnosis.md)
 - [One set of offices and one quorum rule](office_quorum.md)
 - [Membership that fails closed](fail_closed_membership.md)
 - [Identity, revocation and setup keys](identity.md)

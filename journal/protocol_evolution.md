@@ -40,3 +40,19 @@ transit, with nine kinds of addition. An unassigned frame type is its planted fa
 The new message sizes shifted packet timing, and two tests that sat at their limits failed by under 1%.
 For `rate_drop`, the slowest request on 12 fresh seeds took 766-882 ms before and 735-867 ms after,
 against a limit of 860 ms, so the test's result depended on its seed in both versions.
+
+## Protocol 3
+
+0.2.0 and 0.2.1 shared version 2, and differed in when an opener reports a close. The difference was negotiated
+by comparing the record's `software_version` with a text, and a missing record counted as new. That took timed
+early closes, withheld acknowledgments, postponed streams and a placeholder service, and still lost closed
+messages in two documented ways. Transfers and membership change incompatibly in 0.3.0 anyway, so version 3
+refuses both releases and all of that is deleted.
+
+Feature bits in the handshake were considered. They would cost bytes in every packet of a first flight, and the
+opener could not use them before the response. The record already has them, and an opener holds the record
+before its first packet, so they stay there. No code compares `software_version`.
+
+The removal of the placeholder service was expected to break the retry of current openers after a restart,
+which it also prompted. It did not: `awaited_listeners_test.cc` covers a replicated service, an unlisted one and
+a restart of all offices with current openers.
