@@ -38,7 +38,7 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     }
   });
   FastRandom random(scenario.seed, 6ULL << 56);
-  std::optional<Certificate> first_office;
+  OfficeOrigin next_origin{.is_first_office = true};
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     const NodeSpec& spec = scenario.nodes[node];
     Identity identity =
@@ -51,12 +51,11 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     ids_.push_back(GetNodeId(identity.certificate.name));
     if (spec.is_office) {
       offices_.push_back(node);
-      first_office = first_office.value_or(identity.certificate);
     }
-    const OfficeOrigin origin{
-        .is_first_office = offices_.size() == 1,
-        .office = ids_.back(),
-        .certificates = first_office ? std::vector{*first_office} : std::vector<Certificate>()};
+    const OfficeOrigin origin = std::exchange(
+        next_origin, spec.is_office && next_origin.is_first_office
+                         ? OfficeOrigin{.certificates = {identity.certificate}}
+                         : next_origin);
     const Duration spread = spec.is_office ? std::min(options_.start_spread, kDefaultStartSpread)
                                            : options_.start_spread;
     const Duration start_time = now_ + Scale(spread, random.DrawFraction());

@@ -84,7 +84,7 @@ Result<IssuedOffice> IssueOffice(const CaOptions& options, IssueOptions issue_op
         FileStateStore state_store(options.state_directory,
                                    FileStateStore::CopyDetection::kDisabled);
         return InitializeOfficeState(
-                   state_store, {office.is_first, office.identity.certificate.GetId(), office.ca_contents.revocations,
+                   state_store, {office.is_first, office.ca_contents.revocations,
                                  office.ca_contents.certificates, office.offline_revocations})
             .map([&] { return office; });
       });

@@ -29,7 +29,8 @@ Result<> CheckConfig(const std::string& path, bool is_json) {
 Result<boost::json::value> CheckReloadedFile(const Config& config, boost::json::value reply) {
   const std::string_view daemon_path = GetText(reply, "file");
   std::error_code error;
-  if (config.settings_digest.empty() || GetText(reply, "settings_digest") == config.settings_digest ||
+  if (config.settings_digest.empty() ||
+      GetText(reply, "settings_digest") == config.settings_digest ||
       std::filesystem::equivalent(config.file_path, daemon_path, error)) {
     return reply;
   }

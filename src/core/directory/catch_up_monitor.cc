@@ -21,9 +21,10 @@ using Stage = OfficeState::Stage;
 
 }  // namespace
 
-CatchUpMonitor::CatchUpMonitor(const ControlContext& context, Replica& replica,
+CatchUpMonitor::CatchUpMonitor(const ControlContext& context, const VerifyingKey& own_key, Replica& replica,
                                StateStore& state_store, std::function<void()> ready_callback)
     : context_(context),
+      own_key_(own_key),
       replica_(replica),
       state_store_(state_store),
       ready_callback_(std::move(ready_callback)),
@@ -132,6 +133,7 @@ void CatchUpMonitor::HandleComparison(NodeId peer, const ReplicaHealth& peer_hea
   if (is_ready_) {
     return;
   }
+  has_met_ready_home_ |= !is_office && peer_health.is_ready;
   if (is_office) {
     compared_offices_[peer] = peer_health;
   } else if (peer_health.is_ready && ready_homes_.size() < kMaxReadyHomeCount &&
@@ -163,12 +165,14 @@ void CatchUpMonitor::RenewLease(NodeId office, const ReplicaHealth& health,
 void CatchUpMonitor::ForceReady() {
   lease_.Override();
   if (context_.is_office) {
+    MemberLog& log = replica_.GetLog();
     // Without a log, this office cannot tell which of the CA's other offices have run.
-    std::vector<Certificate> founders;
-    for (const auto& [id, office] : replica_.ListMeshOffices(/*includes_unused=*/true)) {
-      founders.push_back(office);
+    if (log.GetVoters().empty()) {
+      for (const auto& [id, office] : replica_.ListMeshOffices(/*includes_unused=*/true)) {
+        std::ignore = log.Record(CertificateFact{office});
+      }
     }
-    replica_.GetLog().ForceCurrent(founders);
+    log.ForceCurrent();
   }
   if (!is_ready_) {
     BecomeReady(/*has_source=*/false);
@@ -203,16 +207,32 @@ bool CatchUpMonitor::HasWitnesses() const {
          (!voters.empty() && intact_count >= required_count);
 }
 
-// The CA has revoked every office that it issued earlier, or those have expired for good. Unless it
-// is known to have issued no other since, each seed must have answered too.
+// True if each office that the CA issued before this one is known, and satisfies `predicate`.
+bool CatchUpMonitor::CheckPredecessors(
+    const std::function<bool(const Certificate&)>& predicate) const {
+  return std::ranges::all_of(office_state_.predecessors, [&](NodeId office) {
+    std::vector<Certificate> certificates =
+        replica_.GetLog().GetRegistry().ListCertificates(office);
+    std::erase_if(certificates, [this](const Certificate& certificate) {
+      return certificate.key == own_key_;
+    });
+    return !certificates.empty() && std::ranges::all_of(certificates, predicate);
+  });
+}
+
+// Unless the CA directory is known to be complete, a silent seed may be an office that it lacks, and
+// so may the one that made a home ready.
 bool CatchUpMonitor::MayStartAlone() const {
   if (!IsNew() || !is_collection_complete_ || !HasIntactRevocations() ||
-      (office_state_.stage != Stage::kFirst && has_silent_seed_)) {
+      (office_state_.stage != Stage::kFirst &&
+       (has_silent_seed_ || (has_met_ready_home_ && office_state_.predecessors.empty())))) {
     return false;
   }
-  const OfficeSet offices = replica_.ListMeshOffices(/*includes_unused=*/true);
-  return std::ranges::none_of(office_state_.predecessors,
-                              [&](NodeId office) { return offices.contains(office); }) &&
+  const auto is_gone = [this](const Certificate& office) {
+    return !Voter::FromCertificate(office).IsValid(context_.members.GetRevocations(),
+                                                   context_.runtime.GetWallTime());
+  };
+  return CheckPredecessors(is_gone) &&
          std::ranges::all_of(compared_offices_,
                              [](const auto& office) { return office.second.is_new; });
 }
@@ -221,15 +241,31 @@ bool CatchUpMonitor::MayStartAlone() const {
 // unknown. The log is then left to ForceReady().
 void CatchUpMonitor::FoundMesh() {
   lease_.SetVoters({context_.self});
-  MemberLog& log = replica_.GetLog();
-  if (std::ranges::all_of(log.GetRegistry().ListOffices(/*includes_unused=*/true),
-                          [this](const Certificate& office) {
-                            return !office_state_.predecessors.contains(office.GetId()) ||
-                                   context_.members.GetRevocations().IsRevoked(office);
-                          })) {
-    log.Found();
+  if (CheckPredecessors([this](const Certificate& office) {
+        return context_.members.GetRevocations().IsRevoked(office);
+      })) {
+    replica_.GetLog().Found();
   }
   BecomeReady(/*has_source=*/false);
+}
+
+// An office that is gone may have been the only one to store the revocation of another. No witness
+// can then show that this revocation is unpublished, because it may have caught up from that other.
+bool CatchUpMonitor::MayLackOfflineRevocation() const {
+  if (!IsNew()) {
+    return false;
+  }
+  size_t unresolved_count = 0;
+  size_t revoked_count = 0;
+  for (const Certificate& office :
+       replica_.GetLog().GetRegistry().ListOffices(/*includes_unused=*/true)) {
+    if (context_.members.GetRevocations().IsRevoked(office)) {
+      ++revoked_count;
+    } else if (MayBeRevokedOffline(office.GetId())) {
+      ++unresolved_count;
+    }
+  }
+  return unresolved_count > 0 && unresolved_count + revoked_count > 1;
 }
 
 // A voter whose certificate has expired can hold no link, whether or not it is renewable.
@@ -255,7 +291,11 @@ void CatchUpMonitor::UpdateState() {
     UpdateVoters();
   }
   if (!is_ready_ && HasWitnesses()) {
-    BecomeReady(/*has_source=*/true);
+    if (MayLackOfflineRevocation()) {
+      has_stale_witness_ = true;
+    } else {
+      BecomeReady(/*has_source=*/!has_stale_witness_);
+    }
   } else if (MayStartAlone()) {
     FoundMesh();
   }
@@ -288,13 +328,13 @@ void CatchUpMonitor::SaveOfficeState() {
   // The state must not claim more than the saved revocations support.
   const SaveReceipt revocation_receipt = replica_.SaveRevocations().value_or(nullptr);
   const bool are_revocations_saved = revocation_receipt && *revocation_receipt;
-  if (office_state_.stage != Stage::kEstablished && !are_revocations_saved) {
-    if (revocation_receipt) {
-      update_timer_.ArmNoLaterThan(context_.GetNow() + kSaveCheckInterval);
-    }
+  const bool is_established = office_state_.stage == Stage::kEstablished || are_revocations_saved;
+  if (!is_established && revocation_receipt) {
+    update_timer_.ArmNoLaterThan(context_.GetNow() + kSaveCheckInterval);
     return;
   }
-  OfficeState state{.stage = Stage::kEstablished, .voters = lease_.GetVoters()};
+  OfficeState state{.stage = is_established ? Stage::kEstablished : Stage::kLost,
+                    .voters = lease_.GetVoters()};
   if (const Duration age = lease_.GetAge(); age >= OfficeLease::kAlarmAge) {
     state.lease_start_time =
         context_.runtime.GetWallTime() - std::chrono::floor<std::chrono::seconds>(age);

@@ -32,7 +32,7 @@ class CatchUpMonitor {
   static constexpr Duration kStartupTime = 2800ms;
 
   // `ready_callback` runs once, when IsReady() becomes true.
-  CatchUpMonitor(const ControlContext& context, Replica& replica, StateStore& state_store,
+  CatchUpMonitor(const ControlContext& context, const VerifyingKey& own_key, Replica& replica, StateStore& state_store,
                  std::function<void()> ready_callback);
   // Records a save of the revocations that has completed since the last check.
   ~CatchUpMonitor();
@@ -72,7 +72,9 @@ class CatchUpMonitor {
   bool HasIntactRevocations() const;
   bool IsIntact() const;
   bool HasWitnesses() const;
+  bool CheckPredecessors(const std::function<bool(const Certificate&)>& predicate) const;
   bool MayStartAlone() const;
+  bool MayLackOfflineRevocation() const;
   void FoundMesh();
   void UpdateVoters();
   void RenewLease(NodeId office, const ReplicaHealth& health, std::optional<Instant> attested_time);
@@ -83,6 +85,7 @@ class CatchUpMonitor {
   void FinishStartup();
 
   const ControlContext& context_;
+  VerifyingKey own_key_;
   Replica& replica_;
   StateStore& state_store_;
   OfficeLease lease_{context_};
@@ -95,6 +98,9 @@ class CatchUpMonitor {
   // The latest report of each peer with which the revocations were compared before readiness.
   std::map<NodeId, ReplicaHealth> compared_offices_;
   std::set<NodeId> ready_homes_;
+  bool has_met_ready_home_ = false;
+  // A witness has lacked an offline revocation that may have been published.
+  bool has_stale_witness_ = false;
   bool has_silent_seed_ = true;
   bool is_collection_complete_ = false;
   bool is_ready_ = false;

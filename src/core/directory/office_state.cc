@@ -28,9 +28,9 @@ OfficeState ReadReleasedState(ByteReader& reader, NodeId office) {
   if (peers == Peers::kNotIssued) {
     return {.stage = marker == kCopyMarker ? Stage::kIssued : Stage::kFirst};
   }
-  // The predecessors are unknown, so the office itself stands for them.
+  // The predecessors are unknown. This one has no certificate that could be found to be revoked.
   if (peers == Peers::kIssued) {
-    return {.stage = Stage::kIssued, .predecessors = {office}};
+    return {.stage = Stage::kIssued, .predecessors = {NodeId()}};
   }
   return {.stage = Stage::kEstablished,
           .voters = peers == Peers::kAbsent ? std::set{office} : std::set<NodeId>()};
@@ -93,7 +93,7 @@ Result<> InitializeOfficeState(StateStore& state_store, const OfficeOrigin& orig
   std::vector<Fact> facts;
   for (const Certificate& certificate : origin.certificates) {
     facts.emplace_back(CertificateFact{certificate, /*is_unused=*/true});
-    if (certificate.role == Role::kOffice && certificate.GetId() != origin.office) {
+    if (certificate.role == Role::kOffice) {
       state.predecessors.insert(certificate.GetId());
     }
   }

@@ -28,7 +28,7 @@ struct OfficeState {
   };
 
   Stage stage = Stage::kLost;
-  // Until the office has been ready: the other offices that its CA had issued before it.
+  // Until the office has been ready: the offices that its CA had issued before it.
   std::set<NodeId> predecessors;
   // As the log last named them.
   std::set<NodeId> voters;
@@ -46,7 +46,6 @@ struct OfficeState {
 struct OfficeOrigin {
   // The CA directory is no copy, and held no other valid office.
   bool is_first_office = false;
-  NodeId office{};
   std::vector<Revocation> revocations;
   std::vector<Certificate> certificates;
   std::vector<Revocation> offline_revocations;
