@@ -41,15 +41,13 @@ class CatchUpMesh {
   Duration max_isolation = kDefaultMaxIsolation;
   Scenario scenario;
   std::map<std::string, Identity> identities;
-  Simulator simulator{scenario,
-                      {.configure =
-                           [this](NodeIndex, NodeConfig& config) {
-                             config.max_isolation = max_isolation;
-                           },
-                       .adjust_identity =
-                           [this](NodeIndex, Identity& identity) {
-                             identities.emplace(identity.certificate.name, identity);
-                           }}};
+  Simulator simulator{
+      scenario,
+      {.configure = [this](NodeIndex, NodeConfig& config) { config.max_isolation = max_isolation; },
+       .adjust_identity =
+           [this](NodeIndex, Identity& identity) {
+             identities.emplace(identity.certificate.name, identity);
+           }}};
 };
 
 enum class DiskFault : uint8_t {

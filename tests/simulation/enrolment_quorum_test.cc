@@ -94,9 +94,7 @@ class EnrolmentMesh {
   Directory& GetDirectory(const std::string& office) {
     return WakeRouter(simulator, office).GetDirectory();
   }
-  bool IsVoter(const std::string& office) {
-    return GetDirectory(office).IsLogCurrent();
-  }
+  bool IsVoter(const std::string& office) { return GetDirectory(office).IsLogCurrent(); }
   bool AreAllVoters() {
     return std::ranges::all_of(offices, std::bind_front(&EnrolmentMesh::IsVoter, this));
   }

@@ -52,10 +52,10 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     if (spec.is_office) {
       offices_.push_back(node);
     }
-    const OfficeOrigin origin = std::exchange(
-        next_origin, spec.is_office && next_origin.is_first_office
-                         ? OfficeOrigin{.certificates = {identity.certificate}}
-                         : next_origin);
+    const OfficeOrigin origin =
+        std::exchange(next_origin, spec.is_office && next_origin.is_first_office
+                                       ? OfficeOrigin{.certificates = {identity.certificate}}
+                                       : next_origin);
     const Duration spread = spec.is_office ? std::min(options_.start_spread, kDefaultStartSpread)
                                            : options_.start_spread;
     const Duration start_time = now_ + Scale(spread, random.DrawFraction());

@@ -83,9 +83,9 @@ Result<IssuedOffice> IssueOffice(const CaOptions& options, IssueOptions issue_op
       .and_then([&](const IssuedOffice& office) {
         FileStateStore state_store(options.state_directory,
                                    FileStateStore::CopyDetection::kDisabled);
-        return InitializeOfficeState(
-                   state_store, {office.is_first, office.ca_contents.revocations,
-                                 office.ca_contents.certificates, office.offline_revocations})
+        return InitializeOfficeState(state_store,
+                                     {office.is_first, office.ca_contents.revocations,
+                                      office.ca_contents.certificates, office.offline_revocations})
             .map([&] { return office; });
       });
 }

@@ -15,8 +15,8 @@ namespace vantage {
 Result<> CheckNameInMesh(const std::filesystem::path& socket_path, const Certificate& certificate,
                          WallTime revoked_until);
 
-// Commits `certificate` to the membership log, so that no token can take its name. Returns a storage
-// report, which must pass CheckOtherHolder().
+// Commits `certificate` to the membership log, so that no token can take its name. Returns a
+// storage report, which must pass CheckOtherHolder().
 Result<boost::json::object> ReserveName(const std::filesystem::path& socket_path,
                                         const Certificate& certificate,
                                         WallTime revoked_until = WallTime());

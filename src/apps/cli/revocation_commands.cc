@@ -158,7 +158,7 @@ Result<> DistributeRevocation(const RevocationOptions& options, const Config& co
 Result<> CheckSameCa(const std::string& ca_directory, const json::value& inspection) {
   return LoadRootIssuer(ca_directory).and_then([&](const Issuer& root) -> Result<> {
     if (GetText(inspection, "ca_fingerprint") !=
-            std::to_string(ComputeFingerprint(root.key.GetVerifyingKey().bytes))) {
+        std::to_string(ComputeFingerprint(root.key.GetVerifyingKey().bytes))) {
       return MakeError(
           ErrorCode::kDenied,
           "this node's certificate was not signed by the CA in --dir {}. Nothing was revoked",
@@ -230,9 +230,9 @@ Result<> RunRevoke(const RevocationOptions& options, const std::string& config_p
 
 Result<> PublishCertificate(const Config& config, const Certificate& certificate, bool is_json) {
   return ReserveName(config.socket_path, certificate).and_then([&](const json::object& report) {
-    return CheckOtherHolder(report, certificate)
-        .and_then(
-            [&] { return PrintStorageReport("Reserved " + certificate.name, report, is_json); });
+    return CheckOtherHolder(report, certificate).and_then([&] {
+      return PrintStorageReport("Reserved " + certificate.name, report, is_json);
+    });
   });
 }
 

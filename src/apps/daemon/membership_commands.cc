@@ -30,8 +30,8 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
   const ReplicaHealth health = directory.GetCatchUpMonitor().GetHealth();
   return {{"office", report.is_office},
           {"ca_fingerprint", std::to_string(ComputeFingerprint(daemon.identity.ca_key.bytes))},
-          {"lost_revocations", own_certificate.role == Role::kOffice &&
-                                   !health.is_new && !health.is_intact},
+          {"lost_revocations",
+           own_certificate.role == Role::kOffice && !health.is_new && !health.is_intact},
           {"new_office", health.is_new},
           {"disconnects_node",
            (own_certificate.name == name || own_certificate.DependsOnOffice(name)) &&
@@ -126,8 +126,7 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
   const Registry& registry = log.GetRegistry();
   std::vector<Invitation> invitations = registry.ListInvitations();
   std::erase_if(invitations, [&](const Invitation& invitation) {
-    return invitation.terms.expires_at + kExpiredListingTime <
-           daemon.runtime.GetWallTime();
+    return invitation.terms.expires_at + kExpiredListingTime < daemon.runtime.GetWallTime();
   });
   std::ranges::stable_sort(
       invitations, {}, [](const Invitation& invitation) { return invitation.terms.expires_at; });

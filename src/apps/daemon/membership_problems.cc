@@ -99,9 +99,8 @@ std::optional<MembershipProblem> FindQuorumProblem(const DaemonView& daemon, Dir
         "Make the other offices reachable, or revoke those that are gone. \"vantage force-ready\" "
         "restarts that time, at the risk of admitting a revoked member."};
   }
-  if (const MemberLog& log = directory.GetLog();
-      daemon.identity.issuer && lease.IsOnlyVoter() &&
-      (log.HasLostDisk() || log.GetVoters().empty())) {
+  if (const MemberLog& log = directory.GetLog(); daemon.identity.issuer && lease.IsOnlyVoter() &&
+                                                 (log.HasLostDisk() || log.GetVoters().empty())) {
     return MembershipProblem{
         "catch-up",
         "this office enrols nobody: its saved invitations and members' names are missing, damaged "

@@ -170,11 +170,11 @@ std::vector<FormerSigner> CertificateSigner::ListFormerSigners(const Certificate
 
 // An allow list may still hold the name of an expired or revoked certificate, so only a token for
 // that name can take it over.
-Result<> CertificateSigner::CheckName(const JoinRequest& request, const InvitationTerms& terms) const {
+Result<> CertificateSigner::CheckName(const JoinRequest& request,
+                                      const InvitationTerms& terms) const {
   const std::vector<Certificate> certificates = registry_.ListCertificates(request.name);
   if (std::ranges::any_of(certificates, [&](const Certificate& other) {
-        return !IsHeldBy(other, request) &&
-               !members_.GetRevocations().IsRevoked(other) &&
+        return !IsHeldBy(other, request) && !members_.GetRevocations().IsRevoked(other) &&
                (terms.name.empty() || other.CheckExpiry(runtime_.GetWallTime()));
       })) {
     return MakeError(ErrorCode::kDenied,

@@ -100,8 +100,9 @@ Result<> CompleteOfficeState(const Identity& identity, StateStore& state_store) 
         state.voters.insert((*record)->GetId());
       }
     }
-    result = (state_store.IsAbsent(kLogStateName) ? SaveLedger(state_store, {}) : Result<>())
-                 .and_then([&] { return state_store.Save(OfficeState::kStateName, state.Encode()); });
+    result =
+        (state_store.IsAbsent(kLogStateName) ? SaveLedger(state_store, {}) : Result<>())
+            .and_then([&] { return state_store.Save(OfficeState::kStateName, state.Encode()); });
   }
   return result.and_then([&] { return InitializeOfficeState(state_store, {}); });
 }

@@ -130,8 +130,7 @@ MemberListResponse Administration::Respond(const MemberListRequest& request) con
   }
   // Few records survive a restart, and a member that has not run has none.
   std::map<std::string, ListedMember> unrecorded;
-  for (const Certificate& certificate :
-       directory_.GetLog().GetRegistry().ListCertificates()) {
+  for (const Certificate& certificate : directory_.GetLog().GetRegistry().ListCertificates()) {
     if (!context_.members.FindRecord(certificate.GetId()) &&
         context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime())) {
       ListedMember& member = unrecorded[certificate.name];
@@ -150,10 +149,10 @@ void Administration::ListMembers(std::function<void(Result<MemberList>)> callbac
   std::vector<NodeId> offices(known_offices.begin(), known_offices.end());
   std::ranges::stable_partition(
       offices, [this](NodeId office) { return context_.FindLink(office).has_value(); });
-  const auto job = std::make_shared<ListJob>(ListJob{
-      .callback = std::move(callback),
-      .pending_count = offices.size() + 1,
-      .is_complete = context_.is_office && directory_.IsLogCurrent()});
+  const auto job = std::make_shared<ListJob>(
+      ListJob{.callback = std::move(callback),
+              .pending_count = offices.size() + 1,
+              .is_complete = context_.is_office && directory_.IsLogCurrent()});
   job->Merge(Respond(MemberListRequest{.include_all = true}));
   const bool needs_full_list = !job->is_complete;
   for (size_t index = 0; index < offices.size(); ++index) {
@@ -186,10 +185,9 @@ NameResponse Administration::Respond(const NameRequest& request) const {
   const MemberLog& log = directory_.GetLog();
   const RevocationSet& revocations = context_.members.GetRevocations();
   std::vector<Certificate> certificates = log.GetRegistry().ListCertificates(request.name);
-  NameResponse response{
-      .has_intact_log = log.GetHead().index > 0 && !log.HasLostDisk(),
-      .may_predate_log =
-          std::ranges::any_of(certificates, std::bind_front(&Administration::MayPredateLog, this))};
+  NameResponse response{.has_intact_log = log.GetHead().index > 0 && !log.HasLostDisk(),
+                        .may_predate_log = std::ranges::any_of(
+                            certificates, std::bind_front(&Administration::MayPredateLog, this))};
   if (const MemberRecordPtr record = context_.members.FindRecord(request.name)) {
     certificates.push_back(record->GetCertificate());
   }
@@ -270,8 +268,8 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
   }
 }
 
-// Every office gets each committed join, and half of them include one that was not cut off. Only its
-// signer is sure to know a renewal.
+// Every office gets each committed join, and half of them include one that was not cut off. Only
+// its signer is sure to know a renewal.
 void Administration::FinishNameQuery(NameJob& job) const {
   NameReport& report = job.report;
   if (--job.pending_count > 0) {

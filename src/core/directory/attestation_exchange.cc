@@ -39,8 +39,8 @@ AttestationRequest AttestationExchange::CreateRequest() const {
 // A new link is normally confirmed within a round trip, and the current lease covers that.
 Instant AttestationExchange::GetRenewalTime() const {
   const OfficeLease& lease = catch_up_.GetLease();
-  const bool needs_renewal = context_.is_office ? lease.GetAge() >= kOfficeRenewalAge
-                                                : !lease.HasConfirmedLink();
+  const bool needs_renewal =
+      context_.is_office ? lease.GetAge() >= kOfficeRenewalAge : !lease.HasConfirmedLink();
   if (!catch_up_.IsReady() || !needs_renewal) {
     return kDistantFuture;
   }
@@ -131,8 +131,7 @@ void AttestationExchange::Handle(NodeId peer, const Attestation& attestation) {
   const std::optional<ControlMessage> message = DecodeControlMessage(attestation.status);
   const auto* status = message ? std::get_if<StatusMessage>(&*message) : nullptr;
   const AttestationRequest request = CreateRequest();
-  if (status != nullptr &&
-      attestation.office != context_.self &&
+  if (status != nullptr && attestation.office != context_.self &&
       status->revocation_digest == context_.members.GetRevocations().GetDigest() &&
       budget_.TryConsume(context_.GetNow()) &&
       office->GetCertificate().key.VerifySignature(

@@ -21,8 +21,9 @@ using Stage = OfficeState::Stage;
 
 }  // namespace
 
-CatchUpMonitor::CatchUpMonitor(const ControlContext& context, const VerifyingKey& own_key, Replica& replica,
-                               StateStore& state_store, std::function<void()> ready_callback)
+CatchUpMonitor::CatchUpMonitor(const ControlContext& context, const VerifyingKey& own_key,
+                               Replica& replica, StateStore& state_store,
+                               std::function<void()> ready_callback)
     : context_(context),
       own_key_(own_key),
       replica_(replica),
@@ -56,11 +57,11 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     lease_.SetVoters(office_state_.voters);
     // A restart must not extend the lease of an office that is cut off.
     const WallTime start_time = office_state_.lease_start_time;
-    lease_.Renew(context_.GetNow() -
-                 (start_time == WallTime()
-                      ? 0s
-                      : std::clamp<std::chrono::seconds>(
-                            context_.runtime.GetWallTime() - start_time, 0s, std::chrono::years(1))));
+    lease_.Renew(context_.GetNow() - (start_time == WallTime()
+                                          ? 0s
+                                          : std::clamp<std::chrono::seconds>(
+                                                context_.runtime.GetWallTime() - start_time, 0s,
+                                                std::chrono::years(1))));
     replica_.GetLog().SetChangeCallback([this] { update_timer_.ArmAfter(Duration::zero()); });
   }
   context_.members.AddRevocationCallback([this](const Revocation& revocation) {
@@ -213,15 +214,14 @@ bool CatchUpMonitor::CheckPredecessors(
   return std::ranges::all_of(office_state_.predecessors, [&](NodeId office) {
     std::vector<Certificate> certificates =
         replica_.GetLog().GetRegistry().ListCertificates(office);
-    std::erase_if(certificates, [this](const Certificate& certificate) {
-      return certificate.key == own_key_;
-    });
+    std::erase_if(certificates,
+                  [this](const Certificate& certificate) { return certificate.key == own_key_; });
     return !certificates.empty() && std::ranges::all_of(certificates, predicate);
   });
 }
 
-// Unless the CA directory is known to be complete, a silent seed may be an office that it lacks, and
-// so may the one that made a home ready.
+// Unless the CA directory is known to be complete, a silent seed may be an office that it lacks,
+// and so may the one that made a home ready.
 bool CatchUpMonitor::MayStartAlone() const {
   if (!IsNew() || !is_collection_complete_ || !HasIntactRevocations() ||
       (office_state_.stage != Stage::kFirst &&

@@ -32,8 +32,8 @@ class CatchUpMonitor {
   static constexpr Duration kStartupTime = 2800ms;
 
   // `ready_callback` runs once, when IsReady() becomes true.
-  CatchUpMonitor(const ControlContext& context, const VerifyingKey& own_key, Replica& replica, StateStore& state_store,
-                 std::function<void()> ready_callback);
+  CatchUpMonitor(const ControlContext& context, const VerifyingKey& own_key, Replica& replica,
+                 StateStore& state_store, std::function<void()> ready_callback);
   // Records a save of the revocations that has completed since the last check.
   ~CatchUpMonitor();
 
@@ -49,7 +49,8 @@ class CatchUpMonitor {
   bool IsNew() const;
   // Fails with kUnreachable if the node may lack a revocation of `requester`.
   Result<> CheckRequester(NodeId requester) const;
-  // True if CheckRequester() fails only because a home's lease has ended. A round trip may renew it.
+  // True if CheckRequester() fails only because a home's lease has ended. A round trip may renew
+  // it.
   bool IsAwaitingLease(NodeId requester) const {
     return is_ready_ && !context_.is_office && !CheckRequester(requester);
   }

@@ -54,7 +54,8 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       log_(context.runtime, setup_keys.GetIdentity(), context.members, state_store, log_transport_),
       replica_(context, state_store, log_),
       own_record_(context, setup_keys, [this] { PublishOwnRecord(); }),
-      catch_up_(context, setup_keys.GetIdentity().certificate.key, replica_, state_store, [this] { AnnounceReadiness(); }),
+      catch_up_(context, setup_keys.GetIdentity().certificate.key, replica_, state_store,
+                [this] { AnnounceReadiness(); }),
       attestations_(context, setup_keys, own_record_, replica_, catch_up_,
                     [this](NodeId office) { SendStatus(office, true); }),
       synchronizer_(context, replica_, rpc, catch_up_),
@@ -124,12 +125,11 @@ bool Directory::MayBeRevoked(NodeId peer) const {
 
 bool Directory::CanDenyMember(NodeId member) const {
   return IsLogCurrent() &&
-         std::ranges::none_of(log_.GetRegistry().ListCertificates(member),
-                              [this](const Certificate& certificate) {
-                                return context_.members
-                                    .CheckCertificate(certificate, context_.runtime.GetWallTime())
-                                    .has_value();
-                              });
+         std::ranges::none_of(
+             log_.GetRegistry().ListCertificates(member), [this](const Certificate& certificate) {
+               return context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime())
+                   .has_value();
+             });
 }
 
 Result<> Directory::CheckOwnMembership() const {

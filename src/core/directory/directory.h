@@ -27,7 +27,8 @@ class Directory {
   // CatchUpMonitor::Start() describes `startup_callback`.
   void Start(std::function<void()> startup_callback);
   bool IsReady() const { return catch_up_.IsReady(); }
-  // True at an office that is ready, and whose log has everything that was committed before its start.
+  // True at an office that is ready, and whose log has everything that was committed before its
+  // start.
   bool IsLogCurrent() const { return IsReady() && log_.IsCurrent(); }
   // True if the public records are known to include every change that was made before `time`.
   bool HasPublicRecords(Instant time) const;

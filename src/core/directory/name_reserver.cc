@@ -81,9 +81,8 @@ Result<ReservationResponse> NameReserver::Respond(const ReservationRequest& requ
     WallTime& latest = is_holder ? response.other_issued_at : replaced_until;
     latest = std::max(latest, other.issued_at);
   }
-  response.is_reserved =
-      std::ranges::count(log.GetState().registry.ListCertificates(issued->name), issued->key,
-                         &Certificate::key) > 0;
+  response.is_reserved = std::ranges::count(log.GetState().registry.ListCertificates(issued->name),
+                                            issued->key, &Certificate::key) > 0;
   if (!request.is_check && !response.is_reserved &&
       response.other_issued_at <= request.revoked_until &&
       submitted_keys_.insert(issued->key).second) {

@@ -32,8 +32,7 @@ OwnRecord::OwnRecord(const ControlContext& context, SetupKeyRing& setup_keys,
       rotation_timer_(context.runtime, [this] { RotateKeysIfDue(); }) {
   content_.software_version = VANTAGE_VERSION;
   if (setup_keys.GetIdentity().issuer) {
-    content_.features |=
-        GetFeatureMask(Feature::kSignsCertificates);
+    content_.features |= GetFeatureMask(Feature::kSignsCertificates);
   }
 }
 

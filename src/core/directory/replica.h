@@ -23,8 +23,8 @@ class Replica {
   // Saves the remaining changes.
   ~Replica();
 
-  // Adds the saved revocations and records to the MemberStore, and saves later changes. At an office,
-  // loads the log, and records there the certificate of each later record.
+  // Adds the saved revocations and records to the MemberStore, and saves later changes. At an
+  // office, loads the log, and records there the certificate of each later record.
   void Load();
   // Starts to save every revocation in the MemberStore. Fails if the saved ones are unreadable.
   Result<SaveReceipt> SaveRevocations();
@@ -39,8 +39,8 @@ class Replica {
   // The XOR of the fingerprints of the items that `scope` adds to the revocations.
   uint64_t GetDigest(DirectoryScope scope) const;
   // The offices that must store a revocation: each name with an office certificate, in the log or
-  // in a record, that is neither revoked nor expired for good. `includes_unused` adds those that the
-  // CA has issued, but that are not known to have run.
+  // in a record, that is neither revoked nor expired for good. `includes_unused` adds those that
+  // the CA has issued, but that are not known to have run.
   OfficeSet ListMeshOffices(bool includes_unused = false) const;
   // The offices whose record is held, and which can therefore be contacted, except this node.
   const std::set<NodeId>& GetOffices() const { return offices_; }

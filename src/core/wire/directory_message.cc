@@ -6,9 +6,7 @@ namespace vantage {
 
 template <>
 struct FieldList<DirectoryItems> {
-  static void Visit(auto& codec, auto& items) {
-    codec(items.revocations, items.records);
-  }
+  static void Visit(auto& codec, auto& items) { codec(items.revocations, items.records); }
 };
 
 template <>

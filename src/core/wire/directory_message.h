@@ -137,9 +137,10 @@ struct NameResponse {
 };
 
 // The index of an alternative is its type on the wire: append only.
-using DirectoryMessage = std::variant<DirectoryItems, BucketDigests, DifferenceRequest,
-                                      DifferenceResponse, MemberListRequest, MemberListResponse,
-                                      ReservationRequest, ReservationResponse, NameRequest, NameResponse>;
+using DirectoryMessage =
+    std::variant<DirectoryItems, BucketDigests, DifferenceRequest, DifferenceResponse,
+                 MemberListRequest, MemberListResponse, ReservationRequest, ReservationResponse,
+                 NameRequest, NameResponse>;
 
 Bytes EncodeDirectoryMessage(const DirectoryMessage& message);
 // Returns std::nullopt for a malformed message or one of another version.
