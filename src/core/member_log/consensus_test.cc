@@ -292,7 +292,7 @@ TEST(ConsensusModelTest, AgreesIfOneProposerExcludesARevokedVoter) {
   ExpectAgreement({.restart_count = 2, .has_revoked_voter = true});
 }
 
-// These take minutes and gigabytes.
+// These are too slow for the sanitizers. The second takes minutes and gigabytes.
 TEST(ConsensusModelTest, DISABLED_ThreeVotersAgreeOnTheEntryAfterAConfirmation) {
   ExpectAgreement({.round_count = 3, .entry_count = 2, .rollback_count = 1});
 }

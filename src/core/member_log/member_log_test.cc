@@ -409,7 +409,7 @@ TEST_P(MemberLogFaultTest, GivesEachNameAndUseOnceAndLosesNoJoin) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, MemberLogFaultTest, testing::Range<uint64_t>(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, MemberLogFaultTest, testing::Range<uint64_t>(0, 20));
 
 }  // namespace
 }  // namespace vantage

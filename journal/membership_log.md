@@ -1,0 +1,103 @@
+# One membership log with named voters
+
+This replaces [the ledger and its quorum rule](office_quorum.md). The code is `src/core/member_log`.
+
+## The problem
+
+The ledger was a replicated set with a consensus protocol on top: five quorum phases per join, each sent to every
+office. Its quorums were counted over the offices that a node had *seen running*. Two nodes could count different sets,
+so quorums did not always intersect, and each case that a test found got one more rule. At 1761b07 the README listed 15 membership
+issues, among them names given twice. A join also cost the signer a call to each of 40 offices per phase.
+
+## The design
+
+**State.** `LogState` is a pure function of the entries. It holds the voters and a `Registry` of certificates and invitations.
+Revocations stay outside, as a flooded set, because they must work without a quorum. Whatever depends on a revocation or a clock is
+judged by the signer and passed in, such as `ClaimName::replaces_before`.
+
+**Two kinds of change.** An *operation* can be refused: it claims a name and a use of a token. A *fact*, such as a renewal or a cancellation,
+cannot be contradicted, so facts merge in any order. Each office keeps those that are not yet committed in a durable outbox. That one
+mechanism serves renewals without a quorum, certificates issued offline, the import of released ledgers, and the repair of a fork.
+
+**Consensus.** Each entry is one instance of single-decree Paxos, among the voters that the entries before it name. There is no leader and
+no heartbeat, so an idle mesh sends nothing. Offices hand their batches to the first voter that is up, which only avoids contention.
+An entry is proposed only once its predecessor is chosen, so the voters can change arbitrarily in one step.
+
+**Old disks.** A process cannot tell a rolled-back disk from an intact one, so it trusts neither. It is *confirmed* once the log
+holds a random nonce that it drew. The next entry's instance did not exist before that, so no earlier process can have voted in it.
+The only quorum rule is:
+
+> a majority of confirmed voters, or all voters that are not revoked.
+
+Two quorums of the first kind share a process that remembers everything. A quorum of the second kind contains the whole of any other
+quorum, so one member that was not rolled back suffices. Safety therefore needs only that no majority is rolled back at once, where a voter counts until it has
+been confirmed and has saved. If a majority *knows* that its disk is empty or a copy, the second kind is refused too. Ballots contain a random number, because a
+proposer cannot remember those that it has used.
+
+**Voters.** One, two, three or five of the offices that have run. A voter that is revoked, retired or down for two minutes is replaced
+if another office is up. A revoked voter needs no vote of its own to be removed, so revoking the dead offices repairs a lost majority, and
+fences them. `force-ready` makes the reachable voters count as confirmed, and still needs a majority.
+
+**Genesis.** The CA's first office founds the log alone. After an upgrade, every office with an intact ledger derives the same genesis from it. A released join was on a majority of
+the offices, so no name is given until half of them have imported their ledgers.
+
+**Forks.** Outside the fault model, two logs can exist. Heads are totally ordered by epoch, index and hash, and every office adopts the
+greatest. Whatever it knew that the winner lacks is then in its outbox, so a fork heals without a command and loses no member or cancellation.
+
+**Storage.** One file holds the state, the vote and the outbox. Entries stay in memory only (4 MB), so the file does not grow with age. An office that is further behind gets a snapshot.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One writer, and a command for failover | Smallest, but joins must continue by themselves with one of three offices down |
+| Raft | Needs heartbeats, and assumes that terms and votes survive. Debian's `libraft` is unmaintained |
+| An intact disk votes at once | Keeps joins going if one of three is down and another restarts. A file system snapshot then gives a name twice: the model check finds it, and so do 18 of 40 fault seeds |
+| Confirm a voter once it has caught up from a peer | The peer may have missed the entry. The model check finds it |
+| Quorums grow by one for an unconfirmed voter | The same for three voters. For five it continues with one down after a restart of the rest, but two rollbacks break it. We chose the right answer over availability |
+| An unconfirmed voter counts if the confirmed ones are half | Would help four voters. Two voters that each restart between two quorums break it, by hand analysis. Four offices use three voters instead |
+| Every office votes | No selection of voters, but 80 synchronous writes per join with 40 offices, and all 40 are needed after a power failure |
+| `force-ready` makes its office the only voter | People run it to restore streams at a cut-off office, and both sides would then give names |
+| Reads by a quorum, without an entry | Under a steady rollout a read always meets an undecided entry. An empty batch does the same with no further code |
+| Exclude a voter whose certificate has expired | An office whose clock is two years ahead would exclude all others. Only a certificate that cannot be renewed counts |
+| A majority's signatures on each entry | Offices are trusted until they are revoked, as before. Each certificate and invitation is verified by itself, so an office without an intermediate key cannot add a member |
+
+## What no protocol can do
+
+| Case | Proof | Behaviour |
+|---|---|---|
+| Go on when one of three voters is down and another restarts | A and B commit a join while C is cut off. B fails, and A restarts from a snapshot taken before the join. A and C now hold exactly what they would hold had there been no join and no snapshot | Joins wait for B, its revocation, or `force-ready` |
+| Detect a rollback of a majority, or of the only voter | Every copy of the entry is gone. `FindsAConflictIfAMajorityIsRolledBack` shows it | A restored *file* is detected by its birth time. Otherwise the log forks, and heals if an office with the entry returns |
+| Keep a token from taking a name that was issued offline | The mesh has received nothing that depends on the issue | The name is reserved once its certificate is published or has run |
+
+The second row includes a voter that is rolled back to a time when it was the only one, and reaches no other office.
+
+## Checks
+
+`consensus_test.cc` runs the real `Vote`, `Round` and `Electorate` through every order of requests, lost responses and faults. It checks that no two values are chosen
+for an entry, and that some execution with every fault makes progress.
+
+| Voters | Proposals | Entries | Faults | States |
+|---|---|---|---|---|
+| 3 | 3 | 1 | None | 49,958 |
+| 3 | 2 | 1 | Three restarts | 320,762 |
+| 3 | 2 | 1 | A rollback to any earlier moment, and a restart | 197,168 |
+| 3 | 2 | 1 | Two empty disks | 306,493 |
+| 2 | 3 | 2 | A rollback | 71,217 |
+| 3 | 2 | 1 | Two restarts; one proposer knows of a revocation | 74,124 |
+| 3 | 3 | 2 | A rollback (disabled in CI: 6 s) | 1,672,412 |
+| 5 | 2 | 1 | Two rollbacks (disabled in CI: 152 s) | 20,842,310 |
+
+Each of seven variants without one rule yields a conflict: trusting a restarted voter, confirming by catching up, responding before the save, hiding a lost disk,
+ignoring an accepted value, ignoring a promise, and reusing a ballot. The model omits changes of the voters, snapshots and the override.
+
+`MemberLogFaultTest` covers the first two of those with whole `MemberLog`s: 450 competing joins at 2 to 7 offices, under crashes that lose unsynced saves, partitions, 20% loss, and old or empty disks.
+In 3,000 seeds there was no fork, no lost join, and no name or use given twice, and every mesh recovered without a command. CI runs 20. Planted faults:
+
+| Fault | Seeds of 40 that fail |
+|---|---|
+| A loaded disk counts as confirmed | 18 |
+| Any majority is a quorum | 17 |
+| A proposer ignores accepted values | 10 |
+
+The one bug that these tests found was in liveness: `force-ready` did not reach an attempt that already held the voter's response. Phase 1 is now repeated while it lacks a quorum.
