@@ -100,4 +100,15 @@ In 3,000 seeds there was no fork, no lost join, and no name or use given twice, 
 | Any majority is a quorum | 17 |
 | A proposer ignores accepted values | 10 |
 
-The one bug that these tests found was in liveness: `force-ready` did not reach an attempt that already held the voter's response. Phase 1 is now repeated while it lacks a quorum.
+The bugs that these tests found were in liveness. `force-ready` did not reach an attempt that already held the voter's response, so phase 1 is now repeated while it lacks a quorum.
+And an office that waited 2 s for a commit turned to the next voter, so slow disks caused competing coordinators. It now stays while its coordinator answers and the log advances, and a commit's own save waits for the next vote's.
+Joins granted within the timeout, of 1,000 at 50 a second, with seven offices and a round trip of 300 ms:
+
+| Mean time of a save | Before | After both changes |
+|---|---|---|
+| 20 ms | 1,000 | 1,000 |
+| 250 ms | 475 | 1,000 |
+| 500 ms | 414 | 888 |
+| 1 s | 23 | 749 |
+
+With 6,000 members the file has 1.5 MB, and an entry costs a voter 11 to 15 ms of CPU time on a loaded machine, mostly to encode and hash that file. An append-only file would remove this.

@@ -99,7 +99,7 @@ void Coordinator::Advance() {
     round.ProposeValue(CreateEntry());
   }
   if (round.GetPhase() != previous_phase) {
-    attempt = {std::move(round)};
+    attempt = {round};
   }
   // Phase 1 is repeated even after a vote, because an override changes the voter's DiskTrust.
   const bool is_preparing = round.GetPhase() == Round::Phase::kPreparing;

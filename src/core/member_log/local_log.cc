@@ -12,6 +12,8 @@ namespace {
 
 // A save rewrites every fact, so this limits the disk to about 500 KB/s. A vote does not wait.
 constexpr Duration kSaveIntervalPerFact = 1ms;
+// A committed entry is already on a quorum of disks. Its save would delay that of the next vote.
+constexpr Duration kCommitSaveDelay = 500ms;
 constexpr Duration kSaveRetryInterval = 10s;
 // An office that is further behind gets a snapshot.
 constexpr size_t kMaxRecentSize = size_t{4} << 20;
@@ -136,9 +138,9 @@ SaveReceipt LocalLog::Save() {
   return receipt_;
 }
 
-void LocalLog::ScheduleSave() {
+void LocalLog::ScheduleSave(Duration delay) {
   has_unsaved_changes_ = true;
-  save_timer_.ArmNoLaterThan(std::max(context_.GetNow(), next_save_time_));
+  save_timer_.ArmNoLaterThan(std::max(context_.GetNow() + delay, next_save_time_));
 }
 
 Electorate LocalLog::GetElectorate() const {
@@ -295,7 +297,7 @@ void LocalLog::ReplaceState(LogState state) {
 void LocalLog::HandleHeadChange() {
   snapshot_.clear();
   vote_ = {};
-  ScheduleSave();
+  ScheduleSave(kCommitSaveDelay);
 }
 
 void LocalLog::DescribeChanges(const LogHead& head, LogResponse& response) {

@@ -72,7 +72,7 @@ class LocalLog {
   void ReplaceState(LogState state);
   void HandleHeadChange();
   const Bytes& GetSnapshot();
-  void ScheduleSave();
+  void ScheduleSave(Duration delay = {});
 
   const LogContext& context_;
   CommitCallback commit_callback_;

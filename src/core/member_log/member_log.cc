@@ -12,6 +12,10 @@ constexpr size_t kMaxRequestCount = 8192;
 // A batch is sent again after this time, and then at a growing interval.
 constexpr Duration kMinRetryInterval = 2s;
 constexpr Duration kMaxRetryInterval = 30s;
+// Requests expire together, because each expiry sends a new batch.
+constexpr Duration kExpiryPeriod = 1s;
+// A second coordinator would slow down one that is merely slow, so this is generous.
+constexpr Duration kProgressTimeout = 4500ms;
 constexpr Duration kAvoidanceTime = 10s;
 // Recorded facts wait for more. Every office records a new member, so the others let a voter go
 // first, and then have nothing left to submit.
@@ -28,12 +32,7 @@ MemberLog::MemberLog(Runtime& runtime, const Identity& identity, const MemberSto
       peers_(context_, log_),
       coordinator_(context_, log_, peers_),
       batch_timer_(runtime, [this] { CreateBatch(); }),
-      retry_timer_(runtime,
-                   [this] {
-                     avoided_voters_[batch_coordinator_] = context_.GetNow() + kAvoidanceTime;
-                     retry_interval_ = std::min(Scale(retry_interval_, 1.5), kMaxRetryInterval);
-                     SendBatch();
-                   }),
+      retry_timer_(runtime, [this] { RetryBatch(); }),
       expiry_timer_(runtime, [this] { CompleteRequests(); }),
       voter_timer_(runtime, [this] { CheckVoters(); }),
       change_timer_(runtime, [this] {
@@ -115,7 +114,9 @@ Result<> MemberLog::Record(const Fact& fact) {
 }
 
 void MemberLog::Submit(std::optional<Operation> operation, Callback callback) {
-  Request request{std::move(operation), std::move(callback), context_.GetNow() + kSubmitTimeout};
+  Request request{
+      std::move(operation), std::move(callback),
+      RoundUpToPeriod(context_.GetNow() + kSubmitTimeout - kExpiryPeriod, kExpiryPeriod)};
   if (!CheckWritable()) {
     FinishRequest(request, tl::unexpected(DescribeMissingQuorum()));
   } else if (requests_.size() >= kMaxRequestCount) {
@@ -144,6 +145,7 @@ void MemberLog::CompleteRequests() {
     FinishRequest(requests_.front(), tl::unexpected(DescribeMissingQuorum()));
     requests_.pop_front();
     if (batched_count_ > 0) {
+      AvoidStalledCoordinator();
       DiscardBatch();
     }
   }
@@ -203,6 +205,9 @@ void MemberLog::CreateBatch() {
     }
   }
   batch_ = std::move(batch);
+  progress_deadline_ =
+      std::max(progress_deadline_, requests_.empty() ? context_.GetNow() + kProgressTimeout
+                                                     : requests_.front().deadline);
   retry_interval_ = kMinRetryInterval;
   SendBatch();
 }
@@ -220,18 +225,38 @@ NodeId MemberLog::SelectCoordinator() const {
   return context_.GetSelf();
 }
 
+bool MemberLog::AvoidStalledCoordinator() {
+  const bool is_stalled = context_.GetNow() >= std::min(answer_deadline_, progress_deadline_);
+  if (is_stalled) {
+    avoided_voters_[batch_coordinator_] = context_.GetNow() + kAvoidanceTime;
+  }
+  return is_stalled;
+}
+
+void MemberLog::RetryBatch() {
+  if (AvoidStalledCoordinator()) {
+    retry_interval_ = std::min(Scale(retry_interval_, 1.5), kMaxRetryInterval);
+  }
+  SendBatch();
+}
+
 void MemberLog::SendBatch() {
-  retry_timer_.ArmAfter(context_.runtime.GetRandom().DrawInterval(retry_interval_, 0.1));
+  retry_timer_.ArmAfter(retry_interval_);
   batch_coordinator_ = SelectCoordinator();
+  answer_deadline_ = kDistantFuture;
   if (batch_coordinator_ == context_.GetSelf()) {
     coordinator_.AddBatch(*batch_);
     return;
   }
+  answer_deadline_ = context_.GetNow() + kMinRetryInterval;
   peers_.Call(batch_coordinator_, {.body = *batch_},
               [this, voter = batch_coordinator_,
                nonce = batch_->nonce](const Result<LogResponse>& response) {
-                if (!response && batch_ && batch_->nonce == nonce && batch_coordinator_ == voter) {
-                  avoided_voters_[voter] = context_.GetNow() + kAvoidanceTime;
+                if (!batch_ || batch_->nonce != nonce || batch_coordinator_ != voter) {
+                  return;
+                }
+                answer_deadline_ = response ? kDistantFuture : kDistantPast;
+                if (!response && AvoidStalledCoordinator()) {
                   SendBatch();
                 }
               });
@@ -240,6 +265,7 @@ void MemberLog::SendBatch() {
 void MemberLog::HandleCommit(const LogState::Outcomes& outcomes) {
   coordinator_.HandleCommit(outcomes);
   change_timer_.ArmAfter(Duration::zero());
+  progress_deadline_ = context_.GetNow() + kProgressTimeout;
   const auto outcome = batch_ ? outcomes.find(batch_->nonce) : outcomes.end();
   if (outcome == outcomes.end() || outcome->second.size() != batch_->operations.size()) {
     // There is a quorum again, or a snapshot has hidden the outcome.

@@ -59,7 +59,7 @@ class MemberLog {
   SaveReceipt Save() { return log_.Save(); }
   // Commits the recorded facts and then `operation`. Without one, this is a read barrier.
   // `callback` runs once, after this call has returned. It gets kDenied if the log refused the
-  // operation, and kUnreachable after kSubmitTimeout, although the operation may yet take effect.
+  // operation, and kUnreachable within kSubmitTimeout, although the operation may yet take effect.
   void Submit(std::optional<Operation> operation, Callback callback);
 
   // Call with the LogHead::GetFingerprint() that another office reports. If it differs, the office
@@ -82,6 +82,9 @@ class MemberLog {
   void DiscardBatch();
   void CreateBatch();
   void SendBatch();
+  void RetryBatch();
+  // Returns false if the coordinator of the batch answers, and the log advances.
+  bool AvoidStalledCoordinator();
   NodeId SelectCoordinator() const;
   void FinishRequest(Request& request, Result<> result);
   void CompleteRequests();
@@ -105,6 +108,8 @@ class MemberLog {
   std::optional<Batch> batch_;
   NodeId batch_coordinator_{};
   Duration retry_interval_{};
+  Instant answer_deadline_;
+  Instant progress_deadline_;
   // Until when each voter is passed over as the coordinator.
   std::map<NodeId, Instant> avoided_voters_;
   Timer batch_timer_;

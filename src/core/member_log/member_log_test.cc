@@ -258,6 +258,35 @@ TEST(MemberLogTest, CommitsARolloutAtFiveOfficesInAFewEntries) {
   EXPECT_LE(mesh.GetLog(0).GetHead().index - first_index, 5U);
 }
 
+// Submits a join every 20 ms at the offices from `first_office` on. Returns how many are granted.
+int RunRollout(Mesh& mesh, size_t first_office, int join_count) {
+  int granted_count = 0;
+  for (int join = 0; join < join_count; ++join) {
+    mesh.GetLog(first_office + (join % (mesh.GetSize() - first_office)))
+        .Submit(mesh.CreateClaim(mesh.GetInvitation(), fmt::format("home-{}", join)),
+                [&](const Result<>& result) { granted_count += result ? 1 : 0; });
+    mesh.RunFor(20ms);
+  }
+  mesh.RunFor(MemberLog::kSubmitTimeout);
+  return granted_count;
+}
+
+TEST(MemberLogTest, CommitsEveryJoinOverLongPathsAndSlowDisks) {
+  Mesh mesh(7);
+  mesh.SetMeanDelays(150ms, 250ms);
+  EXPECT_EQ(RunRollout(mesh, 0, 1000), 1000);
+}
+
+TEST(MemberLogTest, ARolloutWithoutQuorumSendsEachJoinAFewTimes) {
+  Mesh mesh(5);
+  for (size_t office = 0; office < 3; ++office) {
+    mesh.Crash(office);
+  }
+  const size_t initial_size = mesh.GetSentSize();
+  EXPECT_EQ(RunRollout(mesh, 4, 1000), 0);
+  EXPECT_LT((mesh.GetSentSize() - initial_size) / 1000, 5 * kMaxCertificateSize);
+}
+
 TEST(MemberLogTest, ARecordedFactSurvivesARestartWithoutQuorum) {
   Mesh mesh(3);
   const Certificate certificate = mesh.GetAuthority().CreateIdentity("home-1").certificate;

@@ -73,6 +73,10 @@ class TestOffices {
   // Offices of different sides cannot reach each other. All start on side 0.
   void SetSide(size_t index, int side) { offices_[index]->side = side; }
   void SetLossRate(double rate) { loss_rate_ = rate; }
+  void SetMeanDelays(Duration message_delay, Duration save_time) {
+    message_delay_ = message_delay;
+    save_time_ = save_time;
+  }
   // All offices learn of it at once.
   void Revoke(size_t index, bool is_retirement = false) {
     const Revocation revocation{GetIdentity(index).certificate.name, kStartTime, is_retirement};
@@ -142,7 +146,8 @@ class TestOffices {
     bool IsCopy(std::string_view /*name*/) const override { return is_copy; }
     SaveReceipt WriteValueInBackground(std::string_view name, ByteView value) override {
       auto receipt = std::make_shared<std::atomic<bool>>(false);
-      save_time = std::max(save_time, network.runtime_.GetNow() + network.DrawDelay(20ms));
+      save_time =
+          std::max(save_time, network.runtime_.GetNow() + network.DrawDelay(network.save_time_));
       network.Schedule(*this, save_time,
                        [this, receipt, name = std::string(name), value = CopyBytes(value)] {
                          *receipt = WriteValue(name, value).has_value();
@@ -186,7 +191,7 @@ class TestOffices {
   void Transmit(const Office& source, Office& target, size_t size, std::function<void()> event) {
     sent_size_ += size;
     if (source.CanReach(target) && random_.DrawFraction() >= loss_rate_) {
-      Schedule(target, runtime_.GetNow() + DrawDelay(50ms), std::move(event));
+      Schedule(target, runtime_.GetNow() + DrawDelay(message_delay_), std::move(event));
     }
   }
 
@@ -206,7 +211,7 @@ class TestOffices {
     Transmit(client, server, size, [this, &client, &server, finish, request = std::move(request)] {
       Respond(server, client,
               server.log->HandleRequest(client.identity.certificate.GetId(), request), finish,
-              runtime_.GetNow() + 1s);
+              runtime_.GetNow() + 5s);
     });
   }
 
@@ -254,6 +259,8 @@ class TestOffices {
   std::vector<std::unique_ptr<Office>> offices_;
   std::multimap<Instant, std::function<void()>> events_;
   std::map<std::pair<uint64_t, uint64_t>, LogHead> heads_;
+  Duration message_delay_ = 50ms;
+  Duration save_time_ = 20ms;
   double loss_rate_ = 0;
   size_t call_count_ = 0;
   size_t sent_size_ = 0;
