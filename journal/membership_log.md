@@ -67,10 +67,11 @@ greatest. Whatever it knew that the winner lacks is then in its outbox, so a for
 | Case | Proof | Behaviour |
 |---|---|---|
 | Go on when one of three voters is down and another restarts | A and B commit a join while C is cut off. B fails, and A restarts from a snapshot taken before the join. A and C now hold exactly what they would hold had there been no join and no snapshot | Joins wait for B, its revocation, or `force-ready` |
+| Go on when one of two offices loses its disk and the other restarts | A revokes B while B is down, and then loses its disk. Both now hold what they would hold without that revocation | The log could continue, but neither office is ready until `force-ready` at the intact one |
 | Detect a rollback of a majority, or of the only voter | Every copy of the entry is gone. `FindsAConflictIfAMajorityIsRolledBack` shows it | A restored *file* is detected by its birth time. Otherwise the log forks, and heals if an office with the entry returns |
 | Keep a token from taking a name that was issued offline | The mesh has received nothing that depends on the issue | The name is reserved once its certificate is published or has run |
 
-The second row includes a voter that is rolled back to a time when it was the only one, and reaches no other office.
+The third row includes a voter that is rolled back to a time when it was the only one, and reaches no other office.
 
 ## Checks
 

@@ -1,7 +1,6 @@
 // Joins at several signing offices.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -94,9 +93,9 @@ class EnrolmentMesh {
   Directory& GetDirectory(const std::string& office) {
     return WakeRouter(simulator, office).GetDirectory();
   }
-  bool IsVoter(const std::string& office) { return GetDirectory(office).IsLogCurrent(); }
-  bool AreAllVoters() {
-    return std::ranges::all_of(offices, std::bind_front(&EnrolmentMesh::IsVoter, this));
+  bool IsCurrent(const std::string& office) { return GetDirectory(office).IsLogCurrent(); }
+  bool AreAllCurrent() {
+    return std::ranges::all_of(offices, std::bind_front(&EnrolmentMesh::IsCurrent, this));
   }
   void IsolateOffice(const std::string& office) { isolated_nodes = {GetIndex(simulator, office)}; }
 
@@ -158,7 +157,7 @@ TEST_F(EnrolmentQuorumTest, MinorityRefusesAndSpendsNoUse) {
   simulator.Pause(GetIndex(simulator, "office-1"));
   simulator.Pause(GetIndex(simulator, "office-2"));
   StartJoin("office-0", secret, "first");
-  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("only 1 of 3 offices")));
+  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("no answer from office-1, office-2")));
 
   simulator.Resume(GetIndex(simulator, "office-2"));
   simulator.RunFor(5s);
@@ -184,7 +183,7 @@ TEST_F(EnrolmentQuorumTest, OfficeWithAnOldDiskDoesNotVoteAfterMeetingOneThatMis
   simulator.Restart(restored);
   simulator.RunFor(30s);
   StartJoin("office-2", secret, "second");
-  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("office-0 has not caught up")));
+  EXPECT_THAT(TakeOutcomes(), ElementsAre(HasSubstr("no answer from office-1")));
   isolated_nodes.clear();
   simulator.RunFor(30s);
   StartJoin("office-0", secret, "second");
@@ -222,7 +221,7 @@ size_t MeasureSizePerJoin(size_t join_count, size_t token_count, int office_coun
   std::vector<Secret> secrets(token_count);
   std::ranges::generate(secrets, [&] { return mesh.CreateToken(join_count); });
   mesh.simulator.RunFor(10s);
-  EXPECT_TRUE(mesh.AreAllVoters());
+  EXPECT_TRUE(mesh.AreAllCurrent());
   const NodeIndex signer = GetIndex(mesh.simulator, "office-0");
   size_t sent_size = 0;
   mesh.simulator.SetPacketFilter([&](const NetworkPacket& packet) {
@@ -269,11 +268,10 @@ TEST(RolloutTest, JoinsInAMeshOfThreeDoNotWaitForEachOther) {
   EXPECT_EQ(mesh.outcomes.size(), 2);
 }
 
-// The next three are known issues, which journal/bug_rollout_displaced_requests.md explains.
 TEST(RolloutTest, JoinsWithSeparateTokensShareTheirCallsToTheOffices) {
   const size_t single_size = MeasureSizePerJoin(1, 1);
   const size_t concurrent_size = MeasureSizePerJoin(20, 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(concurrent_size, single_size / 2), "concurrent_size");
+  EXPECT_LT(concurrent_size, single_size / 2);
 }
 
 TEST(RolloutTest, JoinsDoNotDelayRequestsToASignerWithASlowUplink) {
@@ -308,22 +306,22 @@ TEST(RolloutTest, JoinsDoNotDelayRequestsToASignerWithASlowUplink) {
     mesh.simulator.RunFor(10ms);
   }
   const Duration loaded_time = measure_median_time();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(loaded_time, Scale(idle_time, 1.5)), "loaded_time");
+  EXPECT_LT(loaded_time, Scale(idle_time, 1.5));
 }
 
-TEST(RolloutTest, PausedOfficeDelaysOnlyOneStepOfAJoin) {
+TEST(RolloutTest, PausedOfficeDoesNotDelayAJoin) {
   EnrolmentMesh mesh(5);
   const Secret secret = mesh.CreateToken(1);
   mesh.simulator.Pause(GetIndex(mesh.simulator, "office-2"));
   mesh.StartJoin("office-0", secret, "member");
-  mesh.simulator.RunFor(MemberLog::kSubmitTimeout);
+  mesh.simulator.RunFor(1s);
   EXPECT_THAT(mesh.outcomes, ElementsAre("granted"));
 }
 
-TEST(NewMeshTest, FortyOfficesThatStartTogetherVoteWithinTwentySeconds) {
+TEST(NewMeshTest, FortyOfficesThatStartTogetherAreCurrentWithinTwentySeconds) {
   EnrolmentMesh mesh(40);
   mesh.simulator.RunFor(14s);  // The constructor has run the first 6 s.
-  EXPECT_TRUE(mesh.AreAllVoters());
+  EXPECT_TRUE(mesh.AreAllCurrent());
 }
 
 TEST(EvenSplitTest, NeitherHalfEnrols) {
@@ -332,7 +330,7 @@ TEST(EvenSplitTest, NeitherHalfEnrols) {
   mesh.IsolateOffice("office-0");
   for (const std::string& office : mesh.offices) {
     mesh.StartJoin(office, secret, "member");
-    EXPECT_THAT(mesh.TakeOutcomes(), ElementsAre(HasSubstr("only 1 of 2 offices")));
+    EXPECT_THAT(mesh.TakeOutcomes(), ElementsAre(HasSubstr("has no quorum")));
   }
 }
 
@@ -365,18 +363,42 @@ TEST_P(CrashedSignerTest, TokenEnrolsExactlyItsUses) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, CrashedSignerTest, testing::Range(0, 1000, 50));
 
-// The next two are known issues, which journal/bug_restarted_majority_does_not_vote.md explains.
-TEST_F(EnrolmentQuorumTest, MajorityEnrolsAfterOneOfItsOfficesHasRestarted) {
-  const Secret secret = CreateToken(1);
-  simulator.Kill(GetIndex(simulator, "office-2"));
-  simulator.Restart(GetIndex(simulator, "office-1"));
-  simulator.RunFor(30s);
-  StartJoin("office-0", secret, "member");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(TakeOutcomes(), ElementsAre("granted")),
-                          "office-1 has not caught up");
+// The restart could have been a rollback, which only the third office could expose.
+TEST(RestartedMajorityTest, EnrolsOnceForcedOrOnceTheThirdOfficeIsRevoked) {
+  for (const std::string forced_office : {"office-0", "office-1", ""}) {
+    EnrolmentMesh mesh;
+    const Secret secret = mesh.CreateToken(1);
+    mesh.simulator.Kill(GetIndex(mesh.simulator, "office-2"));
+    mesh.simulator.Restart(GetIndex(mesh.simulator, "office-1"));
+    mesh.simulator.RunFor(30s);
+    mesh.StartJoin("office-0", secret, "first");
+    EXPECT_THAT(mesh.TakeOutcomes(), ElementsAre(HasSubstr("no answer from office-2")));
+    if (forced_office.empty()) {
+      ASSERT_TRUE(
+          mesh.GetDirectory("office-0")
+              .AddRevocation(
+                  Revocation::Sign(mesh.authority.GetRoot(), "office-2", WallTime())->Encode()));
+    } else {
+      mesh.GetDirectory(forced_office).GetCatchUpMonitor().ForceReady();
+    }
+    mesh.StartJoin("office-0", secret, "second");
+    EXPECT_THAT(mesh.TakeOutcomes(), ElementsAre("granted")) << forced_office;
+  }
 }
 
-TEST(TwoOfficeTest, MeshRecoversIfOneLosesItsDiskWhileTheOtherRestarts) {
+TEST(FailoverTest, JoinSucceedsAtOnceAfterAnyOneOfThreeOfficesFails) {
+  for (size_t failed = 0; failed < 3; ++failed) {
+    EnrolmentMesh mesh;
+    const Secret secret = mesh.CreateToken(1);
+    mesh.simulator.Kill(GetIndex(mesh.simulator, mesh.offices[failed]));
+    mesh.StartJoin(mesh.offices[(failed + 1) % 3], secret, "member");
+    mesh.simulator.RunFor(3s);
+    EXPECT_THAT(mesh.outcomes, ElementsAre("granted")) << failed;
+  }
+}
+
+// The lost disk could have held the only copy of the other office's revocation.
+TEST(TwoOfficeTest, WaitsForAnOverrideIfOneLosesItsDiskWhileTheOtherRestarts) {
   EnrolmentMesh mesh(2);
   const Secret secret = mesh.CreateToken(1);
   mesh.StartJoin("office-0", secret, "first");
@@ -386,7 +408,7 @@ TEST(TwoOfficeTest, MeshRecoversIfOneLosesItsDiskWhileTheOtherRestarts) {
     mesh.simulator.Restart(GetIndex(mesh.simulator, office));
   }
   mesh.simulator.RunFor(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(mesh.AreAllVoters()), "AreAllVoters");
+  EXPECT_FALSE(mesh.GetDirectory("office-0").IsReady());
   mesh.GetDirectory("office-1").GetCatchUpMonitor().ForceReady();
   mesh.simulator.RunFor(20s);
   mesh.StartJoin("office-0", secret, "second");
@@ -401,13 +423,13 @@ void RepairMeshOfTwo(EnrolmentMesh& mesh) {
   };
   if (mesh.offices.size() == 2 && std::ranges::count_if(mesh.offices, is_intact) == 1) {
     const std::string& office = *std::ranges::find_if(mesh.offices, is_intact);
-    if (!mesh.IsVoter(office)) {
+    if (!mesh.IsCurrent(office)) {
       mesh.GetDirectory(office).GetCatchUpMonitor().ForceReady();
     }
   }
 }
 
-// Changes the partition, or restarts an office. A disk is lost only while every office votes.
+// Changes the partition, or restarts an office. A disk is lost only while every office is current.
 void InjectRandomFault(EnrolmentMesh& mesh, std::map<NodeIndex, DiskImage>& backups) {
   const NodeIndex office =
       GetIndex(mesh.simulator, mesh.offices[mesh.random() % mesh.offices.size()]);
@@ -419,7 +441,7 @@ void InjectRandomFault(EnrolmentMesh& mesh, std::map<NodeIndex, DiskImage>& back
     mesh.isolated_nodes.clear();
     backups[office] = disk;
   } else {
-    if (choice > 5 && mesh.AreAllVoters()) {
+    if (choice > 5 && mesh.AreAllCurrent()) {
       disk = choice == 6 ? backups[office] : DiskImage();
     }
     mesh.simulator.Restart(office);
@@ -458,7 +480,7 @@ TEST_P(RandomEnrolmentTest, NoNameOrUseIsGivenTwice) {
   EXPECT_GE(names.size(), secrets.size() / 2);
   mesh.isolated_nodes.clear();
   mesh.simulator.RunFor(40s);
-  EXPECT_TRUE(mesh.AreAllVoters());
+  EXPECT_TRUE(mesh.AreAllCurrent());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomEnrolmentTest, testing::Range(0, 12));

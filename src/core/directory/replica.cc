@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "directory/office_state.h"
+
 namespace vantage {
 namespace {
 
@@ -62,7 +64,8 @@ void Replica::Load() {
   if (!context_.is_office) {
     return;
   }
-  log_.Load();
+  const OfficeState::Stage stage = ReadOfficeStage(state_store_);
+  log_.Load(/*is_new=*/stage == OfficeState::Stage::kFirst || stage == OfficeState::Stage::kIssued);
   const auto record_certificate = [this](const MemberRecordPtr& previous,
                                          const MemberRecordPtr& current) {
     if (current && (!previous ||

@@ -59,7 +59,7 @@ LocalLog::LocalLog(const LogContext& context, CommitCallback commit_callback)
 
 LocalLog::~LocalLog() { Save(); }
 
-void LocalLog::Load() {
+void LocalLog::Load(bool is_new) {
   StateStore& store = context_.state_store;
   bool ran_with_ledger = false;
   store.Load(kLogStateName, [&](ByteView value) {
@@ -72,7 +72,7 @@ void LocalLog::Load() {
     has_import_ = false;
     ScheduleSave();
   }
-  if (ran_with_ledger && trust_ != DiskTrust::kLost) {
+  if (ran_with_ledger && !is_new && trust_ != DiskTrust::kLost) {
     CreateGenesis(0, {});
   }
 }

@@ -23,7 +23,7 @@ class LocalLog {
   ~LocalLog();
 
   // MemberLog describes these three.
-  void Load();
+  void Load(bool is_new);
   void Found();
   void Force(const std::vector<Certificate>& other_founders);
   Result<> CheckWritable() const { return context_.state_store.CheckWritable(kLogStateName); }

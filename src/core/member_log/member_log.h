@@ -24,8 +24,9 @@ class MemberLog {
             StateStore& state_store, LogTransport& transport);
 
   // Call once, after the revocations and records are in the MemberStore. An office that ran with an
-  // intact ledger of release 0.2 founds the log from it, as each of the others does.
-  void Load() { log_.Load(); }
+  // intact ledger of release 0.2 founds the log from it, as each of the others does, unless it
+  // `is_new`: it has never been ready, so it may not know them.
+  void Load(bool is_new) { log_.Load(is_new); }
   // Creates the genesis, whose only voter is this office. Does nothing if there is a log, or if
   // HasLostDisk().
   void Found() { log_.Found(); }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "member_log/test_offices.h"
+#include "membership/stored_value.h"
 
 namespace vantage {
 namespace {
@@ -309,20 +310,36 @@ TEST(MemberLogTest, TheStoredSizeDoesNotGrowWithTheEntries) {
   EXPECT_EQ(mesh.GetDisk(1).begin()->second.size(), size);
 }
 
-// Of seven offices, the last four stored a member. Two of those have since lost their disks.
+// The stored value of release 0.2.
+Bytes EncodeLedger(const Invitation& invitation, const std::vector<Certificate>& certificates,
+                   bool is_intact) {
+  Bytes body = {static_cast<uint8_t>(is_intact)};
+  const auto add_entry = [&](uint8_t type, Bytes encoded) {
+    encoded.insert(encoded.begin(), type);
+    ByteWriter(body).WriteBlob(encoded);
+  };
+  add_entry(1, invitation.Encode());
+  for (const Certificate& certificate : certificates) {
+    add_entry(0, certificate.Encode());
+  }
+  return EncodeStoredValue(kLastLedgerVersion, body);
+}
+
+// Of seven offices, the last four stored a member. Two of those have since lost their ledgers.
 TEST(MemberLogTest, GivesNoNameUntilHalfOfTheFoundersHaveImported) {
   TestOffices offices(7);
   const Invitation invitation = offices.CreateInvitation(10);
+  const Certificate member = offices.CreateClaim(invitation, "home-1").certificate;
+  std::vector<Certificate> certificates;
   for (size_t office = 0; office < 7; ++office) {
-    std::vector<Fact> facts = {InvitationFact{invitation}};
-    for (size_t other = 0; other < 7; ++other) {
-      facts.emplace_back(CertificateFact{offices.GetIdentity(other).certificate});
-    }
-    if (office >= 5) {
-      facts.emplace_back(CertificateFact{offices.CreateClaim(invitation, "home-1").certificate});
+    certificates.push_back(offices.GetIdentity(office).certificate);
+  }
+  for (size_t office = 0; office < 7; ++office) {
+    if (office == 5) {
+      certificates.push_back(member);
     }
     offices.GetDisk(office).begin()->second =
-        EncodeInitialLog(facts, /*is_intact=*/office < 3 || office > 4);
+        EncodeLedger(invitation, certificates, /*is_intact=*/office < 3 || office >= 5);
   }
   for (size_t office = 0; office < 5; ++office) {
     offices.Start(office);

@@ -59,7 +59,7 @@ class TestOffices {
       const LogHead& head = office.log->GetHead();
       has_forked_ |= heads_.try_emplace({head.epoch, head.index}, head).first->second != head;
     });
-    office.log->Load();
+    office.log->Load(/*is_new=*/false);
     if (index == 0) {
       office.log->Found();
     }
