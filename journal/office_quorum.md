@@ -1,5 +1,7 @@
 # One set of offices, one quorum rule
 
+[The membership log](membership_log.md) has replaced this design of 0.2.1.
+
 In 0.2.0 a quorum depended on the token, offices were counted from the records at hand, one intact peer
 made an office a voter, and a refused certificate stayed in the ledger. This replaces the rules for
 tokens in [Membership that fails closed](fail_closed_membership.md).

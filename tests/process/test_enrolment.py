@@ -146,13 +146,12 @@ def test_name_stays_taken_across_a_restart_without_saved_records(cluster, office
 def test_only_office_that_lost_its_names_enrols_after_an_override(cluster, office):
     (office.state_directory / "invitations.state").unlink()
     office.start()
-    token = invite(office)
     office.stop(signal.SIGKILL)
     office.start(waits_until_ready=False)
-    assert "has not compared its invitations" in join(cluster, token, "farm", expected_code=1)[1]
+    assert "has not caught up" in office.run("ca", "invite", expected_code=1).stderr
     assert "enrols nobody" in office.get_status()["health"]
     office.run("force-ready")
-    join(cluster, token, "farm")
+    join(cluster, invite(office), "farm")
 
 
 def test_tokens_are_listed_and_cancelled(cluster, office):

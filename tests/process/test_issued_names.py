@@ -65,7 +65,7 @@ def test_issue_reports_an_office_that_lacks_the_name(cluster, office):
     paris = cluster.add_node("paris", "office")
     cluster.start()
     paris.stop(signal.SIGKILL)
-    assert "have not stored the name: paris" in issue_name(office, "first").stderr
+    assert "have not committed the name" in issue_name(office, "first").stderr
     assert "is not reserved" in issue_name(paris, "second").stderr
     publish_name(office, "second", expected_code=1)
     paris.start()
