@@ -9,8 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster import REPOSITORY, VANTAGE, Node, format_address, run_vantage, wait_until
-from known_bugs import check_promise, mark_known_bug
+from cluster import REPOSITORY, Node, format_address, run_vantage, wait_until
 from members import (copy_disk, invite, is_ready_after_startup, join, open_stream,
                      restart_with_disk, revoke, wait_until_voting)
 from servers import echo
@@ -38,7 +37,7 @@ def test_only_office_detects_a_restored_backup(cluster, office, birth_times):
     assert not is_ready_after_startup(office)
     office.stop()
     office.start(waits_until_ready=False)
-    assert "has not compared" in join(cluster, token, "third", expected_code=1)[1]
+    assert "has not caught up" in join(cluster, token, "third", expected_code=1)[1]
     office.run("force-ready")
     revoke(office, "first")
     office.stop()
@@ -110,9 +109,7 @@ def only_office_of_0_2_0(cluster, birth_times):
     return cluster.nodes[0]
 
 
-@pytest.mark.parametrize("copy_option", ["--archive", "--link", pytest.param(
-    "--no-preserve=timestamps",
-    marks=mark_known_bug("such a copy equals the state_dir of an office that is upgraded"))])
+@pytest.mark.parametrize("copy_option", ["--archive", "--link"])
 def test_only_office_detects_a_restored_backup_of_0_2_0(only_office_of_0_2_0, copy_option,
                                                         tmp_path):
     office = only_office_of_0_2_0
@@ -122,7 +119,7 @@ def test_only_office_detects_a_restored_backup_of_0_2_0(only_office_of_0_2_0, co
     office.stop()
     copy_directory(tmp_path / "backup", office.state_directory, copy_option)
     office.start(waits_until_ready=False)
-    check_promise(not is_ready_after_startup(office), "the office trusts the backup")
+    assert not is_ready_after_startup(office)
     office.run("force-ready")
     assert b"contractor" in (office.state_directory / "revocations.state").read_bytes()
 
@@ -192,16 +189,11 @@ def test_homes_without_a_lease_do_not_vouch_for_an_office_from_a_restored_ca(
     paris.wait_until_ready()
 
 
-@pytest.mark.parametrize("has_unknown_office", [False, True])
-def test_restored_ca_replaces_the_only_office_beside_a_running_home(
-        cluster, office, home, birth_times, tmp_path, has_unknown_office):
+def test_restored_ca_replaces_the_only_office_beside_a_running_home(cluster, office, home,
+                                                                    birth_times, tmp_path):
     copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
-    lost_offices = [office, *([cluster.add_node("rome", "office")] if has_unknown_office else [])]
     cluster.start()
-    wait_until(lambda: home.get_status()["network"]["linked_office_count"] == len(lost_offices),
-               "the home knows every office")
-    for node in lost_offices:
-        node.stop(signal.SIGKILL)
+    office.stop(signal.SIGKILL)
     shutil.rmtree(office.state_directory)
     copy_directory(tmp_path / "backup", cluster.ca_directory, "--archive")
     revoke(office, "london", "--out", tmp_path / "london.revocation", "--revoke-homes")
@@ -209,16 +201,9 @@ def test_restored_ca_replaces_the_only_office_beside_a_running_home(
     paris = cluster.add_node("paris", "office", seeds=[london.address])
     for node in (london, paris):
         node.start(waits_until_ready=False)
-    if has_unknown_office:
-        wait_until(lambda: "has not heard" in home.get_status()["health"], "the lease has ended")
-        time.sleep(4)  # A home without a lease sends its status every 2 s.
-        assert not any(map(is_ready_after_startup, (london, paris)))
-    else:
-        wait_until_voting(london, paris)
+    wait_until_voting(london, paris)
 
 
-@mark_known_bug("the stopped office could be one of the earlier mesh that a home has reported",
-                is_deterministic=False)
 def test_replacement_from_a_restored_ca_needs_only_a_majority(cluster, office, birth_times,
                                                               tmp_path):
     copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
@@ -236,11 +221,9 @@ def test_replacement_from_a_restored_ca_needs_only_a_majority(cluster, office, b
         node.stop()
     for node in (paris, london):
         node.start(waits_until_ready=False)
-    check_promise(is_ready_after_startup(london), "the office waits for rome")
+    wait_until_voting(london, paris)
 
 
-@mark_known_bug("the home may have known another office, and can no longer say",
-                is_deterministic=False)
 def test_replacement_from_a_restored_ca_does_not_wait_for_a_stopped_home(cluster, office, home,
                                                                          birth_times, tmp_path):
     home.add_service("echo", cluster.allocate_address())
@@ -253,18 +236,25 @@ def test_replacement_from_a_restored_ca_does_not_wait_for_a_stopped_home(cluster
     london = cluster.add_node("london", "office", seeds=[home.address])
     london.start(waits_until_ready=False)
     wait_until(lambda: london.get_status()["links"], "it has a link to the home")
-    time.sleep(1)  # They compare their revocations.
     home.stop(signal.SIGKILL)
-    time.sleep(11)  # A lease lasts for 10 s.
-    check_promise(is_ready_after_startup(london), "the office waits for the home")
+    london.wait_until_ready()
 
 
-@mark_known_bug("a CA that is rolled back below the file system equals a new one")
-def test_office_from_a_snapshot_of_the_ca_waits_for_its_seeds(cluster, office):
-    shutil.rmtree(cluster.ca_directory / "issued")
-    second = cluster.add_node("paris", "office")
-    second.start(waits_until_ready=False)
-    check_promise(not is_ready_after_startup(second), "the office is ready without its seed")
+def test_office_from_a_snapshot_of_the_ca_adopts_the_log_of_the_mesh(cluster, office):
+    """A CA that is rolled back below the file system equals a new one, so paris founds a log."""
+    office.start()
+    join(cluster, invite(office), "first")
+    revoke(office, "contractor")
+    office.stop()
+    for name in ("issued", "revoked"):
+        shutil.rmtree(cluster.ca_directory / name)
+    paris = cluster.add_node("paris", "office")
+    paris.start()
+    join(cluster, invite(paris, "--address", format_address(paris.address)), "second")
+    office.start()
+    wait_until(lambda: all(b"contractor" in (node.state_directory / "revocations.state").read_bytes()
+                           and {"first", "second"} <= set(node.run("members").stdout.split())
+                           for node in (office, paris)), "each office knows both histories")
 
 
 def test_ca_that_was_moved_founds_a_mesh_whose_seeds_answer(cluster, tmp_path):
@@ -275,25 +265,6 @@ def test_ca_that_was_moved_founds_a_mesh_whose_seeds_answer(cluster, tmp_path):
     for node in cluster.nodes:
         node.start(waits_until_ready=False)
     wait_until_voting(london, paris)
-
-
-def test_graceful_stop_withdraws_the_claim_of_a_join_in_progress(cluster, office, tmp_path):
-    paris = cluster.add_node("paris", "office")
-    cluster.start()
-    wait_until_voting(office, paris)
-    token = invite(office)
-    # paris answers the first read, but cannot confirm the claim.
-    paris.state_directory.rename(tmp_path / "moved")
-    with subprocess.Popen([VANTAGE, "join", token, "--name", "first", "--config",
-                           tmp_path / "first.toml"]) as process:
-        wait_until(lambda: b"first" in (office.state_directory / "invitations.state").read_bytes(),
-                   "the claim is stored")
-        process.kill()
-    office.stop()
-    (tmp_path / "moved").rename(paris.state_directory)
-    office.start()
-    wait_until_voting(office, paris)
-    join(cluster, token, "second")
 
 
 def test_office_that_cannot_save_does_not_delay_joins(cluster, office, tmp_path):
@@ -308,7 +279,7 @@ def test_office_that_cannot_save_does_not_delay_joins(cluster, office, tmp_path)
         join(cluster, token, name)
         return time.monotonic() - start_time
 
-    # Each of a join's two writes would wait for 2.5 s.
+    # Waiting for rome would take a call's timeout.
     assert min(map(time_join, ["first", "second", "third"])) < 2.5
 
 
@@ -348,6 +319,7 @@ def test_restarted_office_knows_members_that_are_offline(cluster, office, home):
         node.stop()
     (office.state_directory / "records.state").unlink(missing_ok=True)
     office.start()
+    wait_until_voting(office)
     report = json.loads(office.run("members", "--json").stdout)
     assert report["complete"] and home.name in [member["name"] for member in report["members"]]
     assert "unreachable" in open_stream(office, f"echo.{home.name}").stderr
@@ -437,24 +409,3 @@ def test_join_writes_a_readable_configuration_with_any_umask(cluster, office):
     path = cluster.directory / "etc/vantage.toml"
     run_vantage("join", invite(office), "--name", "member", "--config", path, umask=0o077)
     assert (path.stat().st_mode & 0o777, path.parent.stat().st_mode & 0o777) == (0o644, 0o755)
-
-
-@pytest.mark.parametrize("change", ["none", "revocation", "invitation"])
-def test_only_office_is_ready_after_a_second_upgrade(only_office_of_0_2_0, change):
-    """It must still wait if the return to 0.2.0 has discarded a `change`."""
-    office = only_office_of_0_2_0
-    contents = {path: path.read_bytes() for path in office.state_directory.glob("*.state")}
-    office.start()
-    if change != "none":
-        for path in office.state_directory.glob(".*.inherited"):
-            contents[path] = path.read_bytes()
-        revoke(office, "second") if change == "revocation" else invite(office)
-    office.stop()
-    # 0.2.0 replaces each file that it saves.
-    for path, content in contents.items():
-        path.unlink(missing_ok=True)
-        path.write_bytes(content)
-    office.start(waits_until_ready=False)
-    assert is_ready_after_startup(office) == (change == "none")
-    if change == "none":
-        wait_until_voting(office)

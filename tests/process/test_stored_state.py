@@ -1,5 +1,6 @@
-"""State that release 0.1.0 stored, and state files that cannot be read."""
+"""State that earlier releases stored, and state files that cannot be read."""
 
+import itertools
 import json
 import shutil
 import signal
@@ -148,6 +149,54 @@ def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster, is_re
     join(cluster, shared, "first")
     assert "used up" in join(cluster, shared, "second", expected_code=1)[1]
     wait_until(lambda: "has been revoked" in contractor.get_status()["health"], "it is refused")
+
+
+def load_mesh_of_0_2_1(cluster):
+    """Returns its three offices, whose files are not copies, and the tokens by their names."""
+    directory = REPOSITORY / "tests/fixtures/membership-0.2.1"
+    offices = list(load_fixture(cluster, directory, ["london", "paris", "tokyo"], keeps_times=False))
+    for office in offices:
+        office.config["seeds"] = [format_address(other.address) for other in offices]
+        for name in ("revocations", "invitations"):
+            # The last 8 bytes hold birth times. They are zero on a file system without any.
+            path = office.state_directory / f"{name}.state"
+            path.write_bytes(path.read_bytes()[:-8] + bytes(8))
+    return offices, {path.stem: path.read_text() for path in directory.glob("*.token")}
+
+
+@pytest.mark.parametrize("order", itertools.permutations(range(3)), ids=str)
+def test_offices_of_0_2_1_keep_their_tokens_names_and_revocations(cluster, order):
+    offices, tokens = load_mesh_of_0_2_1(cluster)
+    for index in order:
+        offices[index].start(waits_until_ready=False)
+    wait_until_voting(*offices)
+    # tokyo missed the second use of the shared token.
+    tokens = {name: replace_token_address(token, offices[2].address)
+              for name, token in tokens.items()}
+    for token, name, refusal in [("cancelled", "first", "cancelled"), ("spent", "first", "used up"),
+                                 ("revoked", "first", "revocation"), ("shared", "farm", "is taken"),
+                                 ("shared", "rome", "is taken"), ("shared", "trainee", "is taken"),
+                                 ("shared", "former", "was revoked")][order[0]::3]:
+        assert refusal in join(cluster, tokens[token], name, expected_code=1)[1]
+    join(cluster, tokens["shared"], "first")
+    assert "used up" in join(cluster, tokens["shared"], "second", expected_code=1)[1]
+
+
+def test_members_of_0_2_1_keep_their_access(cluster, start_server):
+    offices, _ = load_mesh_of_0_2_1(cluster)
+    rome, home, contractor = (Node(cluster, name, [offices[0].address])
+                              for name in ("rome", "home-17", "contractor"))
+    cluster.nodes += [rome, home, contractor]
+    rome.add_service("echo", start_server(echo), allow=["group:artists"])
+    forward = home.add_forward("echo.rome")
+    for node in reversed(cluster.nodes):
+        node.start(waits_until_ready=False)
+    wait_until_voting(rome, *offices)
+    wait_until(lambda: exchange(forward) == (b"ping", "eof"), "the new office serves the home")
+    wait_until(lambda: "has been revoked" in contractor.get_status()["health"], "it is refused")
+    assert [member["name"] for member in json.loads(rome.run("members", "--json").stdout)[
+        "members"]] == ["farm", "home-17", "intern", "laptop", "london", "paris", "rome", "tokyo",
+                        "trainee"]
 
 
 def test_office_of_0_2_0_that_never_ran_is_not_awaited(cluster):

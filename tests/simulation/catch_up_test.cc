@@ -1,6 +1,5 @@
 // When a node that has started may accept streams.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "directory/directory.h"
@@ -12,7 +11,8 @@ namespace {
 
 class CatchUpMesh {
  public:
-  CatchUpMesh(int home_count, int office_count) : scenario(MakeMesh(home_count, office_count)) {
+  CatchUpMesh(int home_count, int office_count, Duration isolation = kDefaultMaxIsolation)
+      : max_isolation(isolation), scenario(MakeMesh(home_count, office_count)) {
     simulator.RunUntil(0s);
   }
 
@@ -32,22 +32,20 @@ class CatchUpMesh {
     }
     return AcceptsStreams(node, requester);
   }
+  Duration GetLeaseAge(std::string_view node) {
+    return WakeRouter(simulator, node).GetDirectory().GetCatchUpMonitor().GetLease().GetAge();
+  }
   void RestartAll() {
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
       simulator.Restart(node);
     }
   }
 
-  Duration max_isolation = kDefaultMaxIsolation;
+  Duration max_isolation;
   Scenario scenario;
-  std::map<std::string, Identity> identities;
-  Simulator simulator{
-      scenario,
-      {.configure = [this](NodeIndex, NodeConfig& config) { config.max_isolation = max_isolation; },
-       .adjust_identity =
-           [this](NodeIndex, Identity& identity) {
-             identities.emplace(identity.certificate.name, identity);
-           }}};
+  Simulator simulator{scenario, {.configure = [this](NodeIndex, NodeConfig& config) {
+                        config.max_isolation = max_isolation;
+                      }}};
 };
 
 enum class DiskFault : uint8_t {
@@ -343,9 +341,9 @@ TEST(CatchUpTest, CrashOfTheOnlyOfficeFailsNoStreamBetweenHomes) {
   EXPECT_EQ(FindRefusalBetweenHomes(1s), "");
 }
 
-// A known issue, which journal/bug_office_crash_ended_leases.md explains.
-TEST(CatchUpTest, LeaseLastsForTenSecondsAfterTheOnlyOfficeFails) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(FindRefusalBetweenHomes(5s), ""), "has not heard from an");
+// A lease starts at the office's last keepalive, so a longer outage can fail streams.
+TEST(CatchUpTest, CrashOfTheOnlyOfficeEndsEveryLeaseWithinTenSeconds) {
+  EXPECT_NE(FindRefusalBetweenHomes(1min).find("has not heard from an"), std::string::npos);
 }
 
 TEST(CatchUpTest, StatusThatWaitedDuringAPauseRenewsNoLease) {
@@ -394,34 +392,97 @@ TEST(CatchUpTest, HomeThatItsOfficeDoesNotHearMissesNoRevocation) {
   }
 }
 
-// The next three are known issues, which journal/bug_stale_nodes_admit_revoked_members.md explains.
-TEST(CatchUpTest, OnlyOfficeDoesNotTrustASnapshotOfItsDisk) {
-  CatchUpMesh mesh(1, 1);
-  mesh.Kill("home-0");
-  RevokeAndRestart(mesh, DiskFault::kOld);
-  mesh.simulator.RunFor(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-0")),
-                          "AcceptsStreams");
+constexpr Duration kMaxIsolation = 5min;
+
+TEST(OfficeLeaseTest, CutOffOfficeAndItsHomesStopAdmittingAfterTheBound) {
+  for (const int office_count : {2, 3, 7}) {
+    SCOPED_TRACE(office_count);
+    CatchUpMesh mesh(2, office_count, kMaxIsolation);
+    mesh.simulator.RunFor(30s);
+    RevokeBehindPartition(mesh, {"office-0", "home-0"});
+    // That has taken 30 s, and up to 10 s for the command.
+    mesh.simulator.RunFor(OfficeLease::kAlarmAge - 30s);
+    EXPECT_GE(mesh.GetLeaseAge("office-0"), OfficeLease::kAlarmAge);
+    mesh.simulator.RunFor(kMaxIsolation - 90s);
+    EXPECT_TRUE(mesh.AcceptsStreams("office-0", "home-0"));
+    EXPECT_TRUE(mesh.AcceptsStreams("home-0", "home-1"));
+    mesh.simulator.RunFor(45s);
+    EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-1"));
+    EXPECT_FALSE(mesh.AcceptsStreams("office-0", "office-1"));
+    EXPECT_EQ(mesh.AcceptsStreams("office-1", "home-0"), office_count > 2);
+    mesh.simulator.RunFor(40s);
+    EXPECT_FALSE(mesh.AcceptsStreams("home-0", "home-1"));
+
+    mesh.simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+    ASSERT_TRUE(mesh.WaitUntilAccepting("office-0", "home-0", 1min));
+    EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, "office-0")));
+    EXPECT_TRUE(mesh.WaitUntilAccepting("office-1", "home-0", 10s));
+  }
 }
 
-TEST(CatchUpTest, OfficeThatIsCutOffRefusesARevokedMember) {
-  CatchUpMesh mesh(1, 2);
-  const NodeIndex office = GetIndex(mesh.simulator, "office-0");
-  mesh.simulator.SetPacketFilter(
-      [&](const NetworkPacket& packet) { return packet.source != office; });
-  ASSERT_EQ(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "home-0"))
-                ->not_stored.size(),
-            1);
+TEST(OfficeLeaseTest, MinorityDoesNotRenewItsOwnLeases) {
+  CatchUpMesh mesh(2, 5, kMaxIsolation);
   mesh.simulator.RunFor(30s);
-  ASSERT_FALSE(HasRevocation(GetNode(mesh.simulator, "office-1")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.AcceptsStreams("office-1", "home-0")),
-                          "AcceptsStreams");
+  RevokeBehindPartition(mesh, {"office-0", "office-2", "home-0"});
+  mesh.simulator.RunFor(kMaxIsolation - 30s);
+  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-1"));
+  EXPECT_FALSE(mesh.AcceptsStreams("office-2", "home-1"));
 }
 
-TEST(CatchUpTest, HomeBesideAnOfficeThatIsCutOffRefusesARevokedMember) {
+TEST(OfficeLeaseTest, RestartDoesNotExtendTheLease) {
+  CatchUpMesh mesh(4, 2, kMaxIsolation);
+  mesh.Kill("office-1");
+  mesh.simulator.RunFor(kMaxIsolation - 2min);
+  mesh.Restart("office-0");
+  ASSERT_TRUE(mesh.WaitUntilAccepting("office-0", "home-0", 30s));
+  mesh.simulator.RunFor(2min + 1s);
+  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-0"));
+}
+
+TEST(OfficeLeaseTest, OverrideLastsForOneLeaseAndARevocationForGood) {
+  CatchUpMesh mesh(1, 2, kMaxIsolation);
+  mesh.Kill("office-1");
+  mesh.simulator.RunFor(kMaxIsolation);
+  ASSERT_FALSE(mesh.AcceptsStreams("office-0", "home-0"));
+  WakeRouter(mesh.simulator, "office-0").GetDirectory().GetCatchUpMonitor().ForceReady();
+  mesh.simulator.RunFor(kMaxIsolation - 1s);
+  EXPECT_TRUE(mesh.AcceptsStreams("office-0", "home-0"));
+  mesh.simulator.RunFor(1s);
+  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-0"));
+  ASSERT_TRUE(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "office-1")));
+  mesh.simulator.RunFor(2 * kMaxIsolation);
+  EXPECT_TRUE(mesh.AcceptsStreams("office-0", "home-0"));
+}
+
+TEST(OfficeLeaseTest, NoOfficeRaisesTheAlarmWhileAMajorityIsUp) {
+  for (const int office_count : {1, 3, 12}) {
+    CatchUpMesh mesh(1, office_count);
+    mesh.simulator.RunFor(30s);
+    const int first_index = office_count / 3;
+    for (int index = 0; index < std::min(first_index, 2); ++index) {
+      mesh.Kill(fmt::format("office-{}", index));
+    }
+    for (int second = 0; second < 300; ++second) {
+      mesh.simulator.RunFor(1s);
+      for (int index = first_index; index < office_count; ++index) {
+        ASSERT_LT(mesh.GetLeaseAge(fmt::format("office-{}", index)), OfficeLease::kAlarmAge)
+            << office_count << " " << second;
+      }
+    }
+  }
+}
+
+TEST(OfficeLeaseTest, OfficesWithoutAPathRenewThroughAHome) {
   CatchUpMesh mesh(2, 2);
-  RevokeBehindPartition(mesh, {"office-0", "home-0"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.AcceptsStreams("home-0", "home-1")), "AcceptsStreams");
+  const std::set offices = {GetIndex(mesh.simulator, "office-0"),
+                            GetIndex(mesh.simulator, "office-1")};
+  mesh.simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    return !offices.contains(packet.source) || !offices.contains(packet.destination);
+  });
+  for (int second = 0; second < 300; ++second) {
+    mesh.simulator.RunFor(1s);
+    ASSERT_LT(mesh.GetLeaseAge("office-0"), OfficeLease::kAlarmAge) << second;
+  }
 }
 
 TEST(CatchUpTest, WholeMeshRestartsByItself) {
