@@ -63,8 +63,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 ## Membership, transfers and operation
 
 - [True diagnoses, or "unknown"](status_diagnosis.md)
-- [One set of offices and one quorum rule](office_quorum.md)
 - [One membership log with named voters](membership_log.md)
+- [One readiness rule and one lease](membership_readiness.md)
 - [One set of offices and one quorum rule](office_quorum.md) (0.2.1)
 - [Membership that fails closed](fail_closed_membership.md)
 - [Identity, revocation and setup keys](identity.md)

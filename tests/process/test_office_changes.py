@@ -74,7 +74,6 @@ def test_office_waits_for_an_earlier_one_that_may_have_renewed_itself(cluster):
     assert "london" in result.stdout + result.stderr
     rome = cluster.add_node("rome", "office", seeds=[paris.address])
     rome.start()
-    wait_until_voting(rome)
     assert "london" in revoke(rome, "member", expected_code=1).stderr
     assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
 
@@ -322,7 +321,7 @@ def test_expired_signing_office_is_replaced_without_its_homes(cluster, office, s
     member.wait_for_log("certificate renewed")
     paris.wait_for_log("certificate expired")
     paris.stop()
-    assert "would also revoke" in revoke(office, "paris", expected_code=1).stderr
+    assert "1 home(s)" in revoke(office, "paris", expected_code=1).stderr
     retire(office, "paris")
     wait_until(lambda: revoke(office, "paris", expected_code=None).returncode == 0,
                "no home depends on paris")

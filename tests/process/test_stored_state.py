@@ -177,7 +177,7 @@ def test_offices_of_0_2_1_keep_their_tokens_names_and_revocations(cluster, order
                                  ("revoked", "first", "revocation"), ("shared", "farm", "is taken"),
                                  ("shared", "rome", "is taken"), ("shared", "trainee", "is taken"),
                                  ("shared", "former", "was revoked")][order[0]::3]:
-        assert refusal in join(cluster, tokens[token], name, expected_code=1)[1]
+        assert refusal in join(cluster, tokens[token], name, 1, directory_name="other")[1]
     join(cluster, tokens["shared"], "first")
     assert "used up" in join(cluster, tokens["shared"], "second", expected_code=1)[1]
 

@@ -171,14 +171,17 @@ uint64_t Replica::GetDigest(DirectoryScope scope) const {
 
 OfficeSet Replica::ListMeshOffices(bool includes_unused) const {
   OfficeSet offices;
-  // An office may have renewed itself without this one's knowledge.
-  const auto add_office = [&](const Certificate& certificate) {
+  const auto add_office = [&](const Certificate& certificate, bool ignores_expiry = false) {
     if (context_.members.CheckCertificate(
-            certificate, certificate.is_renewable ? WallTime() : context_.runtime.GetWallTime())) {
+            certificate, ignores_expiry ? WallTime() : context_.runtime.GetWallTime())) {
       offices.try_emplace(certificate.GetId(), certificate);
     }
   };
-  std::ranges::for_each(log_.GetRegistry().ListOffices(includes_unused), add_office);
+  // The log has the renewals of only those offices that have written to it.
+  for (const Certificate& office : log_.GetRegistry().ListOffices(includes_unused)) {
+    add_office(office, office.is_renewable && std::ranges::count(log_.GetState().offices,
+                                                                 office.name, &Voter::name) == 0);
+  }
   for (const NodeId id : public_members_) {
     if (const MemberRecordPtr record = context_.members.FindRecord(id); record->IsOffice()) {
       add_office(record->GetCertificate());

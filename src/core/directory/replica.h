@@ -39,7 +39,7 @@ class Replica {
   // The XOR of the fingerprints of the items that `scope` adds to the revocations.
   uint64_t GetDigest(DirectoryScope scope) const;
   // The offices that must store a revocation: each name with an office certificate, in the log or
-  // in a record, that is neither revoked nor expired for good. `includes_unused` adds those that
+  // in a record, that is neither revoked nor expired. `includes_unused` adds those that
   // the CA has issued, but that are not known to have run.
   OfficeSet ListMeshOffices(bool includes_unused = false) const;
   // The offices whose record is held, and which can therefore be contacted, except this node.
