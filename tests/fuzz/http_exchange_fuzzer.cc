@@ -1,5 +1,6 @@
 #include "fuzz/fuzz_target.h"
 #include "gateway/http_exchange.h"
+#include "gateway/http_exchange_tracker.h"
 
 // An input is a request, "|" and a response.
 namespace vantage::fuzz {
@@ -28,6 +29,17 @@ Result<std::string> Convert(std::string_view request, std::string_view response,
   return output;
 }
 
+bool IsTrackedToTheEnd(std::string_view request, std::string_view response, size_t segment_size) {
+  HttpExchangeTracker tracker;
+  for (size_t offset = 0; offset < request.size(); offset += segment_size) {
+    tracker.ObserveRequest(request.substr(offset, segment_size));
+  }
+  for (size_t offset = 0; offset < response.size(); offset += segment_size) {
+    tracker.ObserveResponse(response.substr(offset, segment_size));
+  }
+  return tracker.IsComplete();
+}
+
 }  // namespace
 
 std::vector<Bytes> ListSeedInputs() {
@@ -45,6 +57,9 @@ void RunInput(ByteView input) {
   CheckInvariant(Convert(request, response, 1).value_or("") ==
                      Convert(request, response, text.size()).value_or(""),
                  "the output does not depend on how the input is split");
+  CheckInvariant(
+      IsTrackedToTheEnd(request, response, 1) == IsTrackedToTheEnd(request, response, text.size()),
+      "the end of the exchange does not depend on how the input is split");
 }
 
 }  // namespace vantage::fuzz

@@ -11,11 +11,21 @@ import threading
 
 import pytest
 from cluster import TIMEOUT, connect, format_address, wait_until
-from known_bugs import check_promise, mark_known_bug
-from servers import abort, assert_echoes, echo, exchange, receive_exactly, receive_until_end
+from servers import (abort, assert_echoes, echo, exchange, receive_exactly, receive_until_end,
+                     run_server_process)
 
 OK_HEADER = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n"
 CHUNKED = b"Transfer-Encoding: chunked\r\n"
+# Responds at once, and stores the body once all of it has arrived.
+EARLY_NODE_JS_SERVER = """
+const fs = require('fs'), [, host, port, directory] = process.argv;
+require('http').createServer((request, response) => {
+  const path = directory + request.url;
+  request.pipe(fs.createWriteStream(path + '.partial'))
+    .on('finish', () => fs.renameSync(path + '.partial', path));
+  response.writeHead(202, {'Content-Length': 8}).end('accepted');
+}).listen(port, host);
+"""
 
 
 @pytest.fixture
@@ -43,7 +53,7 @@ def receive_header(connection):
 
 
 def make_persistent_server(body, headers):
-    """Returns a handler that ignores `Connection: close` and appends each request to `headers`."""
+    """Returns a handler that keeps its connection and appends each request to `headers`."""
     def serve(connection):
         while header := receive_header(connection):
             headers.append(header)
@@ -134,7 +144,6 @@ def test_early_success_of_a_persistent_server_does_not_stop_curl(start_proxy, tm
     assert [uploads.get(timeout=TIMEOUT) == body for _ in range(2)] == [True, True]
 
 
-@mark_known_bug("the proxy asks the server to close the connection after its response")
 def test_upload_reaches_a_server_that_answers_early_and_obeys_connection_close(start_proxy):
     uploads = queue.Queue()
 
@@ -147,7 +156,63 @@ def test_upload_reaches_a_server_that_answers_early_and_obeys_connection_close(s
         connection.sendall(format_request(b"web", b"Content-Length: 4\r\n", b"PUT"))
         assert b" 200 " in receive_header(connection)
         connection.sendall(b"body")
-        check_promise(uploads.get(timeout=TIMEOUT) == b"body", "the server has not read the body")
+        assert uploads.get(timeout=TIMEOUT) == b"body"
+
+
+@pytest.mark.parametrize("curl_options", [
+    [], ["--header", "Expect:"], ["--header", "Transfer-Encoding: chunked"]])
+def test_node_js_server_that_answers_early_stores_every_upload(cluster, office, start_proxy,
+                                                               tmp_path, curl_options):
+    server = cluster.allocate_address()
+    office.add_service("web", server)
+    proxy = start_proxy()
+    with run_server_process(server, ["node", "-e", EARLY_NODE_JS_SERVER, *server, tmp_path]):
+        for size in (2_000, 100_000, 8_000_000):
+            body, stored_path = random.randbytes(size), tmp_path / f"stored-{size}"
+            (tmp_path / "body").write_bytes(body)
+            assert subprocess.check_output(
+                ["curl", "-sSf", "--noproxy", "", "--proxy", format_address(proxy), *curl_options,
+                 "-T", tmp_path / "body", f"http://web.london.vantage/{stored_path.name}"],
+                timeout=TIMEOUT) == b"accepted"
+            wait_until(stored_path.exists, f"the server has read size={size}")
+            assert stored_path.read_bytes() == body
+
+
+@pytest.mark.parametrize("body", [b"", b"body"])
+def test_office_closes_the_connection_without_waiting_for_the_home(start_proxy, home, body):
+    results = queue.Queue()
+
+    def respond(connection):
+        receive_header(connection)
+        receive_exactly(connection, len(body))
+        home.send_signal(signal.SIGSTOP)
+        connection.sendall(OK_HEADER % 2 + b"ok")
+        results.put(receive_until_end(connection))
+
+    with connect(start_proxy(web=respond)) as connection:
+        connection.sendall(
+            format_request(b"web", b"Content-Length: %d\r\n" % len(body), b"PUT") + body)
+        assert results.get(timeout=TIMEOUT) == (b"", "eof")
+        home.send_signal(signal.SIGCONT)
+        assert b" 200 " in receive_header(connection)
+        assert receive_exactly(connection, 2) == b"ok"
+
+
+def test_request_without_a_body_leaves_no_port_in_time_wait(start_proxy):
+    server_addresses = queue.Queue()
+
+    def respond(connection):
+        receive_header(connection)
+        connection.sendall(OK_HEADER % 0)
+        receive_until_end(connection)
+        server_addresses.put(format_address(connection.getsockname()))
+
+    with connect(start_proxy(web=respond)) as connection:
+        connection.sendall(format_request(b"web"))
+        assert b" 200 " in receive_header(connection)
+    command = ["ss", "-Hnta", "dst", server_addresses.get(timeout=TIMEOUT)]
+    # TIME_WAIT lasts for 60 s.
+    wait_until(lambda: not subprocess.check_output(command), "the port is free", timeout=30)
 
 
 def test_response_survives_an_unread_upload(start_proxy):

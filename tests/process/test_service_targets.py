@@ -1,6 +1,7 @@
 """A daemon's connections to local programs, on a host with its own kernel settings and DNS."""
 
 import contextlib
+import http.client
 import os
 import random
 import re
@@ -202,6 +203,28 @@ def test_exhausted_ports_towards_a_lan_target_are_a_safe_refusal(office):
                     stream.shutdown_write()
                     assert stream.read(timeout=TIMEOUT) == b""
     assert not raised.value.peer_may_have_data
+
+
+def test_proxied_uploads_to_a_lan_target_outnumber_the_ports(office):
+    def respond(connection):
+        request = b""
+        while not request.endswith(b"body"):
+            request += connection.recv(1000)
+        connection.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
+        receive_until_end(connection)
+
+    office.add_service("web", (HOME_ADDRESS, 8000))
+    proxy = office.add_listener("proxy")
+    with create_hosts() as (office_host, server_host), \
+            serve_on(server_host, (HOME_ADDRESS, 8000), respond), office_host.enter_namespace():
+        office.start(office_host.wrapper)
+        set_port_range(office_host, 50000, 54499)
+        client = http.client.HTTPConnection(*proxy, timeout=TIMEOUT)
+        for _ in range(6000):
+            client.request("POST", "http://web.london.vantage/", b"body")
+            response = client.getresponse()
+            assert (response.status, response.read()) == (204, b"")
+        client.close()
 
 
 def test_udp_replies_leave_from_each_dialled_address(office):

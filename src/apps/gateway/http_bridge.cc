@@ -41,7 +41,8 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     ConvertRequest();
     if (!has_failed_) {
       const Result<StreamHandle> stream =
-          GetStreams().Open(GetNodeId(destination.node), destination.service, {.handler = this});
+          GetStreams().Open(GetNodeId(destination.node), destination.service,
+                            {.handler = this, .is_http_exchange = true});
       if (stream) {
         stream_ = *stream;
       } else {

@@ -58,8 +58,7 @@ TEST_P(HttpExchangeTest, ConvertsToOriginFormWithoutHopByHopFields) {
   EXPECT_EQ(StartExchange("POST http://a.b.vantage:8?q HTTP/1.1\r\nHost: other\r\n"
                           "Proxy-Authorization: secret\r\nConnection: x-hop, content-length\r\n"
                           "X-Hop: 1\r\nContent-Length: 9000000000\r\n\r\nbody"),
-            "POST /?q HTTP/1.1\r\nHost: a.b.vantage:8\r\nContent-Length: 9000000000\r\n"
-            "Connection: close\r\n\r\nbody");
+            "POST /?q HTTP/1.1\r\nHost: a.b.vantage:8\r\nContent-Length: 9000000000\r\n\r\nbody");
   EXPECT_FALSE(exchange->IsRequestComplete());
 }
 
@@ -71,7 +70,7 @@ TEST_P(HttpExchangeTest, LeavesTheNextRequestInTheInput) {
            {"Transfer-Encoding: chunked", "3;x=y\r\nabc\r\n1\r\nd\r\n0\r\nDigest: e\r\n\r\n"}}) {
     const std::string request =
         fmt::format("PUT http://a.b.vantage/ HTTP/1.1\r\n{}\r\n\r\n{}{}", field, body, kGet);
-    EXPECT_THAT(StartExchange(request).value(), EndsWith("close\r\n\r\n" + body));
+    EXPECT_THAT(StartExchange(request).value(), EndsWith(fmt::format("{}\r\n\r\n{}", field, body)));
     EXPECT_TRUE(exchange->IsRequestComplete());
     EXPECT_EQ(request_input, kGet);
   }

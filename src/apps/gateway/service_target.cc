@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "gateway/datagram_bridge.h"
+#include "gateway/recent_ports.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
 
@@ -28,6 +29,15 @@ constexpr uint32_t kExtraSourceCount = 128;
 // Starts one TCP connection. Any thread may run it.
 struct ConnectionAttempt {
   void Run(bool will_send) {
+    if (reused_port) {
+      const SocketAddress source = target.IsIpv4() ? SocketAddress::FromIpv4(0, *reused_port)
+                                                   : SocketAddress{.port = *reused_port};
+      // This fails if the port's earlier connection is still open.
+      socket = ConnectTcp(target, source, will_send);
+      if (socket) {
+        return;
+      }
+    }
     if (prefers_default_source) {
       socket = ConnectTcp(target, std::nullopt, will_send);
     }
@@ -39,6 +49,7 @@ struct ConnectionAttempt {
 
   SocketAddress target;
   std::optional<SocketAddress> extra_source;
+  std::optional<uint16_t> reused_port;
   bool prefers_default_source = true;
   Result<Descriptor> socket;
 };
@@ -75,6 +86,7 @@ struct ServiceTarget::SharedState {
   StreamClass stream_class;
   size_t pending_count = 0;
   uint32_t source_index = 0;
+  RecentPorts recent_ports;
   // A connection failed, so the target's name may point elsewhere by now.
   bool has_failed = false;
   // Of the latest datagram from the target.
@@ -107,6 +119,9 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   // May destroy this object, as may the methods below.
   void Connect() {
     attempt_ = shared_->PrepareAttempt(GetAddress());
+    if (ShouldReusePorts()) {
+      attempt_->reused_port = shared_->recent_ports.TakePort(GetNow());
+    }
     if (!GetContext().loop.IsBusy() || shared_->pending_count > kMaxQueuedCount) {
       attempt_->Run(IsLoopback(GetAddress()) && GetStreams().HasUnreadData(stream_));
       FinishAttempt();
@@ -128,6 +143,12 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
 
  private:
   const SocketAddress& GetAddress() const { return addresses_[address_index_]; }
+  Instant GetNow() const { return GetContext().loop.GetRuntime().GetNow(); }
+
+  // This node closes an HTTP exchange first. Linux reuses loopback's ports by itself.
+  bool ShouldReusePorts() const {
+    return !IsLoopback(GetAddress()) && GetStreams().IsIncomingHttpExchange(stream_);
+  }
 
   void FinishAttempt() {
     Result<Descriptor>& socket = attempt_->socket;
@@ -167,6 +188,9 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   }
 
   void AcceptStream(Descriptor socket) {
+    if (ShouldReusePorts()) {
+      shared_->recent_ports.AddPort(GetNow(), GetLocalAddress(socket.Get()).port);
+    }
     const StreamHandle stream = std::exchange(stream_, {});
     GetStreams().Accept(stream, {.stream_class = shared_->stream_class});
     StartBridge(GetContext(), std::move(socket), stream, shared_->label);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "gateway/drain_timeout.h"
+#include "gateway/http_exchange_tracker.h"
 #include "gateway/lingering_close.h"
 #include "io/socket.h"
 
@@ -58,6 +59,9 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
 
   void Start() {
     GetStreams().SetHandler(stream_, this);
+    if (GetStreams().IsIncomingHttpExchange(stream_)) {
+      http_exchange_ = std::make_unique<HttpExchangeTracker>();
+    }
     CopyOutput();
     CopyInput();
     Advance();
@@ -140,9 +144,13 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       // Reading on after a short read lets the end of file leave in the packet of the last data.
       const ssize_t size = recv(socket_.Get(), buffer->data(), buffer->size(), 0);
       const int error_number = size < 0 ? errno : 0;
-      GetStreams().FinishWrite(stream_, std::max<ssize_t>(size, 0));
-      total_size += std::max<ssize_t>(size, 0);
-      MeasureInputRate(std::max<ssize_t>(size, 0));
+      const ByteView input = buffer->first(std::max<ssize_t>(size, 0));
+      if (http_exchange_) {
+        http_exchange_->ObserveResponse(AsText(input));
+      }
+      GetStreams().FinishWrite(stream_, input.size());
+      total_size += input.size();
+      MeasureInputRate(input.size());
       if (size == 0 || (size < 0 && error_number != EAGAIN)) {
         EndInput(error_number);
       } else if (size < 0 || total_size >= kMaxBytesPerTurn) {
@@ -237,6 +245,9 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       HandleSocketError(errno);
       return true;
     }
+    if (http_exchange_) {
+      http_exchange_->ObserveRequest(AsText(data.bytes.first(size)));
+    }
     GetStreams().Consume(stream_, size);
     if (drain_) {
       drain_->timeout.RecordProgress(GetContext().loop.GetRuntime().GetNow());
@@ -246,23 +257,33 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
 
   // Ends the connection if its directions allow it. May destroy this object.
   void Advance() {
-    if (input_ == DirectionState::kSourceReset) {
+    if (http_exchange_ && http_exchange_->IsComplete()) {
+      if (!http_exchange_->HasRequestBody()) {
+        AvoidTimeWait(socket_.Get());
+      }
+      Close();
+    } else if (input_ == DirectionState::kSourceReset) {
       GetStreams().CloseWithReset(stream_);
       Destroy();
     } else if (input_ == DirectionState::kEnded && output_ == DirectionState::kDestinationClosed) {
       GetStreams().Close(stream_);
       Destroy();
     } else if (input_ == DirectionState::kEnded && output_ == DirectionState::kEnded) {
-      EnableOrderlyClose(socket_.Get());
-      if (HasPendingOutput(socket_.Get())) {
-        CloseAfterDelivery(GetContext(), socket_.Release());
-      }
-      GetStreams().Close(stream_);
-      Destroy();
+      Close();
     } else if (input_ == DirectionState::kDestinationClosed ||
                output_ == DirectionState::kSourceReset) {
       AdvanceDrain();
     }
+  }
+
+  // Ends both sides cleanly. Destroys this object.
+  void Close() {
+    EnableOrderlyClose(socket_.Get());
+    if (HasPendingOutput(socket_.Get())) {
+      CloseAfterDelivery(GetContext(), socket_.Release());
+    }
+    GetStreams().Close(stream_);
+    Destroy();
   }
 
   // The socket must be closed, which could discard the output that the application has not taken.
@@ -315,6 +336,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   StreamHandle stream_;
   ConnectionLabel label_;
   std::unique_ptr<Drain> drain_;
+  std::unique_ptr<HttpExchangeTracker> http_exchange_;
   size_t measured_input_size_ = 0;
   Instant measurement_start_time_ = kDistantPast;
   DirectionState input_ = DirectionState::kOpen;

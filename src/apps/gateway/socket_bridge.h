@@ -17,7 +17,8 @@ using ConnectionLabel = std::shared_ptr<const std::string>;
 // takes ownership of both. Data that is already in the socket is written to the stream at once.
 //
 // The directions end separately. Each side sees an end of file only if the other sent one, and
-// otherwise a reset, which follows the data that was sent before it.
+// otherwise a reset, which follows the data that was sent before it. An incoming HTTP exchange also
+// ends once both of its messages have passed.
 void StartBridge(GatewayContext& context, Descriptor socket, StreamHandle stream,
                  ConnectionLabel label);
 

@@ -163,6 +163,7 @@ struct Stream {
   bool is_accepted : 1 = false;
   // True if the application opened the stream to SERVICE.any.
   bool is_anycast : 1 = false;
+  bool is_http_exchange : 1 = false;
   // True once a reliable frame has left, which tells the peer of the open or the accept.
   bool is_announced : 1 = false;
   bool has_acked_frame : 1 = false;

@@ -36,6 +36,7 @@ void CopyOutput(Stream& source, Stream& target, StreamTable& table) {
   source.send.CopyTo(target.send);
   target.handler = source.handler;
   target.classifier.SetPinnedClass(source.classifier.GetPinnedClass());
+  target.is_http_exchange = source.is_http_exchange;
   target.sends_reset_end = source.sends_reset_end;
   while (source.HasOutgoingDatagram()) {
     const StreamDatagramFrame frame = source.datagrams->PeekOutgoing();

@@ -120,6 +120,7 @@ Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view servi
                                 : OpenAtPeer(destination, name))
       .map([&](Stream* stream) {
         stream->handler = options.handler;
+        stream->is_http_exchange = options.is_http_exchange;
         stream->classifier.SetPinnedClass(options.stream_class);
         table_->Update(*stream);
         return stream->handle;
@@ -362,6 +363,11 @@ bool StreamHost::HasReplacement(StreamHandle handle) {
 bool StreamHost::HasUnreadData(StreamHandle handle) const {
   const Stream* stream = table_->FindStream(handle);
   return stream != nullptr && stream->receive.GetUnreadBytes() > 0;
+}
+
+bool StreamHost::IsIncomingHttpExchange(StreamHandle handle) const {
+  const Stream* stream = table_->FindStream(handle);
+  return stream != nullptr && !stream->is_opener && stream->is_http_exchange;
 }
 
 std::optional<StreamInfo> StreamHost::GetInfo(StreamHandle handle) const {

@@ -121,6 +121,8 @@ class StreamHost {
   bool HasReplacement(StreamHandle handle);
   // Unlike Peek(), works before Accept().
   bool HasUnreadData(StreamHandle handle) const;
+  // True for an incoming stream that was opened with StreamOptions::is_http_exchange.
+  bool IsIncomingHttpExchange(StreamHandle handle) const;
   std::optional<StreamInfo> GetInfo(StreamHandle handle) const;
   // Returns at most `max_count` streams, in no particular order.
   std::vector<StreamInfo> ListStreams(size_t max_count) const;

@@ -117,6 +117,7 @@ Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   Stream& stream = **created;
   stream.id = header.stream_id;
   stream.multiplexer = this;
+  stream.is_http_exchange = header.is_http_exchange;
   stream.classifier.SetPinnedClass(header.stream_class);
   const auto& stall_timeouts = table_.GetMemory().GetLimits().service_stall_timeouts;
   if (const auto entry = stall_timeouts.find(stream.service); entry != stall_timeouts.end()) {

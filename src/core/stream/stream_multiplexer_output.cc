@@ -173,7 +173,8 @@ StreamFrameHeader StreamMultiplexer::GetFrameHeader(const Stream& stream) const 
                                   ? 0
                                   : static_cast<uint32_t>(GetStallTimeout(stream, 0ms) / 1ms),
           .refuses_overdraft = stream.classifier.GetPinnedClass() == StreamClass::kAuto &&
-                               !stream.peer.account.HasSpareMemory()};
+                               !stream.peer.account.HasSpareMemory(),
+          .is_http_exchange = stream.unanswered && stream.is_http_exchange};
 }
 
 void StreamMultiplexer::MarkFrameSent(Stream& stream) {

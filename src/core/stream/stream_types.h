@@ -67,6 +67,8 @@ struct StreamOptions {
   StreamHandler* handler = nullptr;
   // A class other than kAuto pins both directions. The acceptor's pin overrides the opener's.
   StreamClass stream_class = StreamClass::kAuto;
+  // For Open(): tells the acceptor that the stream carries one HTTP/1.1 request and its response.
+  bool is_http_exchange = false;
 };
 
 struct ReadableData {

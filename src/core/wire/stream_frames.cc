@@ -9,6 +9,10 @@ constexpr uint8_t kClassMask = 0x03;
 // The class bits of StreamClass::kAuto with `refuses_overdraft`.
 constexpr uint8_t kNoOverdraftClass = 3;
 
+// A bit of the byte that holds the size of a service name.
+constexpr uint8_t kHttpExchangeBit = 0x40;
+static_assert(kMaxServiceNameSize < kHttpExchangeBit);
+
 constexpr uint8_t kDataType = 0x80;
 constexpr uint8_t kLengthBit = 0x20;
 constexpr int kEndShift = 3;
@@ -46,7 +50,8 @@ void WriteHeader(uint8_t type, const StreamFrameHeader& header, ByteWriter& writ
       (header.refuses_overdraft ? kNoOverdraftClass : static_cast<uint8_t>(header.stream_class)));
   writer.WriteVarint(header.stream_id);
   if (!header.service.empty()) {
-    writer.WriteText(header.service);
+    writer.WriteU8(header.service.size() | GetBitIf(header.is_http_exchange, kHttpExchangeBit));
+    writer.WriteBytes(AsBytes(header.service));
   } else if (header.stall_timeout_ms != 0) {
     writer.WriteText("");
     writer.WriteU32(header.stall_timeout_ms);
@@ -56,8 +61,12 @@ void WriteHeader(uint8_t type, const StreamFrameHeader& header, ByteWriter& writ
 StreamFrameHeader ReadHeader(uint8_t type, ByteReader& reader) {
   const bool is_open = (type & kOpenBit) != 0;
   StreamFrameHeader header{.stream_id = reader.ReadVarint(),
-                           .stream_class = static_cast<StreamClass>(type & kClassMask),
-                           .service = is_open ? reader.ReadText() : std::string_view()};
+                           .stream_class = static_cast<StreamClass>(type & kClassMask)};
+  if (is_open) {
+    const uint8_t size_and_flag = reader.ReadU8();
+    header.service = AsText(reader.ReadBytes(size_and_flag & ~kHttpExchangeBit));
+    header.is_http_exchange = !header.service.empty() && (size_and_flag & kHttpExchangeBit) != 0;
+  }
   if ((type & kClassMask) == kNoOverdraftClass) {
     header.stream_class = StreamClass::kAuto;
     header.refuses_overdraft = true;

@@ -32,6 +32,8 @@ struct StreamFrameHeader {
   // The sender is short of memory, so no stream of the session should exceed its credit. Only with
   // StreamClass::kAuto.
   bool refuses_overdraft = false;
+  // See StreamOptions. Only with `service`.
+  bool is_http_exchange = false;
 
   bool operator==(const StreamFrameHeader&) const = default;
 };

@@ -67,6 +67,7 @@ TEST(StreamFramesTest, RandomFramesRoundTrip) {
   for (int round = 0; round < 5000 && !HasFailure(); ++round) {
     const std::string service(draw_flag() ? 0 : random() % (kMaxServiceNameSize + 1), 's');
     StreamFrameHeader header{draw_number() + 1, static_cast<StreamClass>(random() % 3), service};
+    header.is_http_exchange = !service.empty() && draw_flag();
     header.stall_timeout_ms =
         service.empty() && draw_flag() ? static_cast<uint32_t>(draw_number()) : 0;
     header.refuses_overdraft = header.stream_class == StreamClass::kAuto && draw_flag();

@@ -117,6 +117,9 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
   SetTcpOptions(connection.Get(), target);
   if (IsLoopback(target)) {
     SetSocketOption(connection.Get(), IPPROTO_TCP, TCP_MAXSEG, kLoopbackTargetSegmentSize);
+  } else {
+    // Lets a later `source` name this port while it is in TIME_WAIT.
+    SetSocketOption(connection.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
   }
   if (will_send) {
     SetSocketOption(connection.Get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
@@ -156,6 +159,8 @@ void EnlargeReceiveBuffer(int socket) {
 }
 
 void EnableOrderlyClose(int socket) { SetAbortOnClose(socket, false); }
+
+void AvoidTimeWait(int socket) { SetSocketOption(socket, IPPROTO_TCP, TCP_LINGER2, -1); }
 
 size_t GetUnacknowledgedSize(int socket) {
   int size = 0;

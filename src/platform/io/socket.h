@@ -29,6 +29,9 @@ Result<bool> PollConnection(int socket, const SocketAddress& target);
 void EnlargeReceiveBuffer(int socket);
 // Makes close() deliver the remaining data and an end of file.
 void EnableOrderlyClose(int socket);
+// Makes an orderly close() free the port at once, with a reset after the acknowledged end of file.
+// Some systems then discard what their application has not read.
+void AvoidTimeWait(int socket);
 // Bytes, counting an end of file as one, that the other end has not acknowledged.
 size_t GetUnacknowledgedSize(int socket);
 // True if there are such bytes, and the connection has not failed.
