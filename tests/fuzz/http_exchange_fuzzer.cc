@@ -6,12 +6,24 @@
 namespace vantage::fuzz {
 namespace {
 
+// Returns a chunked response as an HTTP/1.0 client gets it.
+std::string DecodeChunks(std::string response) {
+  HttpExchange exchange;
+  std::string request = "GET http://a/ HTTP/1.0\r\n\r\n";
+  std::string output;
+  CheckInvariant(exchange.ConvertRequest(request, output) &&
+                     exchange.ConvertResponse(response, /*is_end=*/true, output),
+                 "the proxy's own chunks are valid");
+  return output;
+}
+
 // Returns both converted messages, or an error unless both are complete.
 Result<std::string> Convert(std::string_view request, std::string_view response,
                             size_t segment_size) {
   HttpExchange exchange;
   std::string input;
   std::string output;
+  std::string response_output;
   Result<> status;
   for (size_t offset = 0; status && offset < request.size(); offset += segment_size) {
     input += request.substr(offset, segment_size);
@@ -21,12 +33,18 @@ Result<std::string> Convert(std::string_view request, std::string_view response,
   for (size_t offset = 0; status && exchange.IsRequestComplete() && offset < response.size();
        offset += segment_size) {
     input += response.substr(offset, segment_size);
-    status = exchange.ConvertResponse(input, offset + segment_size >= response.size(), output);
+    status = exchange.ConvertResponse(input, /*is_end=*/false, response_output);
+  }
+  const size_t size_before_end = response_output.size();
+  if (status && exchange.IsRequestComplete()) {
+    status = exchange.ConvertResponse(input, /*is_end=*/true, response_output);
   }
   if (!status || !exchange.IsResponseComplete()) {
     return MakeError(ErrorCode::kInvalidArgument, "the exchange is invalid or incomplete");
   }
-  return output;
+  // The end of file adds a last chunk only if the proxy has chosen the chunks, one per segment.
+  return output + (response_output.size() == size_before_end ? response_output
+                                                             : DecodeChunks(response_output));
 }
 
 bool IsTrackedToTheEnd(std::string_view request, std::string_view response, size_t segment_size) {
@@ -46,6 +64,7 @@ std::vector<Bytes> ListSeedInputs() {
   return {CopyBytes(AsBytes("PUT http://a/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
                             "1;a=b\r\nx\r\n0\r\nA: b\r\n\r\n|HTTP/1.1 100 Continue\r\n\r\n"
                             "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nx")),
+          CopyBytes(AsBytes("GET http://a/ HTTP/1.1\r\n\r\n|HTTP/1.0 200 OK\r\n\r\nxy")),
           CopyBytes(AsBytes("GET http://a/ HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: a\r\n\r\n|"
                             "HTTP/1.1 101 OK\r\nUpgrade: a\r\n\r\nx"))};
 }

@@ -69,7 +69,8 @@ def test_each_request_of_a_connection_reaches_its_own_host(start_proxy, version)
     output = subprocess.check_output(
         ["curl", "-sS", "--noproxy", "", "--proxy", format_address(proxy), version, "--write-out",
          " %{num_connects} ", "http://{first,second,first}.london.vantage/"], timeout=TIMEOUT)
-    assert output.split() == [b"first", b"1", b"second", b"0", b"first", b"0"]
+    count = b"1" if version == "--http1.0" else b"0"
+    assert output.split() == [b"first", b"1", b"second", count, b"first", count]
     assert len(first_headers) == 2 and b"h2c" not in first_headers[0]
 
 
@@ -160,7 +161,8 @@ def test_upload_reaches_a_server_that_answers_early_and_obeys_connection_close(s
 
 
 @pytest.mark.parametrize("curl_options", [
-    [], ["--header", "Expect:"], ["--header", "Transfer-Encoding: chunked"]])
+    [], ["--header", "Expect:"], ["--header", "Transfer-Encoding: chunked"], ["--http1.0"],
+    ["--header", "Connection: close"]])
 def test_node_js_server_that_answers_early_stores_every_upload(cluster, office, start_proxy,
                                                                tmp_path, curl_options):
     server = cluster.allocate_address()
@@ -297,6 +299,8 @@ def test_failure_before_the_response_is_a_502_with_the_reason(start_proxy):
 def test_only_a_complete_response_ends_cleanly(start_proxy, home, fields, end_connection,
                                                expected_ending):
     """Without `end_connection`, the home's daemon is killed."""
+    # A response without a length gets chunk framing.
+    expected_body = b"9\r\nabc" if fields else b"6\r\n9\r\nabc\r\n"
     has_arrived = threading.Event()
 
     def respond(connection):
@@ -311,9 +315,26 @@ def test_only_a_complete_response_ends_cleanly(start_proxy, home, fields, end_co
     with connect(start_proxy(web=respond)) as connection:
         connection.sendall(format_request(b"web"))
         receive_header(connection)
-        assert receive_exactly(connection, 6) == b"9\r\nabc"
+        assert receive_exactly(connection, len(expected_body)) == expected_body
         has_arrived.set()
-        assert receive_until_end(connection) == (b"", expected_ending)
+        assert receive_until_end(connection) == (
+            b"0\r\n\r\n" if expected_ending == "eof" else b"", expected_ending)
+
+
+@pytest.mark.parametrize("curl_options", [[], ["--http1.0"], ["--header", "Connection: close"]])
+def test_crash_of_a_server_that_chunks_only_persistent_responses_is_an_error(start_proxy,
+                                                                             curl_options):
+    def crash_inside_response(connection):
+        header = receive_header(connection)
+        is_persistent = b"HTTP/1.1\r\n" in header and b"Connection: close" not in header
+        connection.sendall(b"HTTP/1.1 200 OK\r\n" + (
+            CHUNKED + b"\r\n4\r\npart\r\n" if is_persistent else b"\r\npart"))
+
+    result = subprocess.run(
+        ["curl", "-s", "--noproxy", "", "--proxy",
+         format_address(start_proxy(web=crash_inside_response)), *curl_options,
+         "http://web.london.vantage/"], stdout=subprocess.PIPE, timeout=TIMEOUT)
+    assert result.stdout == b"part" and result.returncode != 0
 
 
 @pytest.mark.parametrize("body_size", [200_000, 400_000])

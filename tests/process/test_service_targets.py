@@ -129,7 +129,7 @@ def test_paused_reader_gets_the_end_of_a_reply(office, host, interface):
     with serve_on(host, ("127.0.0.1", 8000), respond), host.enter_namespace(), \
             connect(address) as reader, connect(address) as non_reader:
         for connection in (reader, non_reader):
-            connection.sendall(b"GET http://web.london.vantage/ HTTP/1.1\r\n\r\n")
+            connection.sendall(b"GET http://web.london.vantage/ HTTP/1.0\r\n\r\n")
             connection.shutdown(socket.SHUT_WR)
         time.sleep(8)
         reply, ending = receive_until_end(reader)

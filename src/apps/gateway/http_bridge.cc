@@ -218,7 +218,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     } else if (!(exchange_.IsRequestComplete() || has_received_end_) || !request_output_.empty()) {
       // A server may respond first, and still read the request.
       if (!std::exchange(has_sent_response_, true) &&
-          exchange_.GetNextState() == NextState::kClosed) {
+          exchange_.GetNextState() == NextState::kClosed && !exchange_.ShouldContinueUpload()) {
         shutdown(socket_.Get(), SHUT_WR);
       }
     } else if (exchange_.GetNextState() == NextState::kClosed) {

@@ -27,7 +27,8 @@ std::string FormatHttpResponse(std::string_view status, std::string_view content
 
 // Converts one absolute-form request for its origin server, and the response for the client, as a
 // proxy must (RFC 9110, section 7.6). Finds the end of both messages, so that no byte of the
-// client's next request reaches this server. Bodies pass unchanged. Performs no I/O.
+// client's next request reaches this server. A response gets chunk framing if it has no length and
+// the client knows HTTP/1.1, and loses it for an older client. Performs no I/O.
 class HttpExchange {
  public:
   // What the client's connection carries after both messages.
@@ -48,15 +49,21 @@ class HttpExchange {
   bool IsResponseComplete() const;
   // True if the response is complete and has a 2xx status.
   bool HasSucceeded() const;
+  // True if the server has responded early with success and still reads, so that nothing may tell
+  // the client to stop its upload.
+  bool ShouldContinueUpload() const;
   // kClosed until HasResponseStarted().
   NextState GetNextState() const { return next_state_; }
 
  private:
   struct Parsers;
+  enum class ChunkFraming : uint8_t { kUnchanged, kAdded, kRemoved };
 
   Result<> ConvertRequestHeader(std::string& output);
   Result<> ConvertResponseHeader(std::string& output);
-  // Requires the header of the final response.
+  // These require the header of the final response.
+  Result<> ConvertFinalResponseHeader(std::string& output);
+  Result<> ConvertResponseBody(std::string& input, std::string& output);
   bool ShouldKeepConnection() const;
   void ResetResponseParser();
 
@@ -64,6 +71,7 @@ class HttpExchange {
   // The client has sent an Expect field, and may never send its body.
   bool is_awaiting_continue_ = false;
   bool has_response_started_ = false;
+  ChunkFraming response_framing_ = ChunkFraming::kUnchanged;
   NextState next_state_ = NextState::kClosed;
 };
 

@@ -10,8 +10,11 @@ using NextState = HttpExchange::NextState;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
+using testing::StartsWith;
 
 constexpr std::string_view kGet = "GET http://a.b.vantage/ HTTP/1.1\r\n\r\n";
+constexpr std::string_view kOldGet =
+    "GET http://a.b.vantage/ HTTP/1.0\r\nConnection: keep-alive\r\n\r\n";
 
 // The parameter is the number of bytes that arrive at a time.
 class HttpExchangeTest : public testing::TestWithParam<size_t> {
@@ -135,7 +138,7 @@ TEST_P(HttpExchangeTest, FindsTheEndOfEachKindOfResponse) {
 }
 
 TEST_P(HttpExchangeTest, EndOfFileCompletesOnlyAResponseWithoutLength) {
-  ASSERT_TRUE(StartExchange(kGet));
+  ASSERT_TRUE(StartExchange(kOldGet));
   EXPECT_EQ(SendResponse("HTTP/1.0 200 OK\r\n\r\nab", /*is_end=*/true),
             "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nab");
   EXPECT_TRUE(exchange->IsResponseComplete());
@@ -145,6 +148,53 @@ TEST_P(HttpExchangeTest, EndOfFileCompletesOnlyAResponseWithoutLength) {
     ASSERT_TRUE(StartExchange(kGet));
     EXPECT_FALSE(SendResponse(response, /*is_end=*/true)) << response;
   }
+}
+
+TEST_P(HttpExchangeTest, ResponseWithoutLengthGetsItsLastChunkOnlyAtTheEndOfFile) {
+  ASSERT_TRUE(StartExchange(kGet));
+  EXPECT_EQ(SendResponse("HTTP/1.0 200 OK\r\n\r\na"),
+            "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n1\r\na\r\n");
+  EXPECT_EQ(SendResponse("b", /*is_end=*/true), "1\r\nb\r\n0\r\n\r\n");
+}
+
+TEST_P(HttpExchangeTest, OldClientGetsADecodedBodyAndNoPersistentConnection) {
+  EXPECT_EQ(StartExchange(kOldGet), "GET / HTTP/1.1\r\nHost: a.b.vantage\r\n\r\n");
+  EXPECT_EQ(SendResponse("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+                         "2;x=y\r\nab\r\n1\r\nc\r\n0\r\nDigest: d\r\n\r\n"),
+            "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nabc");
+  EXPECT_TRUE(exchange->IsResponseComplete());
+  ASSERT_TRUE(StartExchange(kOldGet));
+  EXPECT_THAT(SendResponse("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n").value(),
+              HasSubstr("Connection: close"));
+  ASSERT_TRUE(StartExchange(kOldGet));
+  EXPECT_FALSE(SendResponse("HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip, chunked\r\n\r\n"));
+}
+
+TEST_P(HttpExchangeTest, ResponseWithAnotherTransferCodingEndsWithItsConnection) {
+  const std::string header = "HTTP/1.1 200 OK\r\nTransfer-Encoding: gzip\r\n";
+  ASSERT_TRUE(StartExchange(kGet));
+  EXPECT_EQ(SendResponse(header + "\r\nab", /*is_end=*/true),
+            header + "Connection: close\r\n\r\nab");
+  EXPECT_TRUE(exchange->IsResponseComplete());
+  for (const char* field : {"Content-Length: 1", "Transfer-Encoding: chunked, gzip"}) {
+    ASSERT_TRUE(StartExchange(kGet));
+    EXPECT_FALSE(SendResponse(header + field + "\r\n\r\n")) << field;
+  }
+}
+
+TEST_P(HttpExchangeTest, OptionsWithoutAPathAddressesTheWholeServer) {
+  EXPECT_THAT(StartExchange("OPTIONS http://a.b.vantage HTTP/1.1\r\n\r\n").value(),
+              StartsWith("OPTIONS * "));
+  EXPECT_THAT(StartExchange("OPTIONS http://a.b.vantage?q HTTP/1.1\r\n\r\n").value(),
+              StartsWith("OPTIONS /?q "));
+}
+
+TEST_P(HttpExchangeTest, UpgradeRequiredNamesItsProtocol) {
+  ASSERT_TRUE(StartExchange(kGet));
+  EXPECT_EQ(SendResponse("HTTP/1.1 426 No\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                         "Content-Length: 0\r\n\r\n"),
+            "HTTP/1.1 426 No\r\nUpgrade: websocket\r\nContent-Length: 0\r\n"
+            "Connection: Upgrade, keep-alive\r\n\r\n");
 }
 
 TEST_P(HttpExchangeTest, ResponseBeforeTheRequestBodyEndsTheConnection) {

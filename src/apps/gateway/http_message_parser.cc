@@ -1,6 +1,7 @@
 #include "gateway/http_message_parser.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
 #include <utility>
 
@@ -49,12 +50,30 @@ Result<bool> HttpMessageParser<kIsRequest>::ParseHeader(std::string& input) {
   }
   header_size_ += *size;
   input.erase(0, *size);
-  // The recipient could find another end of such a message (RFC 9112, section 6.1).
-  if (this->is_header_done() && this->get().count(http::field::transfer_encoding) != 0 &&
-      (!this->chunked() || this->get().version() < 11)) {
-    return MakeParseError(kIsRequest, "Transfer-Encoding needs HTTP/1.1 and must end with chunked");
+  if (!this->is_header_done()) {
+    return false;
   }
-  return this->is_header_done();
+  return CheckTransferEncoding().map([] { return true; });
+}
+
+// The recipient could find another end of a message that fails this (RFC 9112, section 6.3).
+template <bool kIsRequest>
+Result<> HttpMessageParser<kIsRequest>::CheckTransferEncoding() const {
+  const auto& header = this->get();
+  const auto [begin, end] = header.equal_range(http::field::transfer_encoding);
+  if (begin == end) {
+    return {};
+  }
+  if (header.version() < 11 || header.count(http::field::content_length) != 0) {
+    return MakeParseError(kIsRequest, "Transfer-Encoding needs HTTP/1.1 and no Content-Length");
+  }
+  // A response with only other codings ends with its connection.
+  if (!this->chunked() && (kIsRequest || std::any_of(begin, end, [](const auto& field) {
+                             return boost::icontains(field.value(), "chunked");
+                           }))) {
+    return MakeParseError(kIsRequest, "Transfer-Encoding must end with chunked");
+  }
+  return {};
 }
 
 template <bool kIsRequest>
@@ -70,12 +89,18 @@ Result<> HttpMessageParser<kIsRequest>::MoveBody(std::string& input, std::string
 }
 
 template <bool kIsRequest>
+Result<> HttpMessageParser<kIsRequest>::DecodeChunkedBody(std::string& input, std::string& output) {
+  return ParseBody(input, &output).map([&](size_t size) { input.erase(0, size); });
+}
+
+template <bool kIsRequest>
 Result<> HttpMessageParser<kIsRequest>::SkipBody(std::string& input) {
   return ParseBody(input).map([&](size_t size) { input.erase(0, size); });
 }
 
 template <bool kIsRequest>
-Result<size_t> HttpMessageParser<kIsRequest>::ParseBody(std::string_view input) {
+Result<size_t> HttpMessageParser<kIsRequest>::ParseBody(std::string_view input,
+                                                        std::string* chunk_data) {
   size_t offset = 0;
   while (!this->is_done()) {
     const bool was_at_chunk_end = std::exchange(is_at_chunk_end_, false);
@@ -93,6 +118,9 @@ Result<size_t> HttpMessageParser<kIsRequest>::ParseBody(std::string_view input) 
         !HasUnambiguousLines(remainder.substr(0, *size))) {
       return MakeParseError(kIsRequest,
                             "control character or folded line in a chunk header or trailer");
+    }
+    if (has_parsed_chunk_data_ && chunk_data != nullptr) {
+      *chunk_data += remainder.substr(0, *size);
     }
     offset += *size;
   }

@@ -37,12 +37,15 @@ class HttpMessageParser : public boost::beast::http::parser<kIsRequest, Discarde
   Result<bool> ParseHeader(std::string& input);
   // Moves body bytes, with their chunk framing, from `input` to `output`.
   Result<> MoveBody(std::string& input, std::string& output);
+  // As MoveBody(), but without the chunk framing and the trailer section.
+  Result<> DecodeChunkedBody(std::string& input, std::string& output);
   // Removes body bytes from `input`.
   Result<> SkipBody(std::string& input);
 
  private:
-  // These return the number of bytes parsed.
-  Result<size_t> ParseBody(std::string_view input);
+  Result<> CheckTransferEncoding() const;
+  // These return the number of bytes parsed. The data of chunks is appended to `chunk_data`.
+  Result<size_t> ParseBody(std::string_view input, std::string* chunk_data = nullptr);
   // Fails if a header is incomplete after `max_size` bytes.
   Result<size_t> Parse(std::string_view input, size_t max_size);
 
