@@ -1,6 +1,7 @@
 """A daemon's connections to local programs, on a host with its own kernel settings and DNS."""
 
 import contextlib
+import http.client
 import os
 import random
 import re
@@ -128,7 +129,7 @@ def test_paused_reader_gets_the_end_of_a_reply(office, host, interface):
     with serve_on(host, ("127.0.0.1", 8000), respond), host.enter_namespace(), \
             connect(address) as reader, connect(address) as non_reader:
         for connection in (reader, non_reader):
-            connection.sendall(b"GET http://web.london.vantage/ HTTP/1.1\r\n\r\n")
+            connection.sendall(b"GET http://web.london.vantage/ HTTP/1.0\r\n\r\n")
             connection.shutdown(socket.SHUT_WR)
         time.sleep(8)
         reply, ending = receive_until_end(reader)
@@ -202,6 +203,28 @@ def test_exhausted_ports_towards_a_lan_target_are_a_safe_refusal(office):
                     stream.shutdown_write()
                     assert stream.read(timeout=TIMEOUT) == b""
     assert not raised.value.peer_may_have_data
+
+
+def test_proxied_uploads_to_a_lan_target_outnumber_the_ports(office):
+    def respond(connection):
+        request = b""
+        while not request.endswith(b"body"):
+            request += connection.recv(1000)
+        connection.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
+        receive_until_end(connection)
+
+    office.add_service("web", (HOME_ADDRESS, 8000))
+    proxy = office.add_listener("proxy")
+    with create_hosts() as (office_host, server_host), \
+            serve_on(server_host, (HOME_ADDRESS, 8000), respond), office_host.enter_namespace():
+        office.start(office_host.wrapper)
+        set_port_range(office_host, 50000, 54499)
+        client = http.client.HTTPConnection(*proxy, timeout=TIMEOUT)
+        for _ in range(6000):
+            client.request("POST", "http://web.london.vantage/", b"body")
+            response = client.getresponse()
+            assert (response.status, response.read()) == (204, b"")
+        client.close()
 
 
 def test_udp_replies_leave_from_each_dialled_address(office):
