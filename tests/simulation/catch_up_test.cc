@@ -459,7 +459,7 @@ TEST(OfficeLeaseTest, NoOfficeRaisesTheAlarmWhileAMajorityIsUp) {
     CatchUpMesh mesh(1, office_count);
     mesh.simulator.RunFor(30s);
     const int first_index = office_count / 3;
-    for (int index = 0; index < std::min(first_index, 2); ++index) {
+    for (int index = 0; index < first_index; ++index) {
       mesh.Kill(fmt::format("office-{}", index));
     }
     for (int second = 0; second < 300; ++second) {
@@ -470,6 +470,26 @@ TEST(OfficeLeaseTest, NoOfficeRaisesTheAlarmWhileAMajorityIsUp) {
       }
     }
   }
+}
+
+TEST(OfficeLeaseTest, MajorityOfTheOfficesServesAndRestartsWithoutTheVoters) {
+  CatchUpMesh mesh(1, 12, kMaxIsolation);
+  mesh.simulator.RunFor(30s);
+  std::set<std::string> survivors;
+  for (int index = 0; index < 12; ++index) {
+    survivors.insert(fmt::format("office-{}", index));
+  }
+  for (const Voter& voter :
+       WakeRouter(mesh.simulator, "office-0").GetDirectory().GetLog().GetVoters()) {
+    survivors.erase(voter.name);
+    mesh.Kill(voter.name);
+  }
+  mesh.simulator.RunFor(2 * kMaxIsolation);
+  for (const std::string& office : survivors) {
+    EXPECT_TRUE(mesh.AcceptsStreams(office, "home-0")) << office;
+  }
+  std::ranges::for_each(survivors, std::bind_front(&CatchUpMesh::Restart, &mesh));
+  EXPECT_TRUE(mesh.WaitUntilAccepting(*survivors.begin(), "home-0", 10s));
 }
 
 TEST(OfficeLeaseTest, OfficesWithoutAPathRenewThroughAHome) {

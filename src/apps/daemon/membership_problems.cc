@@ -90,16 +90,16 @@ std::optional<MembershipProblem> FindQuorumProblem(const DaemonView& daemon, Dir
     return MembershipProblem{
         "quorum",
         lease.IsValid()
-            ? fmt::format("this office is cut off from most of the voting offices and may miss "
+            ? fmt::format("this office is cut off from most of the offices and may miss "
                           "revocations; it stops admitting members after max_isolation_s={}",
                           ToSeconds(lease.GetDuration()))
             : fmt::format("this office refuses streams: it has been cut off from most of the "
-                          "voting offices for max_isolation_s={}",
+                          "offices for max_isolation_s={}",
                           ToSeconds(lease.GetDuration())),
         "Make the other offices reachable, or revoke those that are gone. \"vantage force-ready\" "
         "restarts that time, at the risk of admitting a revoked member."};
   }
-  if (const MemberLog& log = directory.GetLog(); daemon.identity.issuer && lease.IsOnlyVoter() &&
+  if (const MemberLog& log = directory.GetLog(); daemon.identity.issuer && lease.IsOnlyOffice() &&
                                                  (log.HasLostDisk() || log.GetVoters().empty())) {
     return MembershipProblem{
         "catch-up",

@@ -91,13 +91,13 @@ Result<> CompleteOfficeState(const Identity& identity, StateStore& state_store) 
   Result<> result;
   if (const std::optional<std::vector<Bytes>> records = LoadSavedRecords(state_store)) {
     OfficeState state{.stage = OfficeState::Stage::kEstablished,
-                      .voters = {identity.certificate.GetId()}};
+                      .offices = {identity.certificate.GetId()}};
     VerificationCache cache;
     for (const Bytes& encoded : *records) {
       if (const Result<MemberRecordPtr> record =
               MemberRecord::Verify(encoded, identity.ca_key, cache);
           record && (*record)->IsOffice()) {
-        state.voters.insert((*record)->GetId());
+        state.offices.insert((*record)->GetId());
       }
     }
     result =

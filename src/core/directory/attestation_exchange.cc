@@ -9,7 +9,7 @@ constexpr std::string_view kAttestationLabel = "vantage attestation";
 // Keeps a forwarded attestation within one datagram.
 constexpr size_t kMaxStatusSize = 512;
 constexpr Duration kRenewalInterval = OfficeLease::kHomeDuration / 5;
-// An office first asks the voters to which it has a link.
+// An office first asks the offices to which it has a link.
 constexpr Duration kOfficeRenewalAge = OfficeLease::kPollAge + 7s;
 // Exceeds the number of a home's lasting neighbours.
 constexpr size_t kMaxSearchCount = 64;

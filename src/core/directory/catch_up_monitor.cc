@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kRequiredHomeCount = 2;
 // Exceeds the required count, because some may turn out to be revoked.
 constexpr size_t kMaxReadyHomeCount = 16;
-// An office follows the age of its lease and the expiry of voters at the first interval, and a save
-// of its revocations at the second.
+// An office follows the age of its lease and the expiry of offices at the first interval, and a
+// save of its revocations at the second.
 constexpr Duration kUpdateInterval = 5s;
 constexpr Duration kSaveCheckInterval = 50ms;
 // Exceeds the transit time of a report, so that offices cannot extend each other's leases.
@@ -54,7 +54,7 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     if (IsNew()) {
       offline_revocations_.Load(state_store_);
     }
-    lease_.SetVoters(office_state_.voters);
+    lease_.SetOffices(office_state_.offices);
     // A restart must not extend the lease of an office that is cut off.
     const WallTime start_time = office_state_.lease_start_time;
     lease_.Renew(context_.GetNow() - (start_time == WallTime()
@@ -66,7 +66,7 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
   }
   context_.members.AddRevocationCallback([this](const Revocation& revocation) {
     ready_homes_.erase(GetNodeId(revocation.name));
-    // The mesh may have one voter fewer. The caller may have further revocations to add.
+    // The mesh may have one office fewer. The caller may have further revocations to add.
     update_timer_.ArmAfter(Duration::zero());
   });
   collection_timer_.ArmAfter(kCollectionTime);
@@ -149,7 +149,7 @@ void CatchUpMonitor::RenewLease(NodeId office, const ReplicaHealth& health,
   const Instant time = attested_time.value_or(context_.GetNow());
   if (context_.is_office) {
     if (health.is_intact) {
-      lease_.ConfirmVoter(office, time);
+      lease_.ConfirmOffice(office, time);
     }
     if (health.is_ready) {
       lease_.Renew(time - std::chrono::seconds(health.lease_age_seconds) - kLeaseAgeMargin);
@@ -198,14 +198,14 @@ bool CatchUpMonitor::HasWitnesses() const {
   if (!is_collection_complete_) {
     return false;
   }
-  const std::set<NodeId>& voters = lease_.GetVoters();
+  const std::set<NodeId>& offices = lease_.GetOffices();
   const size_t intact_count = std::ranges::count_if(compared_offices_, [&](const auto& office) {
-    return office.second.is_intact && voters.contains(office.first);
+    return office.second.is_intact && offices.contains(office.first);
   });
   const size_t required_count =
-      std::max<size_t>(lease_.IsOnlyVoter() ? 0 : (voters.size() + 1) / 2, IsIntact() ? 0 : 2);
+      std::max<size_t>(lease_.IsOnlyOffice() ? 0 : (offices.size() + 1) / 2, IsIntact() ? 0 : 2);
   return ready_homes_.size() > kRequiredHomeCount ||
-         (!voters.empty() && intact_count >= required_count);
+         (!offices.empty() && intact_count >= required_count);
 }
 
 // True if each office that the CA issued before this one is known, and satisfies `predicate`.
@@ -240,7 +240,7 @@ bool CatchUpMonitor::MayStartAlone() const {
 // The homes of a predecessor that has merely expired are still members, and their names are
 // unknown. The log is then left to ForceReady().
 void CatchUpMonitor::FoundMesh() {
-  lease_.SetVoters({context_.self});
+  lease_.SetOffices({context_.self});
   if (CheckPredecessors([this](const Certificate& office) {
         return context_.members.GetRevocations().IsRevoked(office);
       })) {
@@ -268,27 +268,30 @@ bool CatchUpMonitor::MayLackOfflineRevocation() const {
   return unresolved_count > 0 && unresolved_count + revoked_count > 1;
 }
 
-// A voter whose certificate has expired can hold no link, whether or not it is renewable.
-void CatchUpMonitor::UpdateVoters() {
+// Counts every office that the log names, because a few voters can fail together. One whose
+// certificate has expired can hold no link, whether or not it is renewable.
+void CatchUpMonitor::UpdateOffices() {
   const MemberLog& log = replica_.GetLog();
-  std::set<NodeId> voters;
-  for (const Voter& voter : log.GetVoters()) {
-    const std::vector<Certificate> certificates = log.GetRegistry().ListCertificates(voter.name);
-    if (voter.GetId() == context_.self || certificates.empty() ||
-        std::ranges::any_of(certificates, [this](const Certificate& certificate) {
-          return certificate.CheckExpiry(context_.runtime.GetWallTime()).has_value();
-        })) {
-      voters.insert(voter.GetId());
+  if (log.HasLostDisk()) {
+    return;
+  }
+  const OfficeSet valid_offices = replica_.ListMeshOffices();
+  std::set<NodeId> offices;
+  for (const std::vector<Voter>& named : {log.GetVoters(), log.GetState().offices}) {
+    for (const Voter& office : named) {
+      if (office.GetId() == context_.self || valid_offices.contains(office.GetId())) {
+        offices.insert(office.GetId());
+      }
     }
   }
-  if (!voters.empty() && !log.HasLostDisk()) {
-    lease_.SetVoters(std::move(voters));
+  if (!offices.empty()) {
+    lease_.SetOffices(std::move(offices));
   }
 }
 
 void CatchUpMonitor::UpdateState() {
   if (context_.is_office) {
-    UpdateVoters();
+    UpdateOffices();
   }
   if (!is_ready_ && HasWitnesses()) {
     if (MayLackOfflineRevocation()) {
@@ -334,7 +337,7 @@ void CatchUpMonitor::SaveOfficeState() {
     return;
   }
   OfficeState state{.stage = is_established ? Stage::kEstablished : Stage::kLost,
-                    .voters = lease_.GetVoters()};
+                    .offices = lease_.GetOffices()};
   if (const Duration age = lease_.GetAge(); age >= OfficeLease::kAlarmAge) {
     state.lease_start_time =
         context_.runtime.GetWallTime() - std::chrono::floor<std::chrono::seconds>(age);

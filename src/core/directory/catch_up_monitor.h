@@ -19,10 +19,11 @@ namespace vantage {
 //
 // - one office that is ready;
 // - three homes that are ready, unless it is an office whose disk is not intact;
-// - for an office, half of the voters, other than itself and with intact disks. They intersect
-//   every majority. With a disk that is not intact it needs at least two, and the only voter none.
+// - for an office, half of the offices that the log names, other than itself and with intact disks.
+//   They intersect every majority. With a disk that is not intact it needs at least two, and the
+//   only office none.
 //
-// A new office has no voters. It founds the mesh if no earlier office can exist. All but the first
+// A new office knows no other. It founds the mesh if no earlier office can exist. All but the first
 // case wait for kCollectionTime. No timer makes a node ready by itself.
 class CatchUpMonitor {
  public:
@@ -77,7 +78,7 @@ class CatchUpMonitor {
   bool MayStartAlone() const;
   bool MayLackOfflineRevocation() const;
   void FoundMesh();
-  void UpdateVoters();
+  void UpdateOffices();
   void RenewLease(NodeId office, const ReplicaHealth& health, std::optional<Instant> attested_time);
   void UpdateState();
   // `has_source` is false if no other office has told this one which revocations were published.

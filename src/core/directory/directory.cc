@@ -304,11 +304,11 @@ void Directory::PollStatus() {
   const bool needs_members =
       IsReady() ? peers.empty() && !context_.is_office : peers.empty() || !catch_up_.IsStarting();
   context_.KeepRandom(peers, context_.is_office && IsReady() ? 1 : kMaxRendezvousOfficeCount);
-  // Until an office is ready, and while its lease is old, it needs the voters in particular.
+  // Until an office is ready, and while its lease is old, it needs many of the others.
   if (const OfficeLease& lease = catch_up_.GetLease();
       context_.is_office && (!IsReady() || lease.GetAge() >= OfficeLease::kPollAge)) {
-    std::ranges::copy_if(lease.GetVoters(), std::back_inserter(peers), [&](NodeId voter) {
-      return context_.FindLink(voter) && !Contains(peers, voter);
+    std::ranges::copy_if(lease.GetOffices(), std::back_inserter(peers), [&](NodeId office) {
+      return context_.FindLink(office) && !Contains(peers, office);
     });
   }
   if (needs_members) {

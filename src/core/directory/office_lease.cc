@@ -5,7 +5,7 @@
 namespace vantage {
 
 Duration OfficeLease::GetAge() const {
-  if (is_overridden_ || IsOnlyVoter() || HasConfirmedLink()) {
+  if (is_overridden_ || IsOnlyOffice() || HasConfirmedLink()) {
     return Duration::zero();
   }
   return renewal_time_ ? context_.GetNow() - *renewal_time_ : GetDuration();
@@ -28,12 +28,12 @@ bool OfficeLease::HasConfirmedLink() const {
          });
 }
 
-void OfficeLease::SetVoters(std::set<NodeId> voters) {
-  if (IsOnlyVoter()) {
+void OfficeLease::SetOffices(std::set<NodeId> offices) {
+  if (IsOnlyOffice()) {
     Renew(context_.GetNow());
   }
-  voters_ = std::move(voters);
-  CountVoters();
+  offices_ = std::move(offices);
+  CountConfirmations();
 }
 
 void OfficeLease::Renew(Instant time) {
@@ -49,23 +49,23 @@ void OfficeLease::Override() {
   }
 }
 
-void OfficeLease::ConfirmVoter(NodeId voter, Instant time) {
-  Instant& latest_time = comparison_times_.try_emplace(voter, time).first->second;
+void OfficeLease::ConfirmOffice(NodeId office, Instant time) {
+  Instant& latest_time = comparison_times_.try_emplace(office, time).first->second;
   latest_time = std::max(latest_time, time);
-  CountVoters();
+  CountConfirmations();
 }
 
 // The lease starts at the oldest comparison of the most recent majority.
-void OfficeLease::CountVoters() {
+void OfficeLease::CountConfirmations() {
   std::vector<Instant> times;
-  for (const NodeId voter : voters_) {
-    if (voter == context_.self) {
+  for (const NodeId office : offices_) {
+    if (office == context_.self) {
       times.push_back(context_.GetNow());
-    } else if (const auto time = comparison_times_.find(voter); time != comparison_times_.end()) {
+    } else if (const auto time = comparison_times_.find(office); time != comparison_times_.end()) {
       times.push_back(time->second);
     }
   }
-  if (const size_t index = voters_.size() / 2; index < times.size()) {
+  if (const size_t index = offices_.size() / 2; index < times.size()) {
     std::ranges::sort(times, std::greater());
     Renew(times[index]);
   }

@@ -15,12 +15,12 @@ namespace vantage {
 // rendezvous office suffices while it is confirmed: the revocations have been compared since the
 // link came up, since this process was last paused, and since the office last reported others.
 //
-// An office needs a majority of the voters, itself included. It also takes over the lease of any
-// ready office with which it compares.
+// An office needs a majority of the offices that the log names, itself included. It also takes over
+// the lease of any ready office with which it compares.
 class OfficeLease {
  public:
   static constexpr Duration kHomeDuration = 10s;
-  // At these ages of its lease, an office asks every voter, and reports itself as cut off.
+  // At these ages of its lease, an office asks every other, and reports itself as cut off.
   static constexpr Duration kPollAge = 20s;
   static constexpr Duration kAlarmAge = 45s;
 
@@ -35,17 +35,17 @@ class OfficeLease {
   bool HasConfirmedLink() const;
 
   void SetOfficeDuration(Duration duration) { office_duration_ = duration; }
-  void SetVoters(std::set<NodeId> voters);
-  const std::set<NodeId>& GetVoters() const { return voters_; }
-  bool IsOnlyVoter() const { return voters_.size() == 1 && voters_.contains(context_.self); }
+  void SetOffices(std::set<NodeId> offices);
+  const std::set<NodeId>& GetOffices() const { return offices_; }
+  bool IsOnlyOffice() const { return offices_.size() == 1 && offices_.contains(context_.self); }
   // Starts the lease at `time`, unless it starts later.
   void Renew(Instant time);
   // The administrator's statement that no office is left to hear from. It lasts for one duration at
   // an office, and until the next renewal at a home.
   void Override();
 
-  // At an office: `voter` had no further revocation at `time`.
-  void ConfirmVoter(NodeId voter, Instant time);
+  // At an office: `office` had no further revocation at `time`.
+  void ConfirmOffice(NodeId office, Instant time);
 
   // At a home: `office` is ready, and has no further revocation now.
   void ConfirmLink(NodeId office);
@@ -61,14 +61,14 @@ class OfficeLease {
 
  private:
   bool WasPaused() const { return context_.GetNow() > turn_time_ + kHomeDuration; }
-  void CountVoters();
+  void CountConfirmations();
 
   const ControlContext& context_;
   Duration office_duration_ = kDefaultMaxIsolation;
   // Empty until the first renewal.
   std::optional<Instant> renewal_time_;
   bool is_overridden_ = false;
-  std::set<NodeId> voters_;
+  std::set<NodeId> offices_;
   // Of the latest comparison with each office.
   std::map<NodeId, Instant> comparison_times_;
   std::set<NodeId> confirmed_offices_;

@@ -33,7 +33,7 @@ OfficeState ReadReleasedState(ByteReader& reader, NodeId office) {
     return {.stage = Stage::kIssued, .predecessors = {NodeId()}};
   }
   return {.stage = Stage::kEstablished,
-          .voters = peers == Peers::kAbsent ? std::set{office} : std::set<NodeId>()};
+          .offices = peers == Peers::kAbsent ? std::set{office} : std::set<NodeId>()};
 }
 
 std::set<NodeId> ReadOffices(ByteReader& reader) {
@@ -69,7 +69,7 @@ Result<OfficeState> OfficeState::Decode(ByteView encoded, NodeId office) {
     }
     state = {.stage = Stage{reader.ReadBoundedU8(static_cast<uint8_t>(Stage::kEstablished))},
              .predecessors = ReadOffices(reader),
-             .voters = ReadOffices(reader),
+             .offices = ReadOffices(reader),
              .lease_start_time = WallTime(std::chrono::seconds(reader.ReadU32()))};
   };
   return DecodeStoredValue(encoded, is_released ? kReleasedFormatVersion : kFormatVersion, parse)
@@ -80,7 +80,7 @@ Bytes OfficeState::Encode() const {
   Bytes body = {static_cast<uint8_t>(stage)};
   ByteWriter writer(body);
   WriteOffices(writer, predecessors);
-  WriteOffices(writer, voters);
+  WriteOffices(writer, offices);
   writer.WriteU32(static_cast<uint32_t>(lease_start_time.time_since_epoch().count()));
   return EncodeStoredValue(kFormatVersion, body);
 }

@@ -31,7 +31,7 @@ struct OfficeState {
   // Until the office has been ready: the offices that its CA had issued before it.
   std::set<NodeId> predecessors;
   // As the log last named them.
-  std::set<NodeId> voters;
+  std::set<NodeId> offices;
   // The start of the office's lease if it is cut off, and otherwise zero.
   WallTime lease_start_time;
 

@@ -14,7 +14,7 @@ struct ReplicaHealth {
   bool is_intact = false;
   // The sender has never been ready.
   bool is_new = false;
-  // The time since a majority of the voters last confirmed the sender's revocations, rounded up.
+  // The time since a majority of the offices last confirmed the sender's revocations, rounded up.
   uint32_t lease_age_seconds = 0;
 
   bool operator==(const ReplicaHealth&) const = default;
