@@ -92,10 +92,10 @@ std::optional<MembershipProblem> FindQuorumProblem(const DaemonView& daemon, Dir
         lease.IsValid()
             ? fmt::format("this office is cut off from most of the offices and may miss "
                           "revocations; it stops admitting members after max_isolation_s={}",
-                          ToSeconds(lease.GetDuration()))
+                          lease.GetDuration() / 1s)
             : fmt::format("this office refuses streams: it has been cut off from most of the "
                           "offices for max_isolation_s={}",
-                          ToSeconds(lease.GetDuration())),
+                          lease.GetDuration() / 1s),
         "Make the other offices reachable, or revoke those that are gone. \"vantage force-ready\" "
         "restarts that time, at the risk of admitting a revoked member."};
   }
@@ -138,7 +138,7 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
         "catch-up",
         fmt::format("this node refuses new streams from and to other homes: it has not heard from "
                     "a ready office for {} s",
-                    ToSeconds(OfficeLease::kHomeDuration)),
+                    OfficeLease::kHomeDuration / 1s),
         "Make a ready office reachable. \"vantage force-ready\" ends the wait, at the risk of "
         "admitting a revoked member."};
   }

@@ -93,14 +93,14 @@ Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
     return MakeError(ErrorCode::kUnreachable,
                      "{} has been cut off from most offices for max_isolation_s={}, and may lack a "
                      "revocation; run \"vantage doctor\" there",
-                     context_.GetName(context_.self), ToSeconds(lease_.GetDuration()));
+                     context_.GetName(context_.self), lease_.GetDuration() / 1s);
   }
   if (!context_.IsOffice(requester) && !lease_.IsValid()) {
     return MakeError(
         ErrorCode::kUnreachable,
         "{} has not heard from an office that is ready for {} s, and may lack a revocation; start "
         "an office, or run \"vantage force-ready\" there",
-        context_.GetName(context_.self), ToSeconds(lease_.GetDuration()));
+        context_.GetName(context_.self), lease_.GetDuration() / 1s);
   }
   if (is_ready_ || (is_collection_complete_ &&
                     ready_homes_.size() - ready_homes_.count(requester) >= kRequiredHomeCount)) {
