@@ -232,8 +232,8 @@ TEST_F(EnrolmentTest, UseThatCannotBeSavedIsNotGranted) {
       refusal = GetRefusal(reply.certificate);
     });
     node->Poll();
-    AdvanceTime(3s);
-    EXPECT_THAT(refusal, HasSubstr("london is unreachable or cannot write"));
+    AdvanceTime(MemberLog::kSubmitTimeout);
+    EXPECT_THAT(refusal, HasSubstr("cannot write"));
     state_store.SetDiskFull(false);
     AdvanceTime(11s);
     EXPECT_TRUE(Join(secret, name, retry_key_byte));

@@ -36,6 +36,11 @@ void Coordinator::AddBatch(Batch batch) {
   }
 }
 
+void Coordinator::RemoveBatch(std::string_view office) {
+  std::erase_if(batches_,
+                [&](const PendingBatch& pending) { return pending.batch.office.name == office; });
+}
+
 void Coordinator::HandleCommit(const LogState::Outcomes& outcomes) {
   std::erase_if(batches_, [&](const PendingBatch& pending) {
     return outcomes.contains(pending.batch.nonce);

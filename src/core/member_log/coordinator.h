@@ -18,6 +18,7 @@ class Coordinator {
   // `batch` is verified, and replaces an earlier one of its office. It is dropped after a few
   // seconds without a quorum, so its office must repeat it.
   void AddBatch(Batch batch);
+  void RemoveBatch(std::string_view office);
   // Call after each change of the head.
   void HandleCommit(const LogState::Outcomes& outcomes);
   // Call at least every few seconds.

@@ -100,11 +100,16 @@ Error MemberLog::DescribeMissingQuorum() const {
         "or run \"vantage force-ready\" there",
         fmt::join(GetState().importing_founders, ", ")));
   }
-  return describe(fmt::format(
-      "has no quorum of the voting offices ({}){}{}; start those that are down, revoke those that "
-      "are gone or, if some have restarted or lost their disk, run \"vantage force-ready\" at one",
-      fmt::join(voters, ", "), missing.empty() ? "" : ": no answer from ",
-      fmt::join(missing, ", ")));
+  const std::string remedy =
+      missing.empty()
+          ? "some cannot write to their disks, or have lost them; run \"vantage doctor\" at each, "
+            "and after a repair \"vantage force-ready\" at one"
+          : fmt::format(
+                "no answer from {}; start those that are down, revoke those that are gone or, if a "
+                "majority is up, run \"vantage force-ready\" at one",
+                fmt::join(missing, ", "));
+  return describe(
+      fmt::format("has no quorum of the voting offices ({}): {}", fmt::join(voters, ", "), remedy));
 }
 
 Result<> MemberLog::Record(const Fact& fact) {
@@ -156,6 +161,7 @@ void MemberLog::CompleteRequests() {
 }
 
 void MemberLog::DiscardBatch() {
+  coordinator_.RemoveBatch(context_.identity.certificate.name);
   batch_.reset();
   batched_count_ = 0;
   retry_interval_ = {};
