@@ -232,7 +232,7 @@ TEST_F(EnrolmentTest, UseThatCannotBeSavedIsNotGranted) {
       refusal = GetRefusal(reply.certificate);
     });
     node->Poll();
-    AdvanceTime(MemberLog::kSubmitTimeout);
+    AdvanceTime(std::chrono::ceil<std::chrono::seconds>(MemberLog::kSubmitTimeout));
     EXPECT_THAT(refusal, HasSubstr("cannot write"));
     state_store.SetDiskFull(false);
     AdvanceTime(11s);
