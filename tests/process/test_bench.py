@@ -68,6 +68,12 @@ def test_placement_spreads_offices_and_keeps_a_bottlenecked_site_together(tmp_pa
     assert set(placement.values()) == {0, 1, 2, 3}
 
 
+def test_pulls_among_homes_get_only_the_channels_that_they_use(tmp_path):
+    scenario = make_scenario(tmp_path, make_node("home", count=100),
+                             ("bulk", {"from": "home-*", "to": "home-*", "fraction": 0.1}))
+    assert len(scenario.channels) == 10
+
+
 def test_placement_keeps_small_sites_together(tmp_path):
     scenario = make_scenario(tmp_path, make_node("office", "office"),
                              make_node("home", count=24, site_count=8))

@@ -20,33 +20,33 @@ namespace {
 
 namespace json = boost::json;
 
+// Any of the clients may open a stream to any of the servers.
 struct Traffic {
-  const TrafficSpec* spec = nullptr;
+  std::vector<NodeIndex> clients;
+  std::vector<NodeIndex> servers;
+  std::string_view channel;
   bool is_overlay = true;
 };
 
 std::vector<Traffic> ListTraffic(const Scenario& scenario) {
   std::vector<Traffic> traffic;
-  traffic.reserve(scenario.interactive.size() + scenario.bulk.size() + scenario.idle.size());
-  for (const InteractiveSpec& spec : scenario.interactive) {
-    traffic.push_back({&spec.traffic});
-  }
-  for (const BulkSpec& spec : scenario.bulk) {
-    traffic.push_back({&spec.traffic, spec.is_overlay});
-  }
-  for (const IdleSpec& spec : scenario.idle) {
-    traffic.push_back({&spec.traffic});
-  }
-  return traffic;
-}
-
-bool HasBottleneck(const Scenario& scenario, SiteIndex site) {
-  for (SiteIndex other = 0; other < scenario.sites.size(); ++other) {
-    if (scenario.GetPath(site, other).HasBottleneck()) {
-      return true;
+  const auto add_tables = [&](const auto& specs) {
+    for (const auto& spec : specs) {
+      traffic.push_back(
+          {spec.traffic.clients, spec.traffic.servers, GetChannelName(spec.traffic, true)});
     }
+  };
+  add_tables(scenario.interactive);
+  // Each pair takes a port, and a pull may choose among thousands of homes.
+  for (const PlannedStream& stream : PlanWorkload(scenario).bulk) {
+    const BulkSpec& spec = scenario.bulk[stream.spec_index];
+    traffic.push_back({{stream.client},
+                       {stream.server},
+                       GetChannelName(spec.traffic, spec.is_overlay),
+                       spec.is_overlay});
   }
-  return false;
+  add_tables(scenario.idle);
+  return traffic;
 }
 
 // Orders `sites` by recursive bisection, so that consecutive ones are near each other. Each cut is
@@ -89,7 +89,7 @@ std::vector<SiteIndex> ListSitesByProximity(const Scenario& scenario) {
   return sites;
 }
 
-json::object DescribeNode(const Scenario& scenario, NodeIndex index) {
+json::object DescribeNode(const Scenario& scenario, NodeIndex index, bool site_has_bottleneck) {
   constexpr std::array<std::string_view, 3> kNatNames = {"none", "port-restricted", "symmetric"};
   const NodeSpec& node = scenario.nodes[index];
   const std::string address = SocketAddress::FromIpv4(GetNodeAddress(index), 0).ToString();
@@ -98,7 +98,7 @@ json::object DescribeNode(const Scenario& scenario, NodeIndex index) {
           {"role", node.is_office ? "office" : "home"},
           {"address", address.substr(0, address.find(':'))},
           {"site", node.site},
-          {"site_has_bottleneck", HasBottleneck(scenario, node.site)},
+          {"site_has_bottleneck", site_has_bottleneck},
           {"nat", kNatNames.at(static_cast<size_t>(node.nat))},
           {"up_mbit", node.uplink.rate.ToMbps()},
           {"down_mbit", node.downlink.rate.ToMbps()},
@@ -151,15 +151,16 @@ void ExcludeMissingNodes(const std::set<std::string>& present_names, Scenario& s
 }  // namespace
 
 void PrintDescription(const Scenario& scenario) {
+  const std::vector<bool> has_bottleneck = scenario.FindBottleneckSites();
   json::array nodes;
   for (NodeIndex index = 0; index < scenario.nodes.size(); ++index) {
-    nodes.push_back(DescribeNode(scenario, index));
+    nodes.push_back(DescribeNode(scenario, index, has_bottleneck[scenario.nodes[index].site]));
   }
   json::array traffic;
-  for (const auto& [spec, is_overlay] : ListTraffic(scenario)) {
-    traffic.push_back({{"clients", json::value_from(spec->clients)},
-                       {"servers", json::value_from(spec->servers)},
-                       {"channel", GetChannelName(*spec, is_overlay)}});
+  for (const auto& [clients, servers, channel, is_overlay] : ListTraffic(scenario)) {
+    traffic.push_back({{"clients", json::value_from(clients)},
+                       {"servers", json::value_from(servers)},
+                       {"channel", channel}});
   }
   std::cout << json::object{
       {"name", scenario.name},
@@ -174,9 +175,9 @@ void PrintDescription(const Scenario& scenario) {
 
 void PrintRoutes(const Scenario& scenario) {
   std::set<std::pair<NodeIndex, NodeIndex>> pairs;
-  for (const auto& [spec, is_overlay] : ListTraffic(scenario)) {
-    for (const NodeIndex client : spec->clients) {
-      for (const NodeIndex server : spec->servers) {
+  for (const auto& [clients, servers, channel, is_overlay] : ListTraffic(scenario)) {
+    for (const NodeIndex client : clients) {
+      for (const NodeIndex server : servers) {
         if (is_overlay && client != server) {
           pairs.emplace(client, server);
         }

@@ -58,4 +58,21 @@ std::vector<bool> Scenario::FindEndpoints() const {
   return is_endpoint;
 }
 
+std::vector<bool> Scenario::FindBottleneckSites() const {
+  std::vector<bool> has_bottleneck(sites.size());
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (paths[index].HasBottleneck()) {
+      has_bottleneck[index / sites.size()] = true;
+    }
+  }
+  for (const EventSpec& event : events) {
+    for (const auto& [first, second] : event.site_pairs) {
+      if (event.AddsBottleneck()) {
+        has_bottleneck[first] = has_bottleneck[second] = true;
+      }
+    }
+  }
+  return has_bottleneck;
+}
+
 }  // namespace vantage::testbed

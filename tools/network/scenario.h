@@ -180,6 +180,8 @@ struct EventSpec {
   // If set, a new and empty bottleneck of `path_rate` replaces the path's current one.
   std::optional<Duration> path_buffer;
   double path_burst_bytes = 0;
+
+  bool AddsBottleneck() const { return path_rate && *path_rate < Bandwidth::Unlimited(); }
 };
 
 // A scenario with every count, glob and per-node range expanded from its seed.
@@ -207,6 +209,8 @@ struct Scenario {
   NodeIndex FindNearestServer(const TrafficSpec& traffic, NodeIndex client) const;
   // Returns, per node, whether it is a client or a server of any workload.
   std::vector<bool> FindEndpoints() const;
+  // Returns, per site, whether one of its paths has a bottleneck at any time.
+  std::vector<bool> FindBottleneckSites() const;
 };
 
 struct ScenarioOverrides {
