@@ -4,7 +4,9 @@ A busy machine only ever adds delay, so the tests compare minima, medians and co
 """
 
 import contextlib
+import itertools
 import operator
+import os
 import signal
 import socket
 import statistics
@@ -83,10 +85,11 @@ def estimate_rate_mbit(arrivals):
 @pytest.fixture
 def open_flow(tmp_path):
     with contextlib.ExitStack() as stack:
-        def open_network(a=(), b=(), rtt_ms=10, **path):
+        def open_network(a=(), b=(), rtt_ms=10, thread_count=2, **path):
             scenario = make_scenario(tmp_path, make_node("a", **dict(a)), make_node("b", **dict(b)),
                                      make_path("a", "b", rtt_ms, **path))
-            flow = Flow(stack.enter_context(EmulatedNetwork(scenario, tmp_path)))
+            flow = Flow(stack.enter_context(
+                EmulatedNetwork(scenario, tmp_path, None, None, [f"--threads={thread_count}"])))
             stack.enter_context(flow.sender)
             stack.enter_context(flow.receiver)
             return flow
@@ -94,13 +97,16 @@ def open_flow(tmp_path):
         yield open_network
 
 
-def test_one_way_delay_is_half_the_rtt_plus_access_delays(open_flow):
-    flow = open_flow(a={"access_delay_ms": 3}, b={"access_delay_ms": 7}, rtt_ms=80)
+@pytest.mark.parametrize("thread_count", [1, 2])
+def test_one_way_delay_is_half_the_rtt_plus_access_delays(open_flow, thread_count):
+    flow = open_flow(a={"access_delay_ms": 3}, b={"access_delay_ms": 7}, rtt_ms=80,
+                     thread_count=thread_count)
     send_times = flow.send_datagrams(100, interval_s=0.01)
     arrivals = flow.receive_datagrams()
     assert [payload for _, payload in arrivals] == [make_payload(index) for index in range(100)]
     assert 0.050 <= min(arrival[0] - sent for arrival, sent in zip(arrivals, send_times)) < 0.052
     status = flow.network.call_emulator("get_status")
+    assert (status["thread_count"], status["delivered_count"]) == (thread_count, 100)
     assert status["unintended_drop_count"] == 0
     assert 0 < status["timing_error_p50_ms"] <= status["timing_error_max_ms"]
     assert flow.network.get_sent_bytes() == {"a": 100 * IP_PACKET_BYTES, "b": 0}
@@ -115,6 +121,38 @@ def test_delay_counts_from_transmission_when_the_emulator_reads_late(open_flow):
     resume_time = time.time()
     flow.network.emulator.process.send_signal(signal.SIGCONT)
     assert send_times[0] + 2 <= flow.receive_datagram()[0] < resume_time + 2
+
+
+def test_stall_is_recorded_with_its_time_and_its_nodes(tmp_path):
+    scenario = make_scenario(tmp_path, make_node("a"), make_node("b"), duration_s=600)
+    with EmulatedNetwork(scenario, tmp_path) as network:
+        network.call_emulator("set_origin", origin_ns=time.monotonic_ns() - 100 * 10**9)
+        network.emulator.process.send_signal(signal.SIGSTOP)
+        os.waitpid(network.emulator.process.pid, os.WUNTRACED)
+        time.sleep(0.5)
+        network.emulator.process.send_signal(signal.SIGCONT)
+        (machine,) = network.call_emulator("get_results")["results"]["machines"]
+    assert machine["nodes"] == [0, 1]
+    assert machine["stalls"][0]["begin"] > 99e9
+    assert max(stall["end"] - stall["begin"] for stall in machine["stalls"]) > 0.49e9
+
+
+def test_nodes_of_a_site_share_its_bottleneck_on_any_number_of_threads(tmp_path):
+    scenario = make_scenario(tmp_path, make_node("a", count=2), make_node("b"),
+                             make_node("c", count=4),
+                             make_path("a", "b", 10, rate_mbit=5, buffer_ms=5000))
+    with EmulatedNetwork(scenario, tmp_path, emulator_options=["--threads=6"]) as network:
+        flows = [Flow(network, source) for source in ("a-0", "a-1")]
+        for flow in flows:
+            flow.send_datagrams(200)
+        times = []
+        for flow in flows:
+            with flow.sender, flow.receiver:
+                flow.receiver.settimeout(30)
+                times += [flow.receive_datagram() for _ in range(200)]
+        assert estimate_rate_mbit(sorted(times)) < 5.5
+        with pytest.raises(BenchError, match="site c spans 4 threads"):
+            network.inject_event("set_path", between=["b", "c"], rate_mbit=5)
 
 
 @pytest.mark.parametrize("bottleneck", [
@@ -209,6 +247,30 @@ def test_nat_translates_outbound_and_drops_unsolicited_datagrams(open_flow):
     flow.receiver.sendto(b"reply", public_address)
     flow.sender.settimeout(30)
     assert flow.sender.recv(100) == b"reply"
+
+
+def test_every_thread_of_a_machine_uses_its_tunnel(tmp_path):
+    scenario = make_scenario(tmp_path, make_node("home", count=4), make_path("home", "home", 100))
+    with socket.create_server(("", 0)) as probe:
+        port = probe.getsockname()[1]
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(2) as executor:
+        def start_machine(index):
+            cluster = Cluster(["127.0.1.1", "127.0.1.2"], index, port)
+            network = stack.enter_context(
+                EmulatedNetwork(scenario, tmp_path, cluster, None, ["--threads=2"]))
+            network.call_emulator("wait_until_synchronized")
+            assert network.call_emulator("get_status")["thread_count"] == 2
+            return network
+
+        first, second = executor.map(start_machine, range(2))
+        for source, destination in itertools.product(first.local_nodes, second.local_nodes):
+            flow = Flow(first, source, destination, second)
+            with flow.sender, flow.receiver:
+                flow.receiver.settimeout(30)
+                send_times = flow.send_datagrams(10)
+                times, payloads = zip(*(flow.receive_datagram() for _ in send_times))
+            assert payloads == tuple(map(make_payload, range(10)))
+            assert times[0] - send_times[0] > 0.04
 
 
 def test_forwarding_machines_change_neither_content_nor_order_nor_delay(tmp_path):

@@ -3,6 +3,7 @@
 import argparse
 import gzip
 import json
+import resource
 import tempfile
 from collections import defaultdict
 from pathlib import Path
@@ -51,6 +52,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--tick-us", type=int, metavar="MICROSECONDS",
         help="interval between the emulator's deliveries (default: 200, or "
              f"{DISTRIBUTED_TICK_US} on several machines)")
+    add("--emulator-threads", type=int, metavar="COUNT",
+        help="threads that move packets (default: by the link rates, up to a third of the cores)")
+    add("--keep-awake", action="store_true",
+        help="keep the emulator's cores from halting, which lowers its timing error in a VM")
     add("--json", type=Path, metavar="FILE", help="also write the full report there")
     add("--keep-logs", type=Path, metavar="DIRECTORY",
         help="keep each node's configuration, log and status in a new directory there")
@@ -87,6 +92,8 @@ def load_scenario(arguments: argparse.Namespace) -> Scenario:
 
 def list_emulator_options(arguments: argparse.Namespace) -> list[str]:
     options = ["--no-forwarding"] if arguments.no_forwarding else []
+    if arguments.emulator_threads is not None:
+        options.append(f"--threads={arguments.emulator_threads}")
     if arguments.tick_us is not None:
         options.append(f"--tick-us={arguments.tick_us}")
     elif arguments.hosts:
@@ -99,6 +106,9 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
     scenario = load_scenario(arguments)
     if not can_emulate():
         raise BenchError("the emulator needs root, network namespaces and /dev/net/tun")
+    # The emulator holds three descriptors per node, and this process two.
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     cluster = (Cluster(arguments.hosts.read_text().split(), arguments.host_index, arguments.port)
                if arguments.hosts else Cluster())
     extra_config = arguments.vantage_config.read_text() if arguments.vantage_config else ""
@@ -106,7 +116,7 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
     for name in arguments.system:
         with EmulatedNetwork(scenario, directory / name, cluster, arguments.kernel_shaper,
                              list_emulator_options(arguments)) as network:
-            network.reserve_emulator_core()
+            network.reserve_emulator_cores(arguments.keep_awake)
             system = (BASELINES[name](network) if name in BASELINES
                       else Vantage(network, arguments.vantage.resolve(), extra_config))
             history = (

@@ -19,7 +19,7 @@ from bench.programs import EMULATOR, BenchError, Command, Json, JsonProcess, run
 from bench.scenario import Scenario
 from bench.usage import ProcessSnapshot, Usage
 
-CONTROL_PROTOCOL_VERSION = 2
+CONTROL_PROTOCOL_VERSION = 3
 # With fewer, the programs under test need the emulator's core too.
 MIN_CORE_COUNT_FOR_RESERVATION = 4
 # The node's own host does the translation: its UDP leaves from another port, and only replies to a
@@ -206,6 +206,7 @@ class EmulatedNetwork(Network):
             raise BenchError(f"vantage-emulator has control protocol version {reply['version']}, "
                              f"expected {CONTROL_PROTOCOL_VERSION}: rebuild it")
         self.namespace_paths: dict[str, str] = reply["namespaces"]
+        self._emulator_thread_ids: list[int] = reply["thread_ids"]
         self.local_nodes = list(self.namespace_paths)
         for node in self.local_nodes:
             if translation := NAT_TRANSLATIONS.get(scenario.nodes[node].nat):
@@ -232,21 +233,33 @@ class EmulatedNetwork(Network):
         return ["taskset", "--cpu-list", ",".join(map(str, self._program_cores)),
                 "nsenter", f"--net={self.namespace_paths[node]}", *command]
 
-    def reserve_emulator_core(self) -> None:
-        """Keep the programs that start from now on off the core of the emulator's main thread.
+    def reserve_emulator_cores(self, keeps_awake: bool = False) -> None:
+        """Give each emulator thread a core that the programs that start from now on do not use.
 
-        That thread has real-time priority, and Linux leaves a program that it preempts waiting for
-        milliseconds, even while other cores are idle. A run on several machines reserves none:
+        Those threads have real-time priority, and Linux leaves a program that they preempt waiting
+        for milliseconds, even while other cores are idle. A run on several machines reserves none:
         there a pinned emulator made packets between the machines late.
+
+        A halted virtual core wakes late, so `keeps_awake` runs an idle-priority loop on each of
+        those cores. That about halves the p99 of the timing error. It is off because it makes
+        stalls longer under a CPU quota; use it on a dedicated machine. See
+        journal/emulator_shards.md.
         """
-        if self.cluster.is_distributed or len(self._program_cores) < MIN_CORE_COUNT_FOR_RESERVATION:
+        cores = sorted(self._program_cores)
+        if self.cluster.is_distributed or len(cores) < max(MIN_CORE_COUNT_FOR_RESERVATION,
+                                                           2 * len(self._emulator_thread_ids)):
             return
         pid = self.emulator.process.pid
         # Runs that share a machine are likely to choose different cores.
-        core = sorted(self._program_cores)[pid % len(self._program_cores)]
-        self._program_cores.remove(core)
-        for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
-            os.sched_setaffinity(thread_id, {core} if thread_id == pid else self._program_cores)
+        for index, thread_id in enumerate(self._emulator_thread_ids, start=pid):
+            self._program_cores.remove(core := cores[index % len(cores)])
+            os.sched_setaffinity(thread_id, {core})
+            if keeps_awake:
+                loop = Daemon(["chrt", "--idle", "0", "taskset", "--cpu-list", str(core),
+                               "sh", "-c", "while :; do :; done"], Path(os.devnull))
+                self._background.append(loop)
+                loop.start()
+        os.sched_setaffinity(pid, self._program_cores)
 
     def set_congestion_control(self, algorithm: str) -> None:
         # A namespace's default may only be an algorithm that the whole machine allows; a route's

@@ -105,9 +105,14 @@ def format_machines(report: Json) -> str:
         "streams: " + ", ".join(f"{key} {count}" for key, count in report["stream_counts"].items()),
         f"emulator: timing error p50 {find_max('timing_error_p50_ms'):.2f} ms, "
         f"p99 {find_max('timing_error_p99_ms'):.2f} ms, "
+        f"p99.9 {find_max('timing_error_p999_ms'):.2f} ms, "
         f"max {find_max('timing_error_max_ms'):.2f} ms, "
         f"{sum_counts('unintended_drop_count')} unintended drops, "
         f"{find_max('emulator_cores'):.2f} cores; machine CPU load {find_max('cpu_load'):.0%}",
+        f"stalls: {find_max('stall_count'):.0f}, {find_max('stall_time_ms'):.0f} ms in all; "
+        f"emulator threads: {find_max('thread_count'):.0f}, "
+        f"at most {find_max('thread_busy_fraction'):.0%} busy; "
+        f"{sum_counts('delivered_count')} packets",
         *format_core_usage(machines)]
     lines += [f"TCP memory of host {machine['host_index']} is {fraction:.0%} of the kernel's "
               "pressure threshold" for machine in machines

@@ -16,7 +16,7 @@ from bench.programs import BenchError, Json
 from bench.systems import System
 from bench.usage import ProcessSnapshot, Usage, read_idle_and_steal_s, read_tcp_memory_fraction
 
-RESULT_VERSION = 2
+RESULT_VERSION = 3
 # Added to the settle time for each local node, so that the last daemon to start gets all of it.
 NODE_START_S = 0.01
 # Machines agree on an event's nodes this long before it is due, so a lost machine cannot delay it.

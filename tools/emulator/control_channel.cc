@@ -13,7 +13,7 @@ namespace {
 namespace json = boost::json;
 using json::value_to;
 
-constexpr int kProtocolVersion = 2;
+constexpr int kProtocolVersion = 3;
 constexpr Duration kSynchronizationTimeout = 120s;
 
 json::value DescribeEvent(const EventSpec& event) {
@@ -54,7 +54,9 @@ std::string ControlChannel::HandleCommand(const std::string& line) {
 json::value ControlChannel::DispatchCommand(const json::value& command) {
   const auto name = value_to<std::string>(command.at("command"));
   if (name == "list_namespaces") {
-    return {{"version", kProtocolVersion}, {"namespaces", ListNamespaces()}};
+    return {{"version", kProtocolVersion},
+            {"namespaces", ListNamespaces()},
+            {"thread_ids", json::value_from(emulator_.ListThreadIds())}};
   }
   if (name == "list_counters") {
     return {{"counters", ListCounters()}};
@@ -64,7 +66,7 @@ json::value ControlChannel::DispatchCommand(const json::value& command) {
   }
   if (name == "get_results") {
     RawResults results = event_results_;
-    results.Merge(emulator_.GetResults());
+    results.Merge(emulator_.CollectResults());
     return {{"results", json::parse(SerializeRawResults(results))}};
   }
   if (name == "poll_events") {
@@ -78,7 +80,7 @@ json::value ControlChannel::DispatchCommand(const json::value& command) {
   if (name == "apply_event") {
     ApplyScenarioEvent(command);
   } else if (name == "wait_until_synchronized") {
-    emulator_.RunUntilSynchronized(kSynchronizationTimeout);
+    emulator_.WaitUntilSynchronized(kSynchronizationTimeout);
   } else if (name == "set_origin") {
     emulator_.SetOrigin(Instant(Duration(command.at("origin_ns").as_int64())));
   } else {
@@ -89,37 +91,46 @@ json::value ControlChannel::DispatchCommand(const json::value& command) {
 
 json::value ControlChannel::ListNamespaces() const {
   json::object paths;
-  for (const auto& [node, node_namespace] : emulator_.GetNamespaces()) {
-    paths[scenario_.nodes[node].name] = node_namespace.GetPath();
+  for (const auto& [node, devices] : emulator_.GetDevices()) {
+    paths[scenario_.nodes[node].name] = devices.node_namespace.GetPath();
   }
   return paths;
 }
 
 json::value ControlChannel::ListCounters() const {
   json::array rows;
-  for (const auto& [node, node_namespace] : emulator_.GetNamespaces()) {
-    const NodeCounters& counters = emulator_.GetCounters(node);
+  for (const auto& [node, counters] : emulator_.ListCounters()) {
     rows.push_back({node, counters.uplink.byte_count, counters.downlink.byte_count});
   }
   return rows;
 }
 
 json::value ControlChannel::GetStatus() const {
-  const TimingHistogram& timing_error = emulator_.GetTimingError();
-  json::object status = {{"timing_error_p50_ms", ToMilliseconds(timing_error.GetQuantile(0.5))},
-                         {"timing_error_p99_ms", ToMilliseconds(timing_error.GetQuantile(0.99))},
-                         {"timing_error_max_ms", ToMilliseconds(timing_error.GetMax())},
-                         {"unintended_drop_count", emulator_.ReadUnintendedDropCount()}};
-  if (const auto& tunnel = emulator_.GetTunnel()) {
-    status["clock_offset_ns"] = tunnel->GetClock().GetOffset(ReadMachineClock()).count();
-    status["clock_error_bound_ms"] = ToMilliseconds(tunnel->GetClock().GetErrorBound());
-    status["transit_lateness_p99_ms"] =
-        ToMilliseconds(emulator_.GetTransitLateness().GetQuantile(0.99));
-    status["tunnel_batch_count"] = tunnel->GetBatchCount();
-    status["tunnel_forwarded_count"] = tunnel->GetForwardedCount();
-    status["tunnel_sent_count"] = tunnel->GetSentCount();
-    status["tunnel_received_count"] = tunnel->GetReceivedCount();
+  const TimingStatistics timing = emulator_.CollectTiming();
+  const std::vector<Stall> stalls = emulator_.CollectStalls();
+  Duration stall_time{};
+  for (const Stall& stall : stalls) {
+    stall_time += stall.end - stall.begin;
   }
+  json::object status = {{"timing_error_p50_ms", ToMilliseconds(timing.error.GetQuantile(0.5))},
+                         {"timing_error_p99_ms", ToMilliseconds(timing.error.GetQuantile(0.99))},
+                         {"timing_error_p999_ms", ToMilliseconds(timing.error.GetQuantile(0.999))},
+                         {"timing_error_max_ms", ToMilliseconds(timing.error.GetMax())},
+                         {"delivered_count", timing.error.GetCount()},
+                         {"stall_count", stalls.size()},
+                         {"stall_time_ms", ToMilliseconds(stall_time)},
+                         {"thread_count", emulator_.ListThreadIds().size()},
+                         {"thread_busy_fraction", timing.busy_fraction},
+                         {"unintended_drop_count", emulator_.CountUnintendedDrops()}};
+  emulator_.InspectTunnel([&](const Tunnel& tunnel) {
+    status["clock_offset_ns"] = tunnel.GetClock().GetOffset(ReadMachineClock()).count();
+    status["clock_error_bound_ms"] = ToMilliseconds(tunnel.GetClock().GetErrorBound());
+    status["transit_lateness_p99_ms"] = ToMilliseconds(timing.transit_lateness.GetQuantile(0.99));
+    status["tunnel_batch_count"] = tunnel.GetBatchCount();
+    status["tunnel_forwarded_count"] = tunnel.GetForwardedCount();
+    status["tunnel_sent_count"] = tunnel.GetSentCount();
+    status["tunnel_received_count"] = tunnel.GetReceivedCount();
+  });
   return status;
 }
 

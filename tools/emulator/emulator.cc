@@ -1,258 +1,200 @@
 #include "emulator/emulator.h"
 
 #include <fmt/core.h>
-#include <poll.h>
 #include <sched.h>
-#include <sys/epoll.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <array>
-#include <span>
+#include <set>
 #include <stdexcept>
-#include <thread>
+#include <type_traits>
 
 #include "emulator/ip_packet.h"
 
 namespace vantage::testbed {
 namespace {
 
-// Bounds how long reading can postpone deliveries.
-constexpr int kMaxReadNodeCount = 256;
-constexpr int kMaxWriterCount = 8;
-// With fewer, a writer thread would take the only other core from the programs under test.
-constexpr int kMinCoreCountForWriterThreads = 4;
-// A packet that is this much later than its tick shows that the main thread has fallen behind.
-constexpr Duration kMaxInlineLateness = 100us;
-// The kernel samples CPU use at its own tick. At a constant phase to that, the samples would miss
-// the emulator and the programs that it wakes.
-constexpr Duration kTickSkew = 1us;
-constexpr Duration kMaxLateness = 20ms;
-// Packets are read well ahead of their delivery, so inputs are polled instead of causing wake-ups.
-constexpr Duration kMaxPollInterval = 1ms;
+constexpr Duration kSynchronizationPollInterval = 10ms;
 
-int CountCores() {
+size_t CountCores() {
   cpu_set_t cores;
   CheckSystemCall(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return CPU_COUNT(&cores);
+  return static_cast<size_t>(CPU_COUNT(&cores));
+}
+
+std::vector<bool> FindLocalNodes(const Scenario& scenario, const MachineOptions& machine) {
+  std::vector<bool> is_local(scenario.nodes.size(), true);
+  if (machine.hosts.size() <= 1) {
+    return is_local;
+  }
+  if (machine.placement.size() != scenario.nodes.size() ||
+      std::ranges::max(machine.placement) >= machine.hosts.size()) {
+    throw std::runtime_error(fmt::format("placement must give each of {} nodes an index below {}",
+                                         scenario.nodes.size(), machine.hosts.size()));
+  }
+  for (NodeIndex node = 0; node < is_local.size(); ++node) {
+    is_local[node] = machine.placement[node] == machine.host_index;
+  }
+  return is_local;
 }
 
 }  // namespace
 
-Emulator::Emulator(const Scenario& scenario, MachineOptions machine, Duration tick)
-    : scenario_(scenario),
-      machine_(std::move(machine)),
-      tick_(tick - kTickSkew),
-      poll_interval_(kMaxPollInterval),
-      epoll_(AdoptDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
-  const bool is_distributed = machine_.hosts.size() > 1;
-  if (!is_distributed) {
-    machine_.placement.assign(scenario.nodes.size(), machine_.host_index);
+Emulator::Emulator(const Scenario& scenario, EmulatorOptions options)
+    : machine_(std::move(options.machine)),
+      context_{.scenario = scenario,
+               .tick = options.tick,
+               .plan = PlanShards(scenario, FindLocalNodes(scenario, machine_),
+                                  options.thread_count, CountCores())} {
+  context_.mailboxes = std::vector<Mailbox>(context_.plan.shard_count);
+  if (machine_.hosts.size() > 1) {
+    context_.tunnel = std::make_unique<Tunnel>(scenario, machine_);
   }
-  if (machine_.placement.size() != scenario.nodes.size() ||
-      (is_distributed && std::ranges::max(machine_.placement) >= machine_.hosts.size())) {
-    throw std::runtime_error(fmt::format("placement must give each of {} nodes an index below {}",
-                                         scenario.nodes.size(), machine_.hosts.size()));
-  }
-  if (is_distributed) {
-    tunnel_.emplace(scenario, machine_);
-  }
-  for (const PathSpec& path : scenario.paths) {
-    LimitPollInterval(path.rtt);
-  }
-  // The writers leave half of the cores to the programs under test.
-  const int core_count = CountCores();
-  for (int count = std::clamp(core_count / 2, 1, kMaxWriterCount); count > 0; --count) {
-    writers_.emplace_back(timing_error_, core_count < kMinCoreCountForWriterThreads
-                                             ? kNever
-                                             : tick + kMaxInlineLateness);
-  }
-  node_writers_.resize(scenario.nodes.size());
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
-    if (machine_.placement[node] == machine_.host_index) {
-      const auto entry = namespaces_.emplace(node, GetNodeAddress(node)).first;
-      const int capture = captures_.emplace(node, entry->second).first->second.GetDescriptor();
-      epoll_event event{.events = EPOLLIN, .data = {.u32 = node}};
-      CheckSystemCall(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, capture, &event), "epoll_ctl");
-      node_writers_[node] = &writers_[namespaces_.size() % writers_.size()];
+    if (context_.plan.node_shards[node]) {
+      context_.devices.emplace(node, GetNodeAddress(node));
     }
   }
-  SetOrigin(ReadMachineClock());
+  const Instant origin = ReadMachineClock();
+  for (uint32_t index = 0; index < context_.plan.shard_count; ++index) {
+    threads_.emplace_back(
+        std::bind_front(&Shard::Run, &shards_.emplace_back(context_, index, origin)));
+  }
 }
 
 Emulator::~Emulator() {
-  writers_.clear();
+  threads_.clear();
   // Closing a TUN device waits about 60 ms for RCU grace periods, which concurrent closes share.
-  std::vector<std::jthread> threads;
-  while (!namespaces_.empty()) {
-    threads.emplace_back([capture = captures_.extract(captures_.begin()),
-                          node_namespace = namespaces_.extract(namespaces_.begin())]() mutable {
-      capture = {};
-      node_namespace = {};
-    });
+  while (!context_.devices.empty()) {
+    threads_.emplace_back(
+        [entry = context_.devices.extract(context_.devices.begin())]() mutable { entry = {}; });
   }
 }
 
-void Emulator::RunUntilReadable(int descriptor) {
-  while (!RunIteration(descriptor)) {
+void Emulator::RunOnShards(const std::function<void(Shard&)>& task) {
+  std::vector<std::future<void>> results;
+  results.reserve(shards_.size());
+  for (Shard& shard : shards_) {
+    results.push_back(context_.mailboxes[shard.GetIndex()].PostTask(
+        std::packaged_task<void()>([&] { task(shard); })));
+  }
+  // No exception may end this call while another shard still uses `task`.
+  std::ranges::for_each(results, &std::future<void>::wait);
+  std::ranges::for_each(results, &std::future<void>::get);
+}
+
+template <typename Query>
+auto Emulator::QueryShards(Query query) {
+  std::vector<std::decay_t<std::invoke_result_t<Query, Shard&>>> results(shards_.size());
+  RunOnShards([&](Shard& shard) { results[shard.GetIndex()] = std::invoke(query, shard); });
+  return results;
+}
+
+void Emulator::InspectTunnel(const std::function<void(const Tunnel&)>& inspect) {
+  if (context_.tunnel) {
+    context_.mailboxes[0]
+        .PostTask(std::packaged_task<void()>([&] { inspect(*context_.tunnel); }))
+        .get();
   }
 }
 
-void Emulator::RunUntilSynchronized(Duration timeout) {
+void Emulator::WaitUntilSynchronized(Duration timeout) {
   const Instant deadline = ReadMachineClock() + timeout;
-  while (tunnel_ && !tunnel_->IsSynchronized()) {
+  for (bool is_synchronized = !context_.tunnel; !is_synchronized;) {
     if (ReadMachineClock() > deadline) {
       throw std::runtime_error(fmt::format("no clock reply from {} on UDP port {} within {} s",
                                            machine_.hosts.back(), machine_.port,
                                            ToSeconds(timeout)));
     }
-    RunIteration(/*descriptor=*/-1);
+    std::this_thread::sleep_for(kSynchronizationPollInterval);
+    InspectTunnel([&](const Tunnel& tunnel) { is_synchronized = tunnel.IsSynchronized(); });
   }
 }
 
 void Emulator::SetOrigin(Instant origin) {
-  std::vector<bool> is_local(scenario_.nodes.size());
-  for (const auto& [node, node_namespace] : namespaces_) {
-    is_local[node] = true;
+  RunOnShards([&](Shard& shard) { shard.SetOrigin(origin); });
+}
+
+void Emulator::CheckBottleneckSites(const EventSpec& event) const {
+  const Scenario& scenario = context_.scenario;
+  std::vector<std::set<std::optional<uint32_t>>> site_shards(scenario.sites.size());
+  for (const auto& [node, devices] : context_.devices) {
+    site_shards[scenario.nodes[node].site].insert(context_.plan.node_shards[node]);
   }
-  origin_ = origin;
-  model_ = std::make_unique<NetworkModel>(scenario_, std::move(is_local));
-  model_time_ = ReadScenarioTime();
-  results_ = {};
-  next_sample_time_ = 0s;
-  sampled_byte_counts_.clear();
+  for (const auto& [first, second] : event.site_pairs) {
+    for (const SiteIndex site : {first, second}) {
+      if (site_shards[site].size() > 1) {
+        throw std::runtime_error(fmt::format(
+            "site {} spans {} threads, so its paths cannot get a bottleneck: list the event in "
+            "the scenario, or use --threads=1",
+            scenario.sites[site], site_shards[site].size()));
+      }
+    }
+  }
 }
 
-void Emulator::ApplyEvent(EventSpec event) {
-  event.time = model_time_;
-  LimitPollInterval(event.rtt.value_or(kNever));
-  model_->ApplyEvent(event);
+void Emulator::ApplyEvent(const EventSpec& event) {
+  if (event.AddsBottleneck()) {
+    CheckBottleneckSites(event);
+  }
+  RunOnShards([&](Shard& shard) { shard.ApplyEvent(event); });
 }
 
-uint64_t Emulator::ReadUnintendedDropCount() const {
+std::vector<pid_t> Emulator::ListThreadIds() {
+  return QueryShards([](const Shard&) { return gettid(); });
+}
+
+std::map<NodeIndex, NodeCounters> Emulator::ListCounters() {
+  std::map<NodeIndex, NodeCounters> counters;
+  for (auto& shard_counters : QueryShards(&Shard::ListCounters)) {
+    counters.merge(shard_counters);
+  }
+  return counters;
+}
+
+TimingStatistics Emulator::CollectTiming() {
+  TimingStatistics total;
+  for (const TimingStatistics& timing : QueryShards(&Shard::GetTiming)) {
+    total.error.Merge(timing.error);
+    total.transit_lateness.Merge(timing.transit_lateness);
+    total.busy_fraction = std::max(total.busy_fraction, timing.busy_fraction);
+  }
+  return total;
+}
+
+std::vector<Stall> Emulator::CollectStalls() {
+  std::vector<Stall> stalls;
+  for (const std::vector<Stall>& shard_stalls : QueryShards(&Shard::GetStalls)) {
+    stalls.insert(stalls.end(), shard_stalls.begin(), shard_stalls.end());
+  }
+  std::ranges::sort(stalls, {}, &Stall::end);
+  std::vector<Stall> merged;
+  for (const Stall& stall : stalls) {
+    AppendStall(stall, merged);
+  }
+  return merged;
+}
+
+RawResults Emulator::CollectResults() {
+  RawResults total{.machines = {{.stalls = CollectStalls()}}};
+  for (const auto& [node, devices] : context_.devices) {
+    total.machines[0].nodes.push_back(node);
+  }
+  for (const RawResults& results : QueryShards(&Shard::GetResults)) {
+    total.Merge(results);
+  }
+  return total;
+}
+
+uint64_t Emulator::CountUnintendedDrops() {
   uint64_t count = 0;
-  for (const PacketWriter& writer : writers_) {
-    count += writer.GetDropCount();
+  for (const uint64_t failed_count : QueryShards(&Shard::GetFailedWriteCount)) {
+    count += failed_count;
   }
-  for (const auto& [node, capture] : captures_) {
-    count += capture.ReadDropCount();
+  for (const auto& [node, devices] : context_.devices) {
+    count += devices.capture.ReadDropCount();
   }
   return count;
-}
-
-bool Emulator::RunIteration(int descriptor) {
-  const bool is_readable = SleepUntilNextDeadline(descriptor);
-  if (tunnel_) {
-    ReadFromTunnel();
-  }
-  // The model does not pass a time before which packets may still be unread.
-  const Duration now = ReadScenarioTime();
-  for (NetworkPacket& packet : ReadFromNodes()) {
-    AdvanceModel(packet.time);
-    model_->Send(std::move(packet), model_time_);
-  }
-  AdvanceModel(now);
-  for (PacketWriter& writer : writers_) {
-    writer.Flush();
-  }
-  if (tunnel_) {
-    tunnel_->SendDueDatagrams(ReadMachineClock());
-  }
-  SampleStatistics();
-  return is_readable;
-}
-
-bool Emulator::SleepUntilNextDeadline(int descriptor) const {
-  const Duration next_poll = model_time_ + std::max(poll_interval_ - tick_, 0ns);
-  Instant deadline = origin_ + std::min({model_->GetNextDeadline(), next_sample_time_, next_poll});
-  deadline += tick_ - deadline.time_since_epoch() % tick_;
-  const Duration sleep = std::max(deadline - ReadMachineClock(), 0ns);
-  const timespec timeout{.tv_sec = sleep / 1s, .tv_nsec = (sleep % 1s).count()};
-  pollfd input{.fd = descriptor, .events = POLLIN};
-  // The only failure is EINTR, after this process was stopped and continued.
-  return ppoll(&input, 1, &timeout, nullptr) > 0;
-}
-
-void Emulator::LimitPollInterval(Duration rtt) {
-  poll_interval_ = std::min(poll_interval_, rtt / 2);
-}
-
-std::vector<NetworkPacket> Emulator::ReadFromNodes() {
-  static std::array<epoll_event, kMaxReadNodeCount> events;
-  const int event_count = std::max(0, epoll_wait(epoll_.Get(), events.data(), events.size(), 0));
-  std::vector<NetworkPacket> packets;
-  for (const epoll_event event : std::span(events).first(static_cast<size_t>(event_count))) {
-    const NodeIndex source = event.data.u32;
-    Duration time = model_time_;
-    captures_.at(source).ReadPackets([&](MutableByteView packet, Instant send_time) {
-      // When Linux translates a UDP GSO batch for a device without checksum offload, it leaves the
-      // segments with wrong checksums. A separate NAT router would not.
-      if (scenario_.nodes[source].nat != NatKind::kNone) {
-        ClearUdpChecksum(packet);
-      }
-      if (const auto destination = FindDestinationNode(packet, scenario_.nodes.size())) {
-        // Neither a step of the wall clock nor an error of its conversion may reorder packets.
-        time = std::clamp(send_time - origin_, time, ReadScenarioTime());
-        packets.push_back({.source = source,
-                           .destination = *destination,
-                           .size = static_cast<uint32_t>(packet.size()),
-                           .data = CopyBytes(packet),
-                           .time = time});
-      }
-    });
-  }
-  std::ranges::stable_sort(packets, {}, &NetworkPacket::time);
-  return packets;
-}
-
-void Emulator::ReadFromTunnel() {
-  tunnel_->ReceivePackets([this](NetworkPacket packet) {
-    packet.time -= origin_.time_since_epoch();
-    const Duration lateness = std::max<Duration>(ReadScenarioTime() - packet.time, 0s);
-    transit_lateness_.AddSample(lateness);
-    // The model would drop a packet that is later than its downlink's buffer is deep.
-    if (lateness > kMaxLateness) {
-      timing_error_.AddSample(lateness);
-      packet.time += lateness - kMaxLateness;
-    }
-    model_->Receive(std::move(packet));
-  });
-}
-
-void Emulator::AdvanceModel(Duration time) {
-  model_time_ = std::max(model_time_, time);
-  while (std::optional<NetworkPacket> packet = model_->Poll(model_time_)) {
-    const auto destination = namespaces_.find(packet->destination);
-    if (destination == namespaces_.end()) {
-      packet->time += origin_.time_since_epoch();
-      tunnel_->QueuePacket(*packet, origin_ + model_time_);
-      continue;
-    }
-    if (packet->corruption != 0) {
-      CorruptPayload(packet->data, packet->corruption);
-    }
-    const int tun = destination->second.GetTunDescriptor();
-    node_writers_[packet->destination]->Deliver(
-        {.descriptor = tun, .packet = std::move(packet->data), .due = origin_ + packet->time},
-        ReadMachineClock());
-  }
-}
-
-void Emulator::SampleStatistics() {
-  if (ReadScenarioTime() < next_sample_time_) {
-    return;
-  }
-  if (next_sample_time_ <= scenario_.warmup) {
-    timing_error_.Clear();
-    transit_lateness_.Clear();
-  }
-  for (const auto& [node, node_namespace] : namespaces_) {
-    const uint64_t byte_count = model_->GetCounters(node).uplink.byte_count;
-    const uint64_t previous_count = std::exchange(sampled_byte_counts_[node], byte_count);
-    if (next_sample_time_ > 0s) {
-      results_.sent_bytes[node].push_back(byte_count - previous_count);
-    }
-  }
-  next_sample_time_ = next_sample_time_ < scenario_.duration ? next_sample_time_ + 1s : kNever;
 }
 
 }  // namespace vantage::testbed

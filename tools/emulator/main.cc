@@ -1,6 +1,5 @@
 #include <sched.h>
 #include <sys/prctl.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
@@ -34,7 +33,7 @@ void DisableTokenBuckets(Scenario& scenario) {
   }
 }
 
-void RunEmulator(ScenarioOptions options, const MachineOptions& machine, Duration tick,
+void RunEmulator(ScenarioOptions options, const EmulatorOptions& emulator_options,
                  bool disables_token_buckets) {
   Scenario scenario = GetOrThrow(LoadScenario(options.file, options.overrides));
   if (disables_token_buckets) {
@@ -45,23 +44,12 @@ void RunEmulator(ScenarioOptions options, const MachineOptions& machine, Duratio
   }
   std::ifstream file(options.file);
   RequestPreciseTiming();
-  Emulator emulator(scenario, machine, tick);
+  Emulator emulator(scenario, emulator_options);
   ControlChannel channel(scenario, {std::istreambuf_iterator<char>(file), {}}, options.overrides,
                          emulator);
 
-  std::string input;
-  std::vector<char> buffer(1 << 16);
-  while (true) {
-    emulator.RunUntilReadable(STDIN_FILENO);
-    const ssize_t size = read(STDIN_FILENO, buffer.data(), buffer.size());
-    if (size <= 0) {
-      return;
-    }
-    input.append(buffer.data(), static_cast<size_t>(size));
-    for (size_t end = input.find('\n'); end != std::string::npos; end = input.find('\n')) {
-      std::cout << channel.HandleCommand(input.substr(0, end)) << '\n' << std::flush;
-      input.erase(0, end + 1);
-    }
+  for (std::string line; std::getline(std::cin, line);) {
+    std::cout << channel.HandleCommand(line) << '\n' << std::flush;
   }
 }
 
@@ -74,7 +62,8 @@ int main(int argc, char** argv) try {
       "from standard input, one per line, and exits at end of file.");
   vantage::testbed::ScenarioOptions options;
   options.AddTo(app);
-  vantage::testbed::MachineOptions machine;
+  vantage::testbed::EmulatorOptions emulator_options;
+  vantage::testbed::MachineOptions& machine = emulator_options.machine;
   app.add_option("--hosts", machine.hosts, "Addresses of all machines")->delimiter(',');
   app.add_option("--host-index", machine.host_index, "This machine's index in --hosts");
   app.add_option("--port", machine.port, "UDP port of the tunnel between machines");
@@ -84,12 +73,15 @@ int main(int argc, char** argv) try {
   int tick_us = 200;
   app.add_option("--tick-us", tick_us, "Interval between the times at which packets are delivered")
       ->check(CLI::Range(10, 1000));
+  app.add_option("--threads", emulator_options.thread_count,
+                 "Threads that move packets; by default as many as the link rates need")
+      ->check(CLI::Range(1, 256));
   bool disables_token_buckets = false;
   app.add_flag("--no-token-buckets", disables_token_buckets,
                "Do not limit nodes with burst_kb, because the caller shapes them");
   CLI11_PARSE(app, argc, argv);
-  vantage::testbed::RunEmulator(options, machine, std::chrono::microseconds(tick_us),
-                                disables_token_buckets);
+  emulator_options.tick = std::chrono::microseconds(tick_us);
+  vantage::testbed::RunEmulator(options, emulator_options, disables_token_buckets);
   return 0;
 } catch (const std::exception& error) {
   std::cerr << "vantage-emulator: " << error.what() << '\n';

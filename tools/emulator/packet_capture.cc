@@ -82,7 +82,7 @@ PacketCapture::PacketCapture(const NodeNamespace& node_namespace) {
 }
 
 void PacketCapture::ReadPackets(const PacketHandler& handle_packet) const {
-  static MessageBuffers buffers;
+  thread_local MessageBuffers buffers;
   size_t count = kMessageCount;
   for (int call = 0; call < kMaxCallCount && count == kMessageCount; ++call) {
     count = static_cast<size_t>(

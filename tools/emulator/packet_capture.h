@@ -20,7 +20,7 @@ class PacketCapture {
 
   // Readable while packets are waiting.
   int GetDescriptor() const { return socket_.Get(); }
-  // Reads a bounded batch of packets. All captures must be read by the same thread.
+  // Reads a bounded batch of packets.
   void ReadPackets(const PacketHandler& handle_packet) const;
   // Counts packets that the kernel dropped because they were not read in time.
   uint64_t ReadDropCount() const;

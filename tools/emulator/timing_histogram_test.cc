@@ -11,8 +11,10 @@ TEST(TimingHistogramTest, ReportsQuantilesAndExactMaximum) {
   for (int index = 0; index < 98; ++index) {
     histogram.AddSample(25us);
   }
-  histogram.AddSample(1995us);
-  histogram.AddSample(3s);
+  TimingHistogram other;
+  other.AddSample(1995us);
+  other.AddSample(3s);
+  histogram.Merge(other);
   EXPECT_EQ(histogram.GetQuantile(0.5), 30us);
   EXPECT_EQ(histogram.GetQuantile(0.99), 2ms);
   EXPECT_EQ(histogram.GetMax(), 3s);

@@ -88,11 +88,7 @@ void AddFairBytes(const WorkloadPlan& plan, Topology& topology, std::vector<Stre
     std::vector<StreamTotals*> active;
     for (size_t stream = 0; stream < streams.size(); ++stream) {
       if (streams[stream].begin <= begin && begin < streams[stream].end) {
-        const PlannedStream& planned = plan.bulk[stream];
-        const BulkSpec& spec = scenario.bulk[planned.spec_index];
-        demands.push_back({.sender = spec.is_push ? planned.client : planned.server,
-                           .receiver = spec.is_push ? planned.server : planned.client,
-                           .may_use_relays = spec.is_overlay});
+        demands.push_back(MakeFlowDemand(scenario, plan.bulk[stream]));
         active.push_back(&streams[stream]);
       }
     }

@@ -17,6 +17,13 @@ size_t GetDownlinkResource(NodeIndex node) { return GetUplinkResource(node) + 1;
 
 }  // namespace
 
+FlowDemand MakeFlowDemand(const Scenario& scenario, const PlannedStream& bulk_stream) {
+  const BulkSpec& spec = scenario.bulk[bulk_stream.spec_index];
+  return {.sender = spec.is_push ? bulk_stream.client : bulk_stream.server,
+          .receiver = spec.is_push ? bulk_stream.server : bulk_stream.client,
+          .may_use_relays = spec.is_overlay};
+}
+
 FairShareSolver::FairShareSolver(const Topology& topology, Duration begin, Duration end)
     : topology_(topology), scenario_(topology.GetScenario()) {
   for (NodeIndex node = 0; node < scenario_.nodes.size(); ++node) {

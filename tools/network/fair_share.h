@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "network/topology.h"
+#include "network/workload.h"
 
 namespace vantage::testbed {
 
@@ -14,6 +15,8 @@ struct FlowDemand {
   NodeIndex receiver = 0;
   bool may_use_relays = true;
 };
+
+FlowDemand MakeFlowDemand(const Scenario& scenario, const PlannedStream& bulk_stream);
 
 // Divides the raw link capacities of one interval among flows by progressive filling: all rates
 // rise together, and a flow whose route is full continues on another with room, the direct path

@@ -8,15 +8,17 @@ namespace vantage::testbed {
 
 BOOST_DESCRIBE_STRUCT(RequestResult, (), (index, outcome, lost_packet, finish))
 BOOST_DESCRIBE_STRUCT(BulkResult, (), (outcome, bin_bytes, last_delivery, longest_gap))
+BOOST_DESCRIBE_STRUCT(Stall, (), (begin, end))
+BOOST_DESCRIBE_STRUCT(MachineResult, (), (nodes, stalls))
 BOOST_DESCRIBE_STRUCT(RawResults, (),
-                      (requests, idle, bulk, sent_bytes, event_nodes, tracks_packet_loss))
+                      (requests, idle, bulk, sent_bytes, event_nodes, tracks_packet_loss, machines))
 BOOST_DESCRIBE_STRUCT(Percentiles, (), (count, p50, p95, p99, p999, max))
 BOOST_DESCRIBE_STRUCT(RequestSample, (), (index, time_ms, rtt_ms, floor_ms, lost_packet))
 BOOST_DESCRIBE_STRUCT(GroupMetrics, (), (name, floor_ratio))
 BOOST_DESCRIBE_STRUCT(LabelMetrics, (),
                       (label, failed_count, refused_count, time_ms, floor_ratio, rtt_ratio,
                        excess_ms, lossless_rtt_ratio, lossy_rtt_ratio, refusal_excess_ms,
-                       accepted_floor_ratio, bands, worst_client))
+                       accepted_floor_ratio, stall_free_floor_ratio, bands, worst_client))
 BOOST_DESCRIBE_STRUCT(BulkMetrics, (),
                       (stream_count, failed_count, refused_count, goodput_mbit, fair_mbit,
                        goodput_ratio, lowest_share, jain_index, longest_stall_ms, stalled_count,
@@ -31,7 +33,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
 
 std::string SerializeVersioned(json::value document) {
   document.as_object()["version"] = kFormatVersion;

@@ -20,6 +20,10 @@ constexpr size_t kSlowestCount = 100;
 // time.
 constexpr Duration kOutageMargin = 1s;
 
+// A request meets the stalls within this many floors of its start. With its own duration instead,
+// requests that are slow for any other reason would be left out more often than fast ones.
+constexpr double kStallWindowFloors = 2;
+
 struct BandAxis {
   std::string_view name;
   std::string_view unit;
@@ -33,7 +37,9 @@ constexpr std::array<BandAxis, 3> kBandAxes = {
 struct Observation {
   RequestSample sample;
   NodeIndex client = 0;
+  NodeIndex server = 0;
   double refusal_ms = -1;  // Negative unless the request was refused.
+  bool met_stall = false;
   std::array<double, kBandAxes.size()> band_values{};
 
   double GetFloorRatio() const { return sample.time_ms / sample.floor_ms; }
@@ -110,12 +116,33 @@ std::optional<Observation> ObserveRequest(Topology& topology, uint32_t index,
                  .floor_ms = ToMilliseconds(floor),
                  .lost_packet = result != nullptr && result->lost_packet},
       .client = request.client,
+      .server = request.server,
       .refusal_ms = result != nullptr && result->outcome == Outcome::kRefused ? time_ms : -1,
       .band_values = MeasureRoute(topology, *route, request.start)};
   if (!is_success) {
     observation.sample.time_ms = kInfinity;
   }
   return observation;
+}
+
+// Returns each node's machine, or null.
+std::vector<const MachineResult*> IndexMachines(const RawResults& results, size_t node_count) {
+  std::vector<const MachineResult*> machines(node_count);
+  for (const MachineResult& machine : results.machines) {
+    for (const NodeIndex node : machine.nodes) {
+      machines.at(node) = &machine;
+    }
+  }
+  return machines;
+}
+
+bool MeetsStall(const std::vector<const MachineResult*>& machines, const Observation& observation,
+                Duration start) {
+  const Duration end = start + FromMilliseconds(kStallWindowFloors * observation.sample.floor_ms);
+  return std::ranges::any_of(
+      std::array{observation.client, observation.server}, [&](NodeIndex node) {
+        return machines[node] != nullptr && machines[node]->HasStall(start, end);
+      });
 }
 
 // `select` returns the value of an observation, or std::nullopt to skip it.
@@ -183,6 +210,9 @@ LabelMetrics SummarizeLabel(const Scenario& scenario, const Observations& observ
   });
   label.accepted_floor_ratio = Summarize(observations, [](const Observation& entry) {
     return entry.refusal_ms < 0 ? Value(entry.GetFloorRatio()) : std::nullopt;
+  });
+  label.stall_free_floor_ratio = Summarize(observations, [](const Observation& entry) {
+    return entry.met_stall ? std::nullopt : Value(entry.GetFloorRatio());
   });
   const auto summarize_by_loss = [&](bool lost_packet) {
     return Summarize(observations, [&](const Observation& entry) {
@@ -262,12 +292,13 @@ Metrics ComputeMetrics(const Scenario& scenario, const WorkloadPlan& plan,
   metrics.seconds.resize(std::chrono::ceil<std::chrono::seconds>(scenario.duration).count());
   Topology topology(scenario, results.event_nodes);
   const auto indexed = IndexResults(results.requests, plan.requests.size(), metrics);
+  const auto machines = IndexMachines(results, scenario.nodes.size());
   std::map<std::string, Observations> by_label;
   std::vector<std::vector<double>> ratios_by_second(metrics.seconds.size());
   std::vector<RequestSample> samples;
   for (uint32_t index = 0; index < plan.requests.size(); ++index) {
     const PlannedRequest& request = plan.requests[index];
-    const auto observation = ObserveRequest(topology, index, request, indexed[index]);
+    auto observation = ObserveRequest(topology, index, request, indexed[index]);
     if (!observation) {
       ++metrics.no_route_count;
       continue;
@@ -277,6 +308,7 @@ Metrics ComputeMetrics(const Scenario& scenario, const WorkloadPlan& plan,
     metrics.seconds[second].slowest_ms =
         std::max(metrics.seconds[second].slowest_ms, observation->sample.time_ms);
     if (request.start >= scenario.warmup) {
+      observation->met_stall = MeetsStall(machines, *observation, request.start);
       by_label[scenario.interactive[request.spec_index].label].push_back(*observation);
       samples.push_back(observation->sample);
     }

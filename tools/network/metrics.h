@@ -51,6 +51,8 @@ struct LabelMetrics {
   Percentiles lossy_rtt_ratio;
   Percentiles refusal_excess_ms;     // Time to the refusal - R.
   Percentiles accepted_floor_ratio;  // Of the requests that were not refused.
+  // Of the requests that met no stall of their client's or server's machine.
+  Percentiles stall_free_floor_ratio;
   std::vector<GroupMetrics> bands;
   GroupMetrics worst_client;
 };

@@ -143,6 +143,40 @@ TEST(MetricsTest, FairRateFollowsAPathThatDegradesAndRecovers) {
   }
 }
 
+TEST(MetricsTest, RequestsThatMetNoStallAreReportedBesideAll) {
+  // The floor is 100 ms, and a request starts every 100 ms.
+  const Scenario scenario = MakeTestScenario(FormatDetour(16) + FormatLookups());
+  const WorkloadPlan plan = PlanWorkload(scenario);
+  RawResults results = CompleteRequests(plan, 110ms);
+  const auto make_stall = [&](size_t index) {
+    return Stall{.begin = plan.requests[index].start + 1ms,
+                 .end = plan.requests[index].start + 9ms};
+  };
+  results.machines = {{.nodes = {0}, .stalls = {make_stall(20)}},
+                      {.nodes = {1}, .stalls = {make_stall(10)}},
+                      {.nodes = {2}, .stalls = {make_stall(50)}}};
+  results.requests[20].finish += 900ms;
+  results.requests[50].finish += 900ms;
+  // A stall during this request is too late to be the cause of its delay.
+  results.requests[47].finish += 390ms;
+
+  const Metrics metrics = ComputeMetrics(scenario, plan, results);
+  const LabelMetrics& label = metrics.labels.at(0);
+  EXPECT_NEAR(metrics.p99_latency_ratio, 10.1, 1e-6);
+  EXPECT_EQ(label.stall_free_floor_ratio.count, 96);
+  EXPECT_NEAR(label.stall_free_floor_ratio.max, 5, 1e-6);
+  EXPECT_NE(FormatTextReport(metrics).find("96 met no stall"), std::string::npos);
+}
+
+TEST(RawResultsTest, OverlappingStallsAreJoined) {
+  std::vector<Stall> stalls;
+  for (const Stall stall : {Stall{1s, 2s}, Stall{4s, 5s}, Stall{6s, 7s}, Stall{3s, 8s}}) {
+    AppendStall(stall, stalls);
+  }
+  ASSERT_EQ(stalls.size(), 2);
+  EXPECT_EQ(std::pair(stalls[1].begin, stalls[1].end), (std::pair<Duration, Duration>(3s, 8s)));
+}
+
 TEST(MetricsTest, OnlyAnOutageOfAnEndpointExcusesAFailure) {
   const std::string tables = FormatDetour(16) + FormatLookups();
   EXPECT_EQ(Evaluate(tables + FormatEvent(0, "kill", "node = 'relay'")).labels.at(0).failed_count,
@@ -227,8 +261,8 @@ TEST(RawResultsTest, MergesSerializedParts) {
   expected.sent_bytes = server.sent_bytes;
   EXPECT_EQ(SerializeRawResults(merged), SerializeRawResults(expected));
   EXPECT_EQ(merged.requests.at(0).finish, 5ms);
+  EXPECT_FALSE(ParseRawResults(R"({"version": 3})"));
   EXPECT_FALSE(ParseRawResults(R"({"version": 2})"));
-  EXPECT_FALSE(ParseRawResults(R"({"version": 1})"));
 }
 
 }  // namespace

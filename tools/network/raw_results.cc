@@ -26,6 +26,18 @@ void BulkResult::RecordDelivery(Duration now, size_t byte_count, Duration warmup
   last_delivery = now;
 }
 
+void AppendStall(Stall stall, std::vector<Stall>& stalls) {
+  for (; !stalls.empty() && stalls.back().end >= stall.begin; stalls.pop_back()) {
+    stall.begin = std::min(stall.begin, stalls.back().begin);
+  }
+  stalls.push_back(stall);
+}
+
+bool MachineResult::HasStall(Duration begin, Duration end) const {
+  const auto next = std::ranges::upper_bound(stalls, begin, {}, &Stall::end);
+  return next != stalls.end() && next->begin < end;
+}
+
 void RawResults::Merge(const RawResults& other) {
   requests.insert(requests.end(), other.requests.begin(), other.requests.end());
   idle.insert(idle.end(), other.idle.begin(), other.idle.end());
@@ -42,6 +54,7 @@ void RawResults::Merge(const RawResults& other) {
   }
   event_nodes.insert(other.event_nodes.begin(), other.event_nodes.end());
   tracks_packet_loss |= other.tracks_packet_loss;
+  machines.insert(machines.end(), other.machines.begin(), other.machines.end());
 }
 
 }  // namespace vantage::testbed

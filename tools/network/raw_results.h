@@ -34,6 +34,22 @@ struct BulkResult {
   void RecordDelivery(Duration now, size_t byte_count, Duration warmup);
 };
 
+// An interval in which the test bed was late.
+struct Stall {
+  Duration begin{};
+  Duration end{};
+};
+
+// Keeps `stalls` disjoint and in order. None of them may end after `stall`.
+void AppendStall(Stall stall, std::vector<Stall>& stalls);
+
+struct MachineResult {
+  std::vector<NodeIndex> nodes;
+  std::vector<Stall> stalls;  // Disjoint and in order.
+
+  bool HasStall(Duration begin, Duration end) const;
+};
+
 // What a run, or one machine's share of it, observed.
 struct RawResults {
   std::vector<RequestResult> requests;
@@ -46,6 +62,7 @@ struct RawResults {
   std::map<uint32_t, std::vector<NodeIndex>> event_nodes;
   // True if RequestResult::lost_packet is meaningful.
   bool tracks_packet_loss = false;
+  std::vector<MachineResult> machines;  // Empty in the simulator.
 
   void Merge(const RawResults& other);
 };

@@ -24,6 +24,10 @@ std::string FormatLabel(const LabelMetrics& label) {
         "  refused {}, the slowest at R + {:.1f} ms; p99 T/floor of the others {}\n",
         label.refused_count, label.refusal_excess_ms.max, format_p99(label.accepted_floor_ratio));
   }
+  if (const Percentiles& ratio = label.stall_free_floor_ratio; ratio.count < label.time_ms.count) {
+    text += fmt::format("  {} met no stall of the test bed; their p99 T/floor {}\n", ratio.count,
+                        format_p99(ratio));
+  }
   if (label.time_ms.count >= kMinBandedCount) {
     text += "  p99 T/floor:";
     for (const GroupMetrics& band : label.bands) {

@@ -55,7 +55,9 @@ class OfficeRun {
   OfficeRun(const Scenario& scenario, size_t thread_count)
       : scenario_(scenario),
         exchange_(scenario.nodes.size(), FindOnlyOffice(scenario), thread_count),
-        plan_(std::make_shared<WorkloadPlan>(PlanOfficeWorkload(scenario))) {
+        plan_(std::make_shared<WorkloadPlan>(PlanOfficeWorkload(scenario))),
+        end_time_(plan_->requests.empty() ? scenario.duration : plan_->requests.back().start),
+        home_timing_errors_(thread_count) {
     for (size_t index = 0; index < thread_count; ++index) {
       CreateHomeShard(index);
     }
@@ -83,8 +85,13 @@ class OfficeRun {
       threads.emplace_back([this, index](const std::stop_token& token) { RunHomes(index, token); });
     }
     OfficeResults results = MeasureOffice(link, office);
+    TimingHistogram timing_error = timing_error_;
     RunLinkUntil(link, scenario_.duration + kDrainTime);
     threads.clear();
+    for (const TimingHistogram& home_timing_error : home_timing_errors_) {
+      timing_error.Merge(home_timing_error);
+    }
+    results.timing_error = timing_error.GetQuantile(0.99);
     MergeOutcomes(results);
     return results;
   }
@@ -120,7 +127,9 @@ class OfficeRun {
       const Duration now = server_context_.ReadTime();
       for (NetworkPacket& packet : exchange_.TakePackets(shard_index)) {
         const Duration lateness = std::max<Duration>(simulator.GetNow() - packet.time, 0s);
-        timing_error_.AddSample(lateness);
+        if (now >= scenario_.warmup && now < end_time_) {
+          home_timing_errors_[shard_index].AddSample(lateness);
+        }
         packet.time += lateness;
         simulator.ImportPacket(std::move(packet));
       }
@@ -141,24 +150,21 @@ class OfficeRun {
   }
 
   OfficeResults MeasureOffice(OfficeLink& link, const OfficeProcess& office) {
-    const Duration end_time =
-        plan_->requests.empty() ? scenario_.duration : plan_->requests.back().start;
     RunLinkUntil(link, scenario_.warmup);
     fmt::print(stderr, "measuring pid {}\n", office.GetPid());
-    timing_error_.Clear();
+    timing_error_ = {};
     const Duration start_cpu_time = office.ReadCpuTime();
     const NodeCounters start = link.GetCounters();
-    RunLinkUntil(link, end_time);
+    RunLinkUntil(link, end_time_);
     const NodeCounters& end = link.GetCounters();
-    const double seconds = ToSeconds(end_time - scenario_.warmup);
+    const double seconds = ToSeconds(end_time_ - scenario_.warmup);
     return {
         .core_count = ToSeconds(office.ReadCpuTime() - start_cpu_time) / seconds,
         .sent_packets_per_second =
             static_cast<double>(end.uplink.packet_count - start.uplink.packet_count) / seconds,
         .received_packets_per_second =
             static_cast<double>(end.downlink.packet_count - start.downlink.packet_count) / seconds,
-        .resident_size = office.ReadResidentSize(),
-        .timing_error = timing_error_.GetQuantile(0.99)};
+        .resident_size = office.ReadResidentSize()};
   }
 
   void MergeOutcomes(OfficeResults& results) const {
@@ -175,10 +181,12 @@ class OfficeRun {
   const Scenario& scenario_;
   PacketExchange exchange_;
   std::shared_ptr<const WorkloadPlan> plan_;
+  Duration end_time_;  // Of the measurement.
   std::optional<Identity> office_identity_;
   std::deque<WorkloadRunner> shards_;
   LoadContext server_context_{.scenario = scenario_};
-  TimingHistogram timing_error_;
+  TimingHistogram timing_error_;                     // Of the office's link.
+  std::vector<TimingHistogram> home_timing_errors_;  // By shard.
 };
 
 }  // namespace
