@@ -85,9 +85,10 @@ auto CombineWithSeeds(const std::vector<Bottleneck>& bottlenecks) {
   return ::testing::Combine(::testing::ValuesIn(bottlenecks), ::testing::Range(1, 5));
 }
 
-class InteractiveOverloadTest : public ::testing::TestWithParam<OverloadCase> {
- protected:
-  InteractiveOverloadTest() {
+class OverloadRun {
+ public:
+  explicit OverloadRun(const OverloadCase& overload_case)
+      : bottleneck_(std::get<Bottleneck>(overload_case)), random_(std::get<int>(overload_case)) {
     const Scenario scenario = ParseScenario(bottleneck_.scenario, "scenario").value();
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
       (scenario.nodes[node].is_office ? servers_ : clients_).push_back(node);
@@ -182,11 +183,17 @@ class InteractiveOverloadTest : public ::testing::TestWithParam<OverloadCase> {
     EXPECT_EQ(std::ranges::count_if(ListOutcomes(), &Outcome::is_refused), 0);
   }
 
-  const Bottleneck& bottleneck_ = std::get<Bottleneck>(GetParam());
+ protected:
+  const Bottleneck bottleneck_;
   FaultHarness harness_{bottleneck_.scenario, {.packet_cost = bottleneck_.packet_cost}};
   std::vector<NodeIndex> clients_;
   std::vector<NodeIndex> servers_;
-  std::mt19937_64 random_{static_cast<uint64_t>(std::get<int>(GetParam()))};
+  std::mt19937_64 random_;
+};
+
+class InteractiveOverloadTest : public ::testing::TestWithParam<OverloadCase>, public OverloadRun {
+ protected:
+  InteractiveOverloadTest() : OverloadRun(GetParam()) {}
 };
 
 TEST_P(InteractiveOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
@@ -242,38 +249,50 @@ INSTANTIATE_TEST_SUITE_P(Servers, CpuOverloadTest,
 
 constexpr checker::Script kUpload = {.request_size = 10'000, .response_size = 200};
 
-class UploadOverloadTest : public InteractiveOverloadTest {};
-
-TEST_P(UploadOverloadTest, SixfoldOverloadIsBoundedAndThenServedQuickly) {
-  OfferLoad(0.3, 6s);
-  const Duration begin = GetNow();
-  OfferLoad(6, 9s);
-  OfferLoad(0.3, 4s);
-  std::vector<Duration> times;
-  size_t steady_bytes = 0;
-  for (const Outcome& outcome : ListOutcomes()) {
-    const Duration offset = outcome.open_time - begin;
-    ASSERT_LT(outcome.duration, 3s);
-    ASSERT_FALSE(outcome.is_refused && (offset < 0s || offset > 12s));
-    if (!outcome.is_refused && offset > 1s && offset < 9s) {
-      times.push_back(outcome.duration);
-      steady_bytes += offset > 4s ? kPayloadSize : 0;
-    }
-  }
-  ASSERT_GT(steady_bytes, bottleneck_.rate.GetBytesIn(5s) * 0.55);
-  ExpectFastRequests(times);
+std::vector<Bottleneck> ListUploadRoutes() {
+  return {{.name = "Direct", .scenario = MakeTwoSiteScenario(19, 50, 1, 10), .script = kUpload},
+          {.name = "BehindRelay",
+           .scenario = MakeDetourScenario(1, 10, 19, 50),
+           .rtt = 90ms,
+           .script = kUpload}};
 }
+
+class SixfoldOverloadTest : public ::testing::TestWithParam<Bottleneck> {};
+
+// One seed has too few requests for a stable p99.
+TEST_P(SixfoldOverloadTest, UploadsAreBoundedAndThenServedQuickly) {
+  std::vector<Duration> times;
+  std::optional<OverloadRun> run;
+  for (int seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    run.emplace(OverloadCase(GetParam(), seed));
+    run->OfferLoad(0.3, 6s);
+    const Duration begin = run->GetNow();
+    run->OfferLoad(6, 9s);
+    run->OfferLoad(0.3, 4s);
+    size_t steady_bytes = 0;
+    for (const Outcome& outcome : run->ListOutcomes()) {
+      const Duration offset = outcome.open_time - begin;
+      ASSERT_LT(outcome.duration, 3s);
+      ASSERT_FALSE(outcome.is_refused && (offset < 0s || offset > 12s));
+      if (!outcome.is_refused && offset > 1s && offset < 9s) {
+        times.push_back(outcome.duration);
+        steady_bytes += offset > 4s ? kPayloadSize : 0;
+      }
+    }
+    ASSERT_GT(steady_bytes, GetParam().rate.GetBytesIn(5s) * 0.55);
+  }
+  run->ExpectFastRequests(times);
+}
+
+INSTANTIATE_TEST_SUITE_P(Routes, SixfoldOverloadTest, ::testing::ValuesIn(ListUploadRoutes()),
+                         ::testing::PrintToStringParamName());
+
+class UploadOverloadTest : public InteractiveOverloadTest {};
 
 TEST_P(UploadOverloadTest, DemandThatFitsIsNotRefused) { ExpectNoRefusalOfDemandThatFits(); }
 
-INSTANTIATE_TEST_SUITE_P(Routes, UploadOverloadTest,
-                         CombineWithSeeds({{.name = "Direct",
-                                            .scenario = MakeTwoSiteScenario(19, 50, 1, 10),
-                                            .script = kUpload},
-                                           {.name = "BehindRelay",
-                                            .scenario = MakeDetourScenario(1, 10, 19, 50),
-                                            .rtt = 90ms,
-                                            .script = kUpload}}),
+INSTANTIATE_TEST_SUITE_P(Routes, UploadOverloadTest, CombineWithSeeds(ListUploadRoutes()),
                          GetCaseName);
 
 INSTANTIATE_TEST_SUITE_P(

@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "network/report.h"
 #include "simulator/workload_runner.h"
@@ -17,6 +20,24 @@ inline Metrics RunScenarioFile(const std::string& name, const ScenarioOverrides&
       LoadScenario(std::filesystem::path(VANTAGE_SCENARIO_DIRECTORY) / (name + ".toml"), overrides)
           .value();
   return WorkloadRunner(scenario, options).Run();
+}
+
+// Returns what `run` returns for the seeds 1 to `seed_count`.
+inline std::vector<Metrics> RunSeeds(uint64_t seed_count,
+                                     const std::function<Metrics(uint64_t seed)>& run) {
+  std::vector<Metrics> runs;
+  for (uint64_t seed = 1; seed <= seed_count; ++seed) {
+    runs.push_back(run(seed));
+  }
+  return runs;
+}
+
+inline double GetMedian(const std::vector<Metrics>& runs,
+                        const std::function<double(const Metrics&)>& get_value) {
+  std::vector<double> values;
+  std::ranges::transform(runs, std::back_inserter(values), get_value);
+  std::ranges::sort(values);
+  return values[values.size() / 2];
 }
 
 inline void ExpectNoFailure(const Metrics& metrics) {

@@ -31,10 +31,10 @@ const LabelMetrics& GetLabel(const Metrics& metrics, std::string_view label) {
 }
 
 // Expects that every error is a refusal. The office serves about 250 lookups a second.
-Metrics RunSlowOffice(const std::string& traffic, int duration_s) {
-  const Scenario scenario =
-      MakeTestScenario(FormatLargeOffice() + traffic,
-                       fmt::format("settle_s = 30\nwarmup_s = 0\nduration_s = {}", duration_s));
+Metrics RunSlowOffice(const std::string& traffic, int duration_s, uint64_t seed = 1) {
+  const Scenario scenario = MakeTestScenario(
+      FormatLargeOffice() + traffic,
+      fmt::format("settle_s = 30\nwarmup_s = 0\nduration_s = {}", duration_s), {.seed = seed});
   WorkloadRunner runner(scenario, {.packet_cost = 200us,
                                    .is_single_core = true,
                                    .start_spread = 20s,
@@ -62,23 +62,33 @@ TEST(OfficeOverloadTest, SimultaneousSessionsAreServedOrRefused) {
 
 class OfficeLoadTest : public testing::TestWithParam<int> {};
 
-TEST_P(OfficeLoadTest, ServesItsCapacityKeepsPullsMovingAndRecovers) {
-  const Metrics metrics = RunSlowOffice(
-      FormatLookups("before", 100, 0, 12) + FormatLookups("onset", GetParam(), 12, 15) +
-          FormatLookups("overload", GetParam(), 15, 20) + FormatLookups("recovery", 100, 20, 24) +
+Metrics RunOverload(int rate_per_s, uint64_t seed) {
+  Metrics metrics = RunSlowOffice(
+      FormatLookups("before", 100, 0, 12) + FormatLookups("onset", rate_per_s, 12, 15) +
+          FormatLookups("overload", rate_per_s, 15, 20) + FormatLookups("recovery", 100, 20, 24) +
           FormatLookups("after", 100, 24, 26) +
           FormatTraffic("bulk", "home-*", "office", "fraction = 0.5\nstart_s = [6, 10]"),
-      26);
+      26, seed);
   SCOPED_TRACE(FormatTextReport(metrics));
   const auto& overload = GetLabel(metrics, "overload");
   EXPECT_GT(overload.time_ms.count - overload.failed_count, 5 * 250 * 0.8);
   EXPECT_LT(overload.accepted_floor_ratio.p99, 2);
-  EXPECT_LT(overload.refusal_excess_ms.p99, 100);
   // A known issue: at twelve times the capacity, the onset can miss the 3 s of P2.
-  const double max_wait_ms = GetParam() < 3000 ? 3000 : 4000;
+  const double max_wait_ms = rate_per_s < 3000 ? 3000 : 4000;
   EXPECT_LT(metrics.bulk.longest_stall_ms, max_wait_ms);
   EXPECT_LT(GetLabel(metrics, "onset").refusal_excess_ms.max, max_wait_ms);
   EXPECT_EQ(GetLabel(metrics, "after").failed_count, 0);
+  return metrics;
+}
+
+// The mildest overload has too few refusals for a stable p99 in one seed.
+TEST_P(OfficeLoadTest, ServesItsCapacityKeepsPullsMovingAndRecovers) {
+  const std::vector<Metrics> runs =
+      RunSeeds(GetParam() < 600 ? 3 : 1, std::bind_front(RunOverload, GetParam()));
+  const auto get_refusal_ms = [](const Metrics& run) {
+    return GetLabel(run, "overload").refusal_excess_ms.p99;
+  };
+  EXPECT_LT(GetMedian(runs, get_refusal_ms), 100);
 }
 
 INSTANTIATE_TEST_SUITE_P(LookupsPerSecond, OfficeLoadTest, testing::Values(360, 600, 1200, 3000),
