@@ -376,11 +376,14 @@ void Directory::ContactMembers() {
 
 void Directory::AnnounceReadiness() {
   contact_timer_.Cancel();
+  StatusMessage status = CreateStatus();
   if (context_.is_office) {
     log_.Activate();
+    // The offices that wait for this one may need its log too.
+    status.log_digest = log_.GetHead().GetFingerprint();
   }
   const std::set<NodeId> peers = std::exchange(waiting_peers_, {});
-  broadcaster_.Send({peers.begin(), peers.end()}, CreateStatus());
+  broadcaster_.Send({peers.begin(), peers.end()}, status);
 }
 
 void Directory::PublishOwnRecord() {

@@ -28,7 +28,7 @@ struct StatusMessage {
   // The receiver's address as the sender sees it.
   SocketAddress observed_address;
   WallTime wall_time;
-  // Between offices only: the fingerprint of the membership log's head.
+  // From an office, for another: the fingerprint of the membership log's head.
   uint64_t log_digest = 0;
 
   bool operator==(const StatusMessage&) const = default;
