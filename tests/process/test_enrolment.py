@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import connect, format_address, run_vantage, wait_until
-from members import copy_disk, invite, join, open_stream, restart_with_disk
+from members import copy_disk, invite, join, open_stream, restart_with_disk, wait_until_voting
 from servers import echo, exchange, receive_until_end
 
 
@@ -210,3 +210,18 @@ def test_join_that_cannot_save_its_identity_can_be_repeated(cluster, office):
         shutil.copy(key_path, state_directory)
         join(cluster, token, "first", directory_name=directory_name)
         assert [path.name for path in state_directory.iterdir()] == ["identity.key"]
+
+
+def test_joins_continue_while_two_of_seven_offices_are_down(cluster, office):
+    others = [cluster.add_node(f"office-{index}", "office", ["--intermediate"])
+              for index in range(6)]
+    for node in reversed(cluster.nodes):
+        node.start(waits_until_ready=False)
+    wait_until_voting(office, *others)
+    token = invite(others[-1], "--uses", "2")
+    join(cluster, token, "first")
+    for node in (office, others[0]):
+        node.stop(signal.SIGKILL)
+    assert "is taken" in join(cluster, token, "first", expected_code=1, directory_name="other")[1]
+    join(cluster, token, "second")
+    assert "used up" in join(cluster, token, "third", expected_code=1)[1]

@@ -73,7 +73,12 @@ void LocalLog::Load(bool is_new) {
     ScheduleSave();
   }
   if (ran_with_ledger && !is_new && trust_ != DiskTrust::kLost) {
-    CreateGenesis(0, {});
+    // Those releases did not count an expired office, so it may be long gone.
+    std::vector<Certificate> offices = ListKnownOffices();
+    std::erase_if(offices, [this](const Certificate& office) {
+      return !office.CheckExpiry(context_.runtime.GetWallTime());
+    });
+    CreateGenesis(0, std::move(offices));
   }
 }
 
@@ -187,24 +192,28 @@ void LocalLog::Confirm() {
   }
 }
 
-void LocalLog::Force(const std::vector<Certificate>& other_founders) {
+void LocalLog::Force() {
   force_end_time_ = IsConfirmed() ? context_.GetNow() + kForceTime : kDistantFuture;
   if (trust_ == DiskTrust::kLost) {
     trust_ = DiskTrust::kRestarted;
     ScheduleSave();
   }
   if (GetElectorate().valid_voters.empty()) {
-    CreateGenesis(state_.HasLog() ? GetHead().epoch + 1 : 0, other_founders);
+    CreateGenesis(state_.HasLog() ? GetHead().epoch + 1 : 0, ListKnownOffices());
   }
 }
 
-void LocalLog::CreateGenesis(uint64_t epoch, std::vector<Certificate> offices) {
-  std::ranges::copy(registry_.ListOffices(), std::back_inserter(offices));
+std::vector<Certificate> LocalLog::ListKnownOffices() const {
+  std::vector<Certificate> offices = registry_.ListOffices();
   for (const auto& [id, record] : context_.members.GetRecords()) {
     if (record->IsOffice()) {
       offices.push_back(record->GetCertificate());
     }
   }
+  return offices;
+}
+
+void LocalLog::CreateGenesis(uint64_t epoch, std::vector<Certificate> offices) {
   std::ranges::stable_sort(offices, {}, &Certificate::issued_at);
   offices.push_back(context_.identity.certificate);
   std::map<std::string, Voter> founders_by_name;

@@ -25,7 +25,7 @@ class LocalLog {
   // MemberLog describes these three.
   void Load(bool is_new);
   void Found();
-  void Force(const std::vector<Certificate>& other_founders);
+  void Force();
   Result<> CheckWritable() const { return context_.state_store.CheckWritable(kLogStateName); }
   SaveReceipt Save();
 
@@ -68,6 +68,8 @@ class LocalLog {
   Result<> LoadValue(ByteView value);
   // Returns true if a daemon has run with that ledger.
   Result<bool> LoadReleasedLedger(ByteView value);
+  std::vector<Certificate> ListKnownOffices() const;
+  // The founders are this office and the valid ones of `offices`.
   void CreateGenesis(uint64_t epoch, std::vector<Certificate> offices);
   void ReplaceState(LogState state);
   void HandleHeadChange();

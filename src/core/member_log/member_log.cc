@@ -48,10 +48,10 @@ void MemberLog::Activate() {
   }
 }
 
-void MemberLog::ForceCurrent(const std::vector<Certificate>& other_founders) {
+void MemberLog::ForceCurrent() {
   if (CheckWritable()) {
     waives_imports_ = true;
-    log_.Force(other_founders);
+    log_.Force();
     Activate();
     DiscardBatch();
   }

@@ -33,8 +33,8 @@ class MemberLog {
   // Starts to submit. Call once the node has the mesh's revocations. It votes even before.
   void Activate();
   // The administrator's statement that the reachable voters' disks are current. A majority is
-  // still needed. If no valid voter is known, founds a log, with `other_founders` too.
-  void ForceCurrent(const std::vector<Certificate>& other_founders = {});
+  // still needed. If no valid voter is known, founds a log of the offices known to have run.
+  void ForceCurrent();
 
   // True once this process has seen a change of its own committed, and the imports are complete.
   // The registry then has everything that was committed before the process started.

@@ -325,6 +325,27 @@ Bytes EncodeLedger(const Invitation& invitation, const std::vector<Certificate>&
   return EncodeStoredValue(kLastLedgerVersion, body);
 }
 
+TEST(MemberLogTest, AnUpgradeDoesNotWaitForAnExpiredOffice) {
+  TestOffices offices(2);
+  Certificate expired = offices.GetIdentity(1).certificate;
+  expired.expires_at = TestOffices::kStartTime - 1s;
+  offices.GetDisk(0).begin()->second =
+      EncodeLedger(offices.CreateInvitation(1),
+                   {offices.GetIdentity(0).certificate,
+                    IssueCertificate(offices.GetAuthority().GetRoot(), expired).value()},
+                   /*is_intact=*/true);
+  offices.Start(0);
+  EXPECT_TRUE(offices.Settle());
+}
+
+TEST(MemberLogTest, AnUpgradedOfficeThatWasNeverReadyFoundsNoLog) {
+  TestOffices offices(2);
+  offices.GetDisk(1).begin()->second = EncodeLedger(
+      offices.CreateInvitation(1), {offices.GetIdentity(1).certificate}, /*is_intact=*/true);
+  offices.Start(1, /*is_copy=*/false, /*is_new=*/true);
+  EXPECT_THAT(GetMessage(offices.Submit(1, std::nullopt)), HasSubstr("has not caught up"));
+}
+
 // Of seven offices, the last four stored a member. Two of those have since lost their ledgers.
 TEST(MemberLogTest, GivesNoNameUntilHalfOfTheFoundersHaveImported) {
   TestOffices offices(7);

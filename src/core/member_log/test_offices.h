@@ -48,8 +48,9 @@ class TestOffices {
   // True if two offices have ever had different heads of one epoch and index.
   bool HasForked() const { return has_forked_; }
 
-  // With `is_copy`, the store reports the log as restored from a backup.
-  void Start(size_t index, bool is_copy = false) {
+  // With `is_copy`, the store reports the log as restored from a backup. MemberLog::Load()
+  // describes `is_new`.
+  void Start(size_t index, bool is_copy = false, bool is_new = false) {
     Office& office = *offices_[index];
     Crash(index);
     office.is_copy = is_copy;
@@ -59,7 +60,7 @@ class TestOffices {
       const LogHead& head = office.log->GetHead();
       has_forked_ |= heads_.try_emplace({head.epoch, head.index}, head).first->second != head;
     });
-    office.log->Load(/*is_new=*/false);
+    office.log->Load(is_new);
     if (index == 0) {
       office.log->Found();
     }
