@@ -14,7 +14,6 @@ import time
 import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, connect, wait_until
-from known_bugs import check_promise, mark_known_bug
 from servers import (
     abort,
     echo,
@@ -349,15 +348,18 @@ def test_tcp_client_that_still_uploads_gets_a_complete_reply(cluster, office, ho
     process.wait(TIMEOUT)
 
 
-@mark_known_bug("nc restores the linger time of a shared stdout to which it has written nothing")
-def test_refusal_inside_a_script_resets_a_tcp_stdout(cluster, office, home):
+@pytest.mark.parametrize("script, expected", [
+    ('exec "$@"', (b"", "reset")), ('"$@" || exit', (b"", "reset")),
+    ('"$@" --reset-on-error </dev/null || exit', (b"", "reset")),
+    ('"$@" --no-reset-on-error || ! echo fallback', (b"fallback\n", "eof"))])
+def test_refusal_resets_a_tcp_stdout_unless_the_caller_replies(cluster, office, home, script,
+                                                               expected):
     cluster.start()
     with socket.create_server(cluster.allocate_address()) as inetd, \
             connect(inetd.getsockname()) as connection:
         with inetd.accept()[0] as accepted:
-            result = subprocess.run(["sh", "-c", '"$@" || exit', "sh", VANTAGE, "nc", "none.london",
+            result = subprocess.run(["sh", "-c", script, "sh", VANTAGE, "nc", "none.london",
                                      "--config", home.config_path],
                                     stdin=accepted, stdout=accepted, timeout=TIMEOUT)
         assert result.returncode == 1
-        with contextlib.suppress(ConnectionResetError):
-            check_promise(connection.recv(1) != b"", "the client reads a clean end")
+        assert receive_until_end(connection) == expected

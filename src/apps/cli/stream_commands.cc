@@ -9,7 +9,6 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
-#include <filesystem>
 #include <future>
 #include <memory>
 #include <mutex>
@@ -38,14 +37,18 @@ bool WaitForStdin(const Descriptor& stop_event) {
   return waits[1].revents == 0;
 }
 
-// True if stdin and stdout are one socket, on which the other end may still send.
-bool IsOpenDuplexSocket() {
+// True if stdin and stdout are one socket, as under inetd.
+bool IsDuplexSocket() {
   struct stat input{};
   struct stat output{};
-  pollfd end_of_input{STDIN_FILENO, POLLRDHUP};
   return fstat(STDIN_FILENO, &input) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
-         S_ISSOCK(input.st_mode) && input.st_dev == output.st_dev &&
-         input.st_ino == output.st_ino && poll(&end_of_input, 1, 0) == 0;
+         S_ISSOCK(input.st_mode) && input.st_dev == output.st_dev && input.st_ino == output.st_ino;
+}
+
+// True if the other end of that socket may still send.
+bool IsOpenDuplexSocket() {
+  pollfd end_of_input{STDIN_FILENO, POLLRDHUP};
+  return IsDuplexSocket() && poll(&end_of_input, 1, 0) == 0;
 }
 
 bool IsTcpSocket(int descriptor) {
@@ -53,18 +56,6 @@ bool IsTcpSocket(int descriptor) {
   socklen_t size = sizeof(protocol);
   getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
   return protocol == IPPROTO_TCP;
-}
-
-bool IsStdoutOpenInParent() {
-  std::error_code error;
-  const std::filesystem::path output = std::filesystem::read_symlink("/proc/self/fd/1", error);
-  std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", getppid()), error);
-  for (; entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    if (std::filesystem::read_symlink(*entry, error) == output) {
-      return true;
-    }
-  }
-  return false;
 }
 
 // Closes stdin or stdout, and keeps its number reserved. shutdown() also affects the processes that
@@ -95,17 +86,17 @@ void DiscardStdin(const Descriptor& stop_event, std::atomic<size_t>& discarded_s
 // file. So a write to stdout can take the error of a stdin that is the same socket.
 class StandardOutput {
  public:
-  // Unless Close() is called, the process's exit resets a stdout that is a TCP socket.
-  StandardOutput() {
+  // Unless Close() is called, the last close() of a stdout that is a TCP socket resets it. Without
+  // `resets_on_error`, destruction before any output undoes that, for a caller's own reply.
+  explicit StandardOutput(bool resets_on_error) : resets_on_error_(resets_on_error) {
     if (IsTcpSocket(STDOUT_FILENO)) {
       socklen_t size = sizeof(linger);
       getsockopt(STDOUT_FILENO, SOL_SOCKET, SO_LINGER, &inherited_linger_.emplace(), &size);
       SetLinger({.l_onoff = 1, .l_linger = 0});
     }
   }
-  // A parent that shares the socket may write another reply, unless a partial one precedes it.
   ~StandardOutput() {
-    if (inherited_linger_ && !has_written_ && IsStdoutOpenInParent()) {
+    if (inherited_linger_ && !has_written_ && !resets_on_error_) {
       SetLinger(*inherited_linger_);
     }
   }
@@ -151,6 +142,7 @@ class StandardOutput {
     setsockopt(STDOUT_FILENO, SOL_SOCKET, SO_LINGER, &setting, sizeof(setting));
   }
 
+  bool resets_on_error_;
   // Set only for a TCP socket.
   std::optional<linger> inherited_linger_;
   std::mutex mutex_;
@@ -267,11 +259,15 @@ Result<> BridgeStandardStreams(client::Stream& stream, StandardOutput& output) {
 
 void AddStreamCommands(Command root) {
   const auto address = std::make_shared<std::string>();
+  const auto resets_on_error = std::make_shared<bool>(IsDuplexSocket());
   root.AddSubcommand("nc", "Connect stdin and stdout to a service, as ssh's ProxyCommand does")
       .AddOption("ADDRESS", *address, "SERVICE.NODE, or SERVICE.any for the best office",
                  Command::Presence::kRequired)
-      .SetConfigAction([address](const Config& config) {
-        StandardOutput output;
+      .AddFlag(
+          "--reset-on-error,!--no-reset-on-error", *resets_on_error,
+          "Reset a TCP stdout also after a failure before any output (default if it is stdin too)")
+      .SetConfigAction([address, resets_on_error](const Config& config) {
+        StandardOutput output(*resets_on_error);
         const off_t input_offset = lseek(STDIN_FILENO, 0, SEEK_CUR);
         return ServiceAddress::Parse(*address)
             .and_then(
