@@ -8,7 +8,6 @@ import time
 import pytest
 import vantage
 from cluster import TIMEOUT, connect, wait_until
-from known_bugs import check_promise, mark_known_bug
 from members import copy_disk, restart_with_disk
 from servers import abort, receive_until_end
 
@@ -59,7 +58,8 @@ def test_refused_message_moves_to_another_office(cluster, office, home, start_se
 @pytest.mark.parametrize("is_stopped", [False, True])
 def test_log_accounts_for_every_lost_message(cluster, office, is_stopped):
     def count_failures(subject):
-        lines = re.findall(f"{subject} failed: .*[(](?:count=([0-9]+), )?total=", office.read_log())
+        lines = re.findall(f"{subject}: not_delivered: .*[(](?:count=([0-9]+), )?total=",
+                           office.read_log())
         return sum(int(count or 1) for count in lines)
 
     office.start()
@@ -75,7 +75,7 @@ def test_log_accounts_for_every_lost_message(cluster, office, is_stopped):
 def test_message_that_no_node_accepts_is_logged(cluster, home):
     cluster.start()
     send_messages(home, "missing.london", 1)
-    home.wait_for_log("closed stream to service missing")
+    home.wait_for_log("closed stream to service missing: not_delivered")
 
 
 def test_backlog_outlives_the_senders_daemon(office, home, listener):
@@ -181,7 +181,7 @@ def test_message_that_fails_before_its_close_is_logged(cluster, home):
         stream = client.connect("missing.london", b"message")
         wait_until(lambda: stream.error, "the office refuses")
         stream.close()
-    home.wait_for_log("closed stream to service missing")
+    home.wait_for_log("closed stream to service missing: not_delivered")
     send_messages(home, "absent.any", 1)
     wait_until(lambda: "absent" in home.read_log(), "the home logs the failed open")
 
@@ -222,14 +222,14 @@ def test_upload_that_fails_around_its_close_is_logged(home, listener, is_closed_
             accepted.reset()
             wait_until(lambda: stream.error, "the stream fails")
             stream.close()
-    home.wait_for_log("closed stream to service log failed")
+    home.wait_for_log("closed stream to service log: outcome_unknown")
 
 
 def test_graceful_stop_logs_a_closed_upload_with_unsent_data(home, listener):
     with vantage.Client(home.socket_path) as client, client.connect("log.london") as stream:
         write_until_blocked(stream)
     home.stop()
-    assert "closed stream to service log failed" in home.read_log()
+    assert "closed stream to service log: outcome_unknown" in home.read_log()
 
 
 def test_graceful_stop_logs_a_forwarded_upload_with_unsent_data(home, listener):
@@ -274,9 +274,8 @@ def test_message_that_a_tcp_service_receives_is_not_logged(cluster, office, home
     assert "closed stream" not in home.read_log()
 
 
-@mark_known_bug("a reset before TCP's acknowledgment looks the same whether or not the server read")
-def test_message_that_a_server_reads_before_its_reset_is_not_logged(cluster, office, home,
-                                                                    start_server):
+def test_message_that_a_server_reads_before_its_reset_is_not_logged_as_lost(cluster, office, home,
+                                                                            start_server):
     def store_and_reset(connection):
         message = receive_until_end(connection)
         abort(connection)
@@ -289,4 +288,6 @@ def test_message_that_a_server_reads_before_its_reset_is_not_logged(cluster, off
         [expected] = send_messages(home, "log.london", 1)
         assert received.get(timeout=TIMEOUT) == (expected, "eof")
     wait_for_stream_count(home, 0)
-    check_promise("closed stream" not in home.read_log(), "a delivered message is logged as failed")
+    home.stop()
+    assert all("closed stream to service log: outcome_unknown: " in line
+               for line in home.read_log().splitlines() if "closed stream" in line)

@@ -88,7 +88,7 @@ class Daemon {
                   identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());
     node_->GetStreams().SetClosedFailureObserver(
         [this](const StreamInfo& stream, const Error& error) {
-          closed_stream_failures_.Record(
+          closed_stream_failures_.RecordUnconfirmed(
               fmt::format("closed stream {} service {}", stream.is_opener ? "to" : "of",
                           MaskUnprintable(stream.service)),
               error);

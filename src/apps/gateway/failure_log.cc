@@ -22,12 +22,22 @@ FailureLog::~FailureLog() {
 }
 
 void FailureLog::Record(std::string_view subject, const Error& error) {
+  RecordOutcome(subject, " failed", error);
+}
+
+void FailureLog::RecordUnconfirmed(std::string_view subject, const Error& error) {
+  RecordOutcome(subject, error.peer_may_have_data ? ": outcome_unknown" : ": not_delivered", error);
+}
+
+void FailureLog::RecordOutcome(std::string_view subject, std::string_view outcome,
+                               const Error& error) {
   Entry& entry = entries_[static_cast<size_t>(error.code)];
   ++entry.count;
-  if (entry.pending_lines.size() >= kMaxSubjectCount && !entry.pending_lines.contains(subject)) {
-    subject = kOtherSubjects;
+  std::string key = std::string(subject).append(outcome);
+  if (entry.pending_lines.size() >= kMaxSubjectCount && !entry.pending_lines.contains(key)) {
+    key = std::string(kOtherSubjects).append(outcome);
   }
-  PendingLine& line = entry.pending_lines[std::string(subject)];
+  PendingLine& line = entry.pending_lines[key];
   ++line.count;
   line.latest_error = error;
   LogDueLines();
@@ -48,8 +58,8 @@ void FailureLog::LogDueLines() {
 }
 
 void FailureLog::LogPendingLines(Entry& entry) {
-  for (const auto& [subject, line] : entry.pending_lines) {
-    spdlog::warn("{} failed: {}: {} ({}total={})", subject, GetErrorName(line.latest_error.code),
+  for (const auto& [key, line] : entry.pending_lines) {
+    spdlog::warn("{}: {}: {} ({}total={})", key, GetErrorName(line.latest_error.code),
                  MaskUnprintable(line.latest_error.message),
                  line.count > 1 ? fmt::format("count={}, ", line.count) : "", entry.count);
   }

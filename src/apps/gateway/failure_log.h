@@ -22,6 +22,9 @@ class FailureLog {
 
   // `subject` says what failed, such as "forward to assets.london".
   void Record(std::string_view subject, const Error& error);
+  // For data that its application had finished sending. The line says "not_delivered" if `error`
+  // proves that, and otherwise "outcome_unknown".
+  void RecordUnconfirmed(std::string_view subject, const Error& error);
   uint64_t GetCount(ErrorCode code) const { return entries_[static_cast<size_t>(code)].count; }
 
  private:
@@ -33,10 +36,11 @@ class FailureLog {
   struct Entry {
     uint64_t count = 0;
     Instant next_log_time = kDistantPast;
-    // Keyed by subject.
+    // Keyed by the subject and its outcome.
     std::map<std::string, PendingLine, std::less<>> pending_lines;
   };
 
+  void RecordOutcome(std::string_view subject, std::string_view outcome, const Error& error);
   void LogDueLines();
   static void LogPendingLines(Entry& entry);
 

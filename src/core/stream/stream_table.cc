@@ -223,7 +223,7 @@ void StreamTable::FailUndelivered(const Error& error) {
   for (const StreamInfo& info : ListStreams(SIZE_MAX)) {
     Stream& stream = *streams_.at(info.handle);
     if (stream.is_released && !stream.send.IsFinished() && !stream.IsInternal()) {
-      Fail(stream, error, Notification::kAbort);
+      Fail(stream, {error.code, error.message, stream.HasSentData()}, Notification::kAbort);
     } else if (stream.IsOnlyCopy()) {
       Abort(stream, error);
     }
