@@ -312,12 +312,15 @@ class ConfigParser {
 
   void ReadLimits() {
     std::optional<TableReader> table =
-        root_.ReadTable("limits", {"max_streams", "stall_timeout_s"});
+        root_.ReadTable("limits", {"max_streams", "stall_timeout_s", "access_log_mb"});
     if (!table) {
       return;
     }
     if (const auto count = table->ReadInteger("max_streams", 1, 16'777'216)) {
       config_.max_streams = *count;
+    }
+    if (const auto size_mb = table->ReadInteger("access_log_mb", 0, 1'000'000)) {
+      config_.max_access_log_size = static_cast<uint64_t>(*size_mb) * 1'000'000;
     }
     config_.stall_timeout = ReadStallTimeout(*table).value_or(config_.stall_timeout);
   }

@@ -75,6 +75,7 @@ struct Config {
   RelayConfig relay;
   size_t max_streams = 131'072;
   Duration stall_timeout = 10s;
+  uint64_t max_access_log_size = 200'000'000;
   Tuning tuning;
   // The file that holds this configuration.
   std::filesystem::path file_path;

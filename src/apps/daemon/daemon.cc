@@ -11,6 +11,7 @@
 
 #include "base/combine_errors.h"
 #include "base/text.h"
+#include "daemon/access_log.h"
 #include "daemon/background_log.h"
 #include "daemon/config_change.h"
 #include "daemon/config_reloader.h"
@@ -93,6 +94,7 @@ class Daemon {
                           MaskUnprintable(stream.service)),
               error);
         });
+    node_->GetStreams().SetAccessObserver(std::bind_front(&Daemon::RecordAccess, this));
     traffic_scanner_.emplace(loop_.GetRuntime(), *node_);
     services_.emplace(node_->GetStreams(), [this] { is_node_config_stale_ = true; });
     if (Result<> result = StartServers(); !result) {
@@ -130,7 +132,7 @@ class Daemon {
   Result<> StartServers() {
     const size_t descriptor_limit = RaiseDescriptorLimit();
     gateway_.emplace(
-        loop_, node_->GetStreams(), *services_,
+        loop_, node_->GetStreams(), *services_, connection_failures_,
         descriptor_limit - std::min(descriptor_limit / 4, kMaxReservedDescriptorCount));
     if (Result<> result = ConfigureListeners(); !result) {
       return result;
@@ -159,6 +161,16 @@ class Daemon {
                                                                   identity_.certificate.name);
           download_recorder_.emplace(loop_, *local_api_, *share_server_);
         });
+  }
+
+  void RecordAccess(const StreamAccess& access) {
+    access_log_.Record(access);
+    if (!access.is_accepted && access.error != nullptr &&
+        access.error->code == ErrorCode::kDenied) {
+      connection_failures_.Record(fmt::format("connection of {} to service {}", access.member,
+                                              MaskUnprintable(access.service)),
+                                  *access.error);
+    }
   }
 
   Result<> ConfigureListeners() {
@@ -336,6 +348,7 @@ class Daemon {
     config_ = std::move(config);
     is_node_config_stale_ = true;
     seeds_.SetSeeds(config_.seeds);
+    access_log_.SetMaxSize(config_.max_access_log_size);
     local_api_->Reconfigure(config_);
     return CombineErrors({restart_status, ConfigureListeners(), CatchThreadFailure([this] {
                             share_server_->Reconfigure(config_);
@@ -402,7 +415,9 @@ class Daemon {
   // The first NodeConfig also names the configured services that have no listener.
   bool is_node_config_stale_ = true;
   SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
-  // Outlives `node_`, whose destruction fails the remaining streams.
+  // These outlive `node_`, whose destruction fails the remaining streams.
+  AccessLog access_log_{loop_, config_.state_directory / "access.log", config_.max_access_log_size};
+  FailureLog connection_failures_{loop_.GetRuntime()};
   FailureLog closed_stream_failures_{loop_.GetRuntime()};
   std::optional<Node> node_;
   WorkerPool handshake_workers_{loop_, kMaxHandshakeThreadCount, WorkerPool::ThreadPriority::kLow};

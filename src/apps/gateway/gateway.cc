@@ -58,8 +58,11 @@ class Gateway::TcpListener {
 };
 
 Gateway::Gateway(EventLoop& loop, StreamHost& streams, ServiceRegistry& services,
-                 size_t max_socket_count)
-    : context_{.loop = loop, .streams = streams, .max_socket_count = max_socket_count},
+                 FailureLog& failures, size_t max_socket_count)
+    : context_{.loop = loop,
+               .streams = streams,
+               .failures = failures,
+               .max_socket_count = max_socket_count},
       services_(services) {}
 
 Gateway::~Gateway() {

@@ -16,8 +16,9 @@ class ServiceTarget;
 // Connects unmodified programs to the mesh: the services with a target, the forwards and the proxy.
 class Gateway {
  public:
-  // `loop`, `streams` and `services` must outlive the gateway.
-  Gateway(EventLoop& loop, StreamHost& streams, ServiceRegistry& services, size_t max_socket_count);
+  // The referenced objects must outlive the gateway.
+  Gateway(EventLoop& loop, StreamHost& streams, ServiceRegistry& services, FailureLog& failures,
+          size_t max_socket_count);
   // Resets all connections.
   ~Gateway();
 

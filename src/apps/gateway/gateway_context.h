@@ -18,10 +18,10 @@ struct GatewayContext {
 
   EventLoop& loop;
   StreamHost& streams;
+  FailureLog& failures;
   // Below RLIMIT_NOFILE, so that a full daemon still answers commands and saves its state.
   size_t max_socket_count = 0;
   size_t socket_count = 0;
-  FailureLog failures{loop.GetRuntime()};
   // They outlive the forward or service that created them, so a reload does not end them.
   OwningList connections;
   // Connects to services while the loop is busy. On loopback, connect() runs both ends of the TCP

@@ -39,7 +39,8 @@ class BusyServiceTargetTest : public testing::Test, public StreamListener {
   LoopbackSession session{
       loop.GetRuntime(), streams,
       std::make_shared<Certificate>(TestAuthority().CreateIdentity("node").certificate)};
-  GatewayContext context{loop, streams, RaiseDescriptorLimit()};
+  FailureLog failures{loop.GetRuntime()};
+  GatewayContext context{loop, streams, failures, RaiseDescriptorLimit()};
   Descriptor listener = ListenTcp(SocketAddress::FromIpv4(INADDR_LOOPBACK, 0)).value();
   ServiceTarget target{
       context,

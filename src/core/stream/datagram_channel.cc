@@ -73,6 +73,7 @@ StreamDatagramFrame DatagramChannel::PeekOutgoing() const {
 }
 
 void DatagramChannel::ConsumeOutgoing(size_t size) {
+  sent_bytes_ += size;
   outgoing_offset_ += size;
   if (outgoing_offset_ == outgoing_.datagrams.front().size()) {
     Bytes datagram = Pop(outgoing_);
@@ -116,6 +117,7 @@ bool DatagramChannel::HandleFrame(const StreamDatagramFrame& frame) {
     Pop(incoming_);
     ++dropped_count_;
   }
+  received_bytes_ += datagram->size();
   Push(incoming_, std::move(*datagram));
   return true;
 }

@@ -48,6 +48,9 @@ class DatagramChannel {
   bool HasIncoming() const { return !incoming_.datagrams.empty(); }
   std::optional<Bytes> Receive();
 
+  // Totals of the payload.
+  uint64_t GetSentBytes() const { return sent_bytes_; }
+  uint64_t GetReceivedBytes() const { return received_bytes_; }
   size_t GetAllocatedBytes() const {
     return outgoing_.size + retained_.size + incoming_.size + partial_size_;
   }
@@ -73,6 +76,8 @@ class DatagramChannel {
 
   BufferAccount& account_;
   uint64_t& dropped_count_;
+  uint64_t sent_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
 
   Queue outgoing_;
   uint64_t scheduled_bytes_ = 0;

@@ -26,6 +26,8 @@ struct PeerMemory {
   PeerMemory(NodeId peer_id, BufferPool& pool) : id(peer_id), account(pool) {}
 
   NodeId id;
+  // Set once the peer has opened a stream.
+  std::string name;
   BufferAccount account;
   size_t stream_count = 0;
   // The streams that hold memory, by the logarithm of its size, least recent progress first.

@@ -106,6 +106,10 @@ void StreamHost::SetClosedFailureObserver(ClosedFailureObserver observer) {
   table_->SetClosedFailureObserver(std::move(observer));
 }
 
+void StreamHost::SetAccessObserver(AccessObserver observer) {
+  table_->SetAccessObserver(std::move(observer));
+}
+
 void StreamHost::StopListening(std::string_view service) { table_->RemoveListener(service); }
 
 Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view service,

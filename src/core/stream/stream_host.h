@@ -55,6 +55,9 @@ class StreamHost {
   // `observer` runs when a stream fails after Close() with data that may be undelivered, which no
   // application can be told. It must not call the host.
   void SetClosedFailureObserver(ClosedFailureObserver observer);
+  // `observer` runs once for each incoming stream of a service whose name does not start with "_".
+  // It must not call the host.
+  void SetAccessObserver(AccessObserver observer);
 
   // The stream is writable at once; data written before the node next sends leaves with the open.
   // `service` has 1 to 63 bytes and is compared without case.

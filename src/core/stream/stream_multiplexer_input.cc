@@ -112,11 +112,14 @@ Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   if (!created) {
     // The ID is already recorded as used, so a second copy of the open creates nothing.
     scheduler_.QueueAbort(header.stream_id, /*is_refusal=*/true, created.error());
+    table_.ReportAccess(
+        {.member = peer_certificate_->name, .service = header.service, .error = &created.error()});
     return nullptr;
   }
   Stream& stream = **created;
   stream.id = header.stream_id;
   stream.multiplexer = this;
+  stream.peer.name = peer_certificate_->name;
   stream.is_http_exchange = header.is_http_exchange;
   stream.classifier.SetPinnedClass(header.stream_class);
   const auto& stall_timeouts = table_.GetMemory().GetLimits().service_stall_timeouts;

@@ -163,7 +163,30 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
   }
 }
 
+void StreamTable::ReportAccess(const StreamAccess& access) const {
+  if (access_observer_ && !IsInternalService(access.service)) {
+    access_observer_(access);
+  }
+}
+
+void StreamTable::ReportEnd(const Stream& stream, const Error* error) const {
+  if (stream.is_opener || stream.error) {
+    return;
+  }
+  const DatagramChannel* datagrams = stream.datagrams.get();
+  ReportAccess({.member = stream.peer.name,
+                .service = stream.service,
+                .is_accepted = stream.is_accepted,
+                .error = error,
+                .received_bytes = stream.receive.GetContiguousOffset() +
+                                  (datagrams != nullptr ? datagrams->GetReceivedBytes() : 0),
+                .sent_bytes = stream.send.GetAckedOffset() +
+                              (datagrams != nullptr ? datagrams->GetSentBytes() : 0)});
+}
+
 void StreamTable::Destroy(Stream& stream) {
+  const Error reset{ErrorCode::kReset};
+  ReportEnd(stream, stream.has_reset_end || stream.sends_reset_end ? &reset : nullptr);
   if (dispatcher_ != nullptr) {
     dispatcher_->HandleDestruction(stream.handle);
   }
@@ -192,6 +215,7 @@ void StreamTable::Fail(Stream& stream, Error error, Notification notification) {
     stream.is_peer_closed = true;
     return;
   }
+  ReportEnd(stream, &error);
   if (!stream.error &&
       stream.send.GetWrittenOffset() > (stream.is_accepted ? stream.send.GetAckedOffset() : 0)) {
     stream.has_lost_output = true;
@@ -240,6 +264,7 @@ void StreamTable::Abort(Stream& stream, const Error& error) {
   if (stream.IsOnlyCopy()) {
     ReportClosedFailure(stream, error);
   }
+  ReportEnd(stream, &error);
   stream.is_released = true;
   stream.error = std::make_unique<Error>(error);
   // kPeerRestarted makes the opener keep the stream for this node's next process.

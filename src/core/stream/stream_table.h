@@ -96,6 +96,8 @@ class StreamTable {
   bool HasPendingEvents() const;
   void DispatchEvents();
 
+  void SetAccessObserver(AccessObserver observer) { access_observer_ = std::move(observer); }
+  void ReportAccess(const StreamAccess& access) const;
   void SetClosedFailureObserver(ClosedFailureObserver observer) {
     closed_failure_observer_ = std::move(observer);
   }
@@ -114,6 +116,9 @@ class StreamTable {
  private:
   size_t& GetStreamCount(const Stream& stream);
   void Destroy(Stream& stream);
+  // Reports the access of an incoming stream. Call it before `stream.error` is set, after which it
+  // does nothing.
+  void ReportEnd(const Stream& stream, const Error* error) const;
   Result<> CheckRequester(const Stream& stream) const;
   void DispatchIncoming(const IncomingStream& incoming);
   // Until `retention_deadline`, only a denial or a stop discards the only copy of a stream.
@@ -132,6 +137,7 @@ class StreamTable {
   StreamDispatcher* dispatcher_ = nullptr;
   TransmitObserver transmit_observer_;
   ClosedFailureObserver closed_failure_observer_;
+  AccessObserver access_observer_;
   // The service names in use, with the number of streams that refer to each.
   std::map<std::string, size_t> service_names_;
   boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;

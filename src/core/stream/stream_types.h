@@ -110,6 +110,21 @@ struct StreamInfo {
   uint64_t buffer_bytes = 0;
 };
 
+// An incoming stream that has ended, failed or been refused.
+struct StreamAccess {
+  // The opener's name.
+  std::string_view member;
+  // Chosen by the opener, so any bytes.
+  std::string_view service;
+  bool is_accepted = false;
+  // Null if the stream ended cleanly.
+  const Error* error = nullptr;
+  // Payload, with datagrams. Reliable data counts as sent once it is acknowledged.
+  uint64_t received_bytes = 0;
+  uint64_t sent_bytes = 0;
+};
+
+using AccessObserver = std::function<void(const StreamAccess& access)>;
 using RequesterCheck = std::function<Result<>(const Certificate& requester)>;
 using ClosedFailureObserver = std::function<void(const StreamInfo& stream, const Error& error)>;
 

@@ -155,6 +155,31 @@ Result<> CreatePrivateDirectory(const std::filesystem::path& path, FileOwner own
   });
 }
 
+Result<uint64_t> AppendToFile(const std::filesystem::path& path, ByteView content) {
+  constexpr int kFlags = O_WRONLY | O_APPEND | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+  Descriptor file(open(path.c_str(), kFlags));
+  if (!file.IsOpen() && errno == ENOENT) {
+    file = Descriptor(open(path.c_str(), kFlags | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR | S_IRGRP));
+    if (file.IsOpen() && !AdoptDirectoryOwner(file.Get(), path)) {
+      return MakeFileError("change the owner of", path);
+    }
+  }
+  const off_t old_size = file.IsOpen() ? lseek(file.Get(), 0, SEEK_END) : -1;
+  if (old_size < 0) {
+    return MakeFileError("open", path);
+  }
+  for (ByteView remainder = content; !remainder.empty();) {
+    const ssize_t size = write(file.Get(), remainder.data(), remainder.size());
+    if (size < 0) {
+      tl::unexpected<Error> error = MakeFileError("write", path);
+      std::ignore = ftruncate(file.Get(), old_size);
+      return error;
+    }
+    remainder = remainder.subspan(size);
+  }
+  return old_size + content.size();
+}
+
 uint64_t GetBirthTime(const std::filesystem::path& path) {
   struct statx status = {};
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0 ||

@@ -27,6 +27,10 @@ Result<> CreatePublicFile(const std::filesystem::path& path, ByteView content);
 // Creates `path` and its missing parents with mode 0700, durably, unless it exists.
 Result<> CreatePrivateDirectory(const std::filesystem::path& path, FileOwner owner);
 
+// Appends to a regular file without a sync, and returns its new size. Creates it with mode 0640
+// for the directory's owner. A failure appends nothing.
+Result<uint64_t> AppendToFile(const std::filesystem::path& path, ByteView content);
+
 // Returns the creation time of the file's inode in Unix nanoseconds, or 0 if it is unknown.
 uint64_t GetBirthTime(const std::filesystem::path& path);
 
