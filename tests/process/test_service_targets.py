@@ -189,6 +189,35 @@ def test_daemon_answers_while_it_reads_the_hosts_file(office, host, tmp_path):
         assert_service_echoes(office, "echo.london")
 
 
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_silent_address_of_a_target_is_tried_only_once(office, tmp_path, is_abandoned):
+    (tmp_path / "hosts").write_text(f"2001:db8::2 echo.test\n{HOME_ADDRESS} echo.test\n")
+    office.add_service("echo", ("echo.test", 8000))
+    with create_hosts() as (office_host, server_host), \
+            serve_on(server_host, (HOME_ADDRESS, 8000), echo):
+        server_host.run_ip("address add 2001:db8::2/64 dev eth0 nodad")
+        office_host.run_ip("address add 2001:db8::1/64 dev eth0 nodad")
+        server_host.run_nft("""table ip6 firewall { chain input {
+            type filter hook input priority 0; tcp dport 8000 drop; }; }""")
+        start_with_etc_file(office, office_host, tmp_path / "hosts")
+        with vantage.Client(office.socket_path) as client:
+            stream = client.connect("echo.london", b"ping")
+            wait_until(lambda: office.get_status()["socket_count"], "the office connects")
+            if is_abandoned:
+                time.sleep(1)
+            else:
+                assert stream.read(timeout=TIMEOUT) == b"ping"
+            stream.reset()
+            wait_until(lambda: not office.get_status()["socket_count"], "the connection ends")
+        with server_host.enter_namespace(), \
+                socket.create_server(("2001:db8::2", 8000), family=socket.AF_INET6) as ipv6_server:
+            server_host.run_nft("flush ruleset")
+            assert_service_echoes(office, "echo.london")
+            ipv6_server.setblocking(False)
+            with pytest.raises(BlockingIOError):
+                ipv6_server.accept()
+
+
 def test_exhausted_ports_towards_a_lan_target_are_a_safe_refusal(office):
     office.add_service("echo", (HOME_ADDRESS, 8000))
     with create_hosts() as (office_host, server_host), \

@@ -17,6 +17,8 @@ constexpr size_t kMaxPendingCount = 1024;
 constexpr size_t kMaxQueuedCount = 256;
 // Per address. Covers two retransmissions of the SYN.
 constexpr Duration kConnectTimeout = 5s;
+// An abandoned attempt of this age counts as silence (RFC 8305, section 5).
+constexpr Duration kMinSilence = 250ms;
 // New UDP flows start at the address that has replied within this time.
 constexpr Duration kReplyLifetime = 1min;
 // One source address has about 28,000 ports per target, and connect() slows down once half of them
@@ -82,11 +84,29 @@ struct ServiceTarget::SharedState {
     return addresses;
   }
 
+  // An address that does not answer costs seconds, so those follow the others, by their last
+  // failure.
+  std::vector<SocketAddress> OrderTcpAddresses(std::vector<SocketAddress> addresses) {
+    std::erase_if(silent_addresses, [&](const SocketAddress& address) {
+      return std::erase(addresses, address) == 0;
+    });
+    addresses.insert(addresses.end(), silent_addresses.begin(), silent_addresses.end());
+    return addresses;
+  }
+
+  void RecordAttempt(const SocketAddress& address, bool is_silent) {
+    std::erase(silent_addresses, address);
+    if (is_silent) {
+      silent_addresses.push_back(address);
+    }
+  }
+
   ConnectionLabel label;
   StreamClass stream_class;
   size_t pending_count = 0;
   uint32_t source_index = 0;
   RecentPorts recent_ports;
+  std::vector<SocketAddress> silent_addresses;
   // A connection failed, so the target's name may point elsewhere by now.
   bool has_failed = false;
   // Of the latest datagram from the target.
@@ -162,7 +182,13 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     PollSocket();
   }
 
-  void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override { Destroy(); }
+  void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override {
+    // A client that gives up before the timeout would otherwise keep a silent address first.
+    if (timer_.IsArmed() && GetNow() >= timer_.GetDeadline() - kConnectTimeout + kMinSilence) {
+      shared_->RecordAttempt(GetAddress(), /*is_silent=*/true);
+    }
+    Destroy();
+  }
 
   void PollSocket() {
     const Result<bool> is_connected = PollConnection(socket_->Get(), GetAddress());
@@ -178,6 +204,9 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   void HandleFailure(const Error& error) {
     socket_.reset();
     timer_.Cancel();
+    if (error.code == ErrorCode::kUnreachable) {
+      shared_->RecordAttempt(GetAddress(), /*is_silent=*/true);
+    }
     if (++address_index_ < addresses_.size()) {
       Connect();
       return;
@@ -188,6 +217,7 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   }
 
   void AcceptStream(Descriptor socket) {
+    shared_->RecordAttempt(GetAddress(), /*is_silent=*/false);
     if (ShouldReusePorts()) {
       shared_->recent_ports.AddPort(GetNow(), GetLocalAddress(socket.Get()).port);
     }
@@ -251,7 +281,10 @@ void ServiceTarget::ConnectStream(StreamHandle stream) {
   } else if (const Result<> admission = context_.CheckSocketLimit(); !admission) {
     shared_->Refuse(context_, stream, admission.error());
   } else if (config_.protocol == Protocol::kTcp) {
-    context_.connections.Emplace<PendingConnection>(context_, shared_, stream, addresses).Connect();
+    context_.connections
+        .Emplace<PendingConnection>(context_, shared_, stream,
+                                    shared_->OrderTcpAddresses(addresses))
+        .Connect();
   } else {
     const Runtime& runtime = context_.loop.GetRuntime();
     StartDatagramBridge(
