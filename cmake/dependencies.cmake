@@ -11,7 +11,6 @@ add_library(boost_json STATIC ${CMAKE_CURRENT_LIST_DIR}/boost_json.cc)
 target_link_libraries(boost_json PUBLIC Boost::headers)
 
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(cares REQUIRED IMPORTED_TARGET libcares)
 pkg_check_modules(gcrypt REQUIRED IMPORTED_TARGET libgcrypt>=1.10)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)

@@ -11,7 +11,7 @@ SERVER_FAILURE = 2
 
 
 class NameServer:
-    """Resolves every name to loopback, and answers SERVFAIL for `failing_families`."""
+    """Resolves every name to loopback. Answers SERVFAIL for `failing_families` and broken.test."""
 
     def __init__(self) -> None:
         self.failing_families: set[int] = set()
@@ -39,7 +39,7 @@ class NameServer:
         query_type = int.from_bytes(question[-4:-2])
         family, text = ADDRESSES[query_type]
         flags, answer = RESPONSE_FLAGS, b""
-        if family in self.failing_families:
+        if family in self.failing_families or b"\6broken\4test" in question:
             self.failure_count += 1
             flags |= SERVER_FAILURE
         else:

@@ -7,6 +7,7 @@ import random
 import re
 import socket
 import time
+from pathlib import Path
 
 import pytest
 import vantage
@@ -176,16 +177,26 @@ def test_failed_query_for_one_family_keeps_its_addresses(office, host, name_serv
         assert_service_echoes(office, "echo.london")
 
 
-def test_daemon_answers_while_it_reads_the_hosts_file(office, host, tmp_path):
-    # Reading a FIFO lasts until its writer closes it.
+def test_daemon_answers_and_stops_while_it_reads_the_hosts_file(office, host, tmp_path):
+    # Opening a FIFO lasts until it has a writer.
     os.mkfifo(tmp_path / "hosts")
     start_with_etc_file(office, host, tmp_path / "hosts")
     office.add_service("echo", ("echo.test", 8000))
     office.reload()
-    with serve_on(host, ("127.0.0.1", 8000), echo):
-        with open(tmp_path / "hosts", "w") as hosts_file:
-            assert office.get_status()["ready"]
-            hosts_file.write("127.0.0.1 echo.test\n")
+    wait_until(lambda: any(path.read_text() == "wait_for_partner" for path in
+                           Path(f"/proc/{office.process.pid}/task").glob("*/wchan")),
+               "a thread opens the hosts file")
+    assert office.get_status()["ready"]
+    assert office.stop() == 0
+    assert "exiting without the last saves" not in office.read_log()
+
+
+def test_lookup_continues_after_a_search_domain_fails(office, host, tmp_path):
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\nsearch broken.test studio.test\n")
+    office.add_service("echo", ("echo", 8000))
+    with host.enter_namespace(), contextlib.closing(NameServer()), \
+            serve_on(host, ("127.0.0.1", 8000), echo):
+        start_with_etc_file(office, host, tmp_path / "resolv.conf")
         assert_service_echoes(office, "echo.london")
 
 

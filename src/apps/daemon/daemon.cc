@@ -30,6 +30,7 @@
 #include "daemon/systemd_notifier.h"
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
+#include "io/dns_lookup.h"
 #include "io/huge_page_heap.h"
 #include "io/interface_addresses.h"
 #include "io/mesh_socket.h"
@@ -84,6 +85,7 @@ class Daemon {
 
   Result<> Run() {
     stop_watchdog_.StartThread();
+    DnsLookup::ReserveThread();
     seeds_.SetSeeds(config_.seeds);
     node_.emplace(loop_.GetRuntime(), sockets_.GetSink(), state_store_, handshake_workers_,
                   identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());

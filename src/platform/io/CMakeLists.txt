@@ -1,2 +1,1 @@
-vantage_add_library(io DEPENDS vantage_wire spdlog::spdlog
-                    PkgConfig::cares Threads::Threads)
+vantage_add_library(io DEPENDS vantage_wire spdlog::spdlog Threads::Threads)

@@ -1,217 +1,162 @@
 #include "io/dns_lookup.h"
 
-#include <ares.h>
-#include <fcntl.h>
+#include <netdb.h>
 
 #include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
 #include <utility>
 
 #include "io/socket_address.h"
+#include "io/system.h"
 
 namespace vantage {
 namespace {
 
-// Per name server. c-ares doubles the timeout for the second try.
-constexpr int kTimeoutMs = 3000;
-constexpr int kTryCount = 2;
+// A lookup can block for many seconds, and must not delay those of other names.
+constexpr size_t kMaxThreadCount = 64;
 
-// Frees `result`, which may be null.
-std::vector<SocketAddress> TakeAddresses(ares_addrinfo* result) {
-  std::vector<SocketAddress> addresses;
-  if (result != nullptr) {
-    for (const ares_addrinfo_node* node = result->nodes; node != nullptr; node = node->ai_next) {
-      addresses.push_back(ToSocketAddress(*node->ai_addr));
-    }
-    ares_freeaddrinfo(result);
+// Runs each task on an idle or a new thread. All idle threads but one end.
+class LookupThreads {
+ public:
+  // Never destroyed, because its threads outlive main().
+  static LookupThreads& GetInstance() {
+    static auto* const kInstance = new LookupThreads;
+    return *kInstance;
   }
-  return addresses;
+
+  // Returns false, and drops `task`, if no thread exists or can start.
+  bool Submit(std::function<void()> task) {
+    const std::scoped_lock lock(mutex_);
+    if (idle_count_ <= tasks_.size() && thread_count_ < kMaxThreadCount) {
+      if (std::jthread thread = TryStartThread([this](const std::stop_token&) { RunTasks(); });
+          thread.joinable()) {
+        thread.detach();
+        ++thread_count_;
+        ++idle_count_;
+      }
+    }
+    if (thread_count_ == 0) {
+      return false;
+    }
+    tasks_.push_back(std::move(task));
+    condition_.notify_one();
+    return true;
+  }
+
+ private:
+  void RunTasks() {
+    std::unique_lock lock(mutex_);
+    while (!tasks_.empty() || idle_count_ == 1) {
+      condition_.wait(lock, [this] { return !tasks_.empty(); });
+      std::function<void()> task = std::move(tasks_.front());
+      tasks_.pop_front();
+      --idle_count_;
+      lock.unlock();
+      std::exchange(task, {})();
+      lock.lock();
+      ++idle_count_;
+    }
+    --idle_count_;
+    --thread_count_;
+  }
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::deque<std::function<void()>> tasks_;
+  size_t thread_count_ = 0;
+  size_t idle_count_ = 0;
+};
+
+// Returns the status of getaddrinfo().
+int AppendAddresses(const std::string& host, uint16_t port, int family,
+                    std::vector<SocketAddress>& addresses) {
+  const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  const int status = getaddrinfo(host.c_str(), /*service=*/nullptr, &hints, &list);
+  if (status == 0) {
+    for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+      addresses.push_back({.ip = ToSocketAddress(*entry->ai_addr).ip, .port = port});
+    }
+    freeaddrinfo(list);
+  }
+  return status;
 }
 
-// Returns the system's order of sources: 'f' for the hosts file, and 'b' for DNS.
-std::string ReadSourceOrder() {
-  std::string order = "fb";
-  if (ares_channel channel = nullptr; ares_init(&channel) == ARES_SUCCESS) {
-    ares_options options{};
-    if (int mask = 0;
-        ares_save_options(channel, &options, &mask) == ARES_SUCCESS && options.lookups != nullptr) {
-      order = options.lookups;
-    }
-    ares_destroy_options(&options);
-    ares_destroy(channel);
-  }
-  return order;
+tl::unexpected<Error> MakeLookupError(const std::string& host, std::string_view reason) {
+  return MakeError(ErrorCode::kUnreachable, "cannot resolve \"{}\": {}", host, reason);
 }
 
-std::vector<SocketAddress> SearchHostsFile(const std::string& host) {
+DnsLookup::Addresses ResolveHost(const std::string& host, uint16_t port,
+                                 std::vector<SocketAddress> previous_addresses) {
   std::vector<SocketAddress> addresses;
-  std::string sources = "f";
-  ares_options options{.lookups = sources.data()};
-  if (ares_channel channel = nullptr;
-      ares_init_options(&channel, &options, ARES_OPT_LOOKUPS) == ARES_SUCCESS) {
-    const ares_addrinfo_hints hints{.ai_family = AF_UNSPEC};
-    ares_getaddrinfo(
-        channel, host.c_str(), /*service=*/nullptr, &hints,
-        [](void* output, int /*status*/, int /*timeout_count*/, ares_addrinfo* result) {
-          *static_cast<std::vector<SocketAddress>*>(output) = TakeAddresses(result);
-        },
-        &addresses);
-    ares_destroy(channel);
+  if (const int status = AppendAddresses(host, port, AF_UNSPEC, addresses); status != 0) {
+    return MakeLookupError(host, gai_strerror(status));
+  }
+  std::erase_if(previous_addresses, [&](const SocketAddress& address) {
+    return std::ranges::count(addresses, GetFamily(address), GetFamily) != 0;
+  });
+  // One successful query of the two is a success. Only a separate query tells whether a family has
+  // lost its addresses.
+  if (!previous_addresses.empty() &&
+      AppendAddresses(host, port, GetFamily(previous_addresses.front()), addresses) == EAI_AGAIN) {
+    addresses.insert(addresses.end(), previous_addresses.begin(), previous_addresses.end());
   }
   return addresses;
 }
 
 }  // namespace
 
-struct DnsLookup::HostsFileResult {
-  std::string source_order;
-  std::vector<SocketAddress> addresses;
-};
-
-DnsLookup::DnsLookup(EventLoop& loop, std::string host, uint16_t port,
-                     std::vector<SocketAddress> previous_addresses,
-                     std::function<void(Addresses addresses)> callback)
-    : loop_(loop),
-      host_(std::move(host)),
-      port_(port),
-      previous_addresses_(std::move(previous_addresses)),
-      callback_(std::move(callback)),
-      hosts_file_result_(std::make_shared<HostsFileResult>()),
-      timer_(loop.GetRuntime(), [this] {
-        if (result_) {
-          std::exchange(callback_, {})(std::move(*result_));
-        } else {
-          ProcessEvents(ARES_SOCKET_BAD, ARES_SOCKET_BAD);
-        }
-      }) {
-  worker_.Submit(
-      [this] {
-        hosts_file_result_->source_order = ReadSourceOrder();
-        if (hosts_file_result_->source_order.find('f') != std::string::npos) {
-          hosts_file_result_->addresses = SearchHostsFile(host_);
-        }
-      },
-      [this, weak_result = std::weak_ptr(hosts_file_result_)] {
-        if (!weak_result.expired()) {
-          HandleHostsFileResult();
-          WaitForEvents();
+struct DnsLookup::State {
+  // Any thread may call it.
+  static void PostResult(const std::shared_ptr<State>& state, Addresses addresses) {
+    const std::scoped_lock lock(state->mutex);
+    if (state->loop != nullptr) {
+      state->loop->Post([state, addresses = std::move(addresses)] {
+        if (state->callback) {
+          std::exchange(state->callback, {})(addresses);
         }
       });
+    }
+  }
+
+  bool IsCancelled() {
+    const std::scoped_lock lock(mutex);
+    return loop == nullptr;
+  }
+
+  std::mutex mutex;
+  // Guarded by `mutex`. Null once the lookup is destroyed.
+  EventLoop* loop = nullptr;
+  // Only the loop's thread uses it.
+  std::function<void(Addresses addresses)> callback;
+};
+
+void DnsLookup::ReserveThread() {
+  LookupThreads::GetInstance().Submit([] {});
+}
+
+DnsLookup::DnsLookup(EventLoop& loop, const std::string& host, uint16_t port,
+                     std::vector<SocketAddress> previous_addresses,
+                     std::function<void(Addresses addresses)> callback)
+    : state_(std::make_shared<State>()) {
+  state_->loop = &loop;
+  state_->callback = std::move(callback);
+  if (!LookupThreads::GetInstance().Submit(
+          [state = state_, host, port, previous = std::move(previous_addresses)] {
+            if (!state->IsCancelled()) {
+              State::PostResult(state, ResolveHost(host, port, previous));
+            }
+          })) {
+    State::PostResult(state_, MakeLookupError(host, "cannot start a thread"));
+  }
 }
 
 DnsLookup::~DnsLookup() {
-  // ares_destroy() runs HandleResult(), which must start no further query.
-  previous_addresses_.clear();
-  ares_destroy(channel_);
-}
-
-void DnsLookup::HandleHostsFileResult() {
-  const auto& [source_order, addresses] = *hosts_file_result_;
-  if ((source_order.starts_with('f') && !addresses.empty()) ||
-      source_order.find('b') == std::string::npos) {
-    SetResult(ARES_ENOTFOUND);
-    return;
-  }
-  std::string sources = "b";
-  ares_options options{.timeout = kTimeoutMs,
-                       .tries = kTryCount,
-                       .lookups = sources.data(),
-                       .sock_state_cb = HandleSocketState,
-                       .sock_state_cb_data = this};
-  const int status = ares_init_options(
-      &channel_, &options,
-      ARES_OPT_TIMEOUTMS | ARES_OPT_TRIES | ARES_OPT_LOOKUPS | ARES_OPT_SOCK_STATE_CB);
-  if (status == ARES_SUCCESS) {
-    StartQuery(AF_UNSPEC);
-  } else {
-    SetResult(status);
-  }
-}
-
-void DnsLookup::StartQuery(int family) {
-  const ares_addrinfo_hints hints{.ai_family = family};
-  ares_getaddrinfo(channel_, host_.c_str(), /*service=*/nullptr, &hints, HandleResult, this);
-}
-
-void DnsLookup::SetResult(int status) {
-  std::vector<SocketAddress> addresses =
-      dns_addresses_.empty() ? hosts_file_result_->addresses : dns_addresses_;
-  for (SocketAddress& address : addresses) {
-    address.port = port_;
-  }
-  if (addresses.empty()) {
-    result_ = MakeError(ErrorCode::kUnreachable, "cannot resolve \"{}\": {}", host_,
-                        ares_strerror(status == ARES_SUCCESS ? ARES_ENODATA : status));
-  } else {
-    result_ = std::move(addresses);
-  }
-}
-
-void DnsLookup::HandleSocketState(void* lookup, int socket, int is_reading, int is_writing) {
-  DnsLookup& self = *static_cast<DnsLookup*>(lookup);
-  if (is_reading == 0 && is_writing == 0) {
-    self.sockets_.erase(socket);
-    return;
-  }
-  Socket& entry = self.sockets_[socket];
-  entry.has_output = is_writing != 0;
-  if (entry.descriptor) {
-    return;
-  }
-  // Without a free descriptor, the query times out.
-  if (Descriptor duplicate(fcntl(socket, F_DUPFD_CLOEXEC, 0)); duplicate.IsOpen()) {
-    entry.descriptor.emplace(self.loop_, std::move(duplicate),
-                             [&self, socket](Readiness readiness) {
-                               const bool is_writable = readiness == Readiness::kWritable;
-                               self.ProcessEvents(is_writable ? ARES_SOCKET_BAD : socket,
-                                                  is_writable ? socket : ARES_SOCKET_BAD);
-                             });
-  }
-}
-
-void DnsLookup::HandleResult(void* lookup, int status, int /*timeout_count*/,
-                             ares_addrinfo* result) {
-  DnsLookup& self = *static_cast<DnsLookup*>(lookup);
-  std::vector<SocketAddress> addresses = TakeAddresses(result);
-  std::vector<SocketAddress>& previous = self.previous_addresses_;
-  if (!self.dns_addresses_.empty()) {
-    const bool is_answer =
-        status == ARES_SUCCESS || status == ARES_ENODATA || status == ARES_ENOTFOUND;
-    std::ranges::copy(is_answer ? addresses : previous, std::back_inserter(self.dns_addresses_));
-  } else if (!addresses.empty()) {
-    std::erase_if(previous, [&](const SocketAddress& address) {
-      return std::ranges::count(addresses, GetFamily(address), GetFamily) != 0;
-    });
-    self.dns_addresses_ = std::move(addresses);
-    // c-ares reports success if either of its two queries succeeds. Only a separate query tells
-    // whether a family has lost its addresses.
-    if (!previous.empty()) {
-      self.StartQuery(GetFamily(previous.front()));
-      return;
-    }
-  }
-  self.SetResult(status);
-}
-
-void DnsLookup::ProcessEvents(int readable_socket, int writable_socket) {
-  if (!result_) {
-    ares_process_fd(channel_, readable_socket, writable_socket);
-    WaitForEvents();
-  }
-}
-
-void DnsLookup::WaitForEvents() {
-  if (result_) {
-    timer_.ArmAfter(0s);
-    return;
-  }
-  for (auto& [number, socket] : sockets_) {
-    if (socket.descriptor) {
-      socket.descriptor->Wait(socket.has_output ? Readiness::kWritable : Readiness::kReadable);
-    }
-  }
-  timeval timeout{};
-  ares_timeout(channel_, /*maxtv=*/nullptr, &timeout);
-  timer_.ArmAfter((timeout.tv_sec * 1s) + (timeout.tv_usec * 1us) + 1ms);
+  state_->callback = nullptr;
+  const std::scoped_lock lock(state_->mutex);
+  state_->loop = nullptr;
 }
 
 }  // namespace vantage
