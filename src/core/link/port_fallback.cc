@@ -17,6 +17,10 @@ constexpr Duration kPeerIdleTimeout = 90s;
 constexpr int kMinUnansweredCount = 4;
 // Also the age up to which a socket counts as new: one that sent during the outage is broken too.
 constexpr Duration kTestInterval = 700ms;
+// Each test takes a mapping of the NAT for minutes. So once the silence has outlasted a stream's
+// default stall timeout, a test needs this many datagrams, which only waiting traffic sends soon.
+constexpr Duration kBackoffDelay = 10s;
+constexpr int kBackoffDatagramCount = 12;
 // Round trips in which only the new port is answered, after the first.
 constexpr int kConfirmationCount = 2;
 // A socket that no peer uses stays open this long for the replies of its test.
@@ -61,8 +65,14 @@ void PortFallback::SendDatagram(const AddressPair& address, size_t size) {
   if (peer->unanswered_count < kMinUnansweredCount) {
     ++peer->unanswered_count;
     peer->next_test_time = now + kTestInterval;
-  } else if (now >= peer->next_test_time) {
-    StartTest(address.remote, *peer);
+    peer->silence_time = now;
+    peer->untested_count = kBackoffDatagramCount;
+  } else {
+    peer->untested_count = std::min(peer->untested_count + 1, kBackoffDatagramCount);
+    if (now >= peer->next_test_time && (now < peer->silence_time + kBackoffDelay ||
+                                        peer->untested_count == kBackoffDatagramCount)) {
+      StartTest(address.remote, *peer);
+    }
   }
   if (peer->socket != kListenSocket && now >= peer->return_test_time) {
     peer->return_interval = std::min(2 * peer->return_interval, kMaxReturnInterval);
@@ -97,6 +107,7 @@ void PortFallback::StartTest(const SocketAddress& remote, Peer& peer) {
   const Instant now = runtime_.GetNow();
   peer.next_test_time = now + kTestInterval;
   peer.reply_count = 0;
+  peer.untested_count = 0;
   if ((sockets_.empty() || now - sockets_.rbegin()->second.open_time >= kTestInterval) &&
       sockets_.size() < kMaxSocketCount) {
     const SocketId id = next_socket_id_++;

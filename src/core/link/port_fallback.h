@@ -51,6 +51,9 @@ class PortFallback final : public DatagramSink {
     // Datagrams sent since one arrived on `socket`.
     int unanswered_count = 0;
     Instant next_test_time;
+    // When `unanswered_count` made the peer silent, and the datagrams sent since the latest test.
+    Instant silence_time;
+    int untested_count = 0;
     // Echo replies on another socket in the current test.
     int reply_count = 0;
     // While `socket` is not kListenSocket: when that is tested again, and the backoff.

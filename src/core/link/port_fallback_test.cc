@@ -91,6 +91,16 @@ TEST_F(PortFallbackTest, BrokenMappingIsAvoidedUntilItExpires) {
   EXPECT_EQ(open_sockets, listen_only);
 }
 
+TEST_F(PortFallbackTest, RetriesToADeadPeerTakeFewMappings) {
+  for (Duration elapsed = 0s; elapsed < 180s; elapsed += 2s) {
+    RunFor(50ms, Outage::kBreaksMappings);
+    runtime.SetTime(runtime.GetNow() + 1950ms, {});
+  }
+  EXPECT_LE(broken_until.size(), 13);
+  // Traffic ends the backoff.
+  EXPECT_EQ(RunFor(1s).size(), 1);
+}
+
 TEST_F(PortFallbackTest, EchoReplyWithAnotherNonceIsIgnored) {
   RunFor(2s, Outage::kLinkDown);
   Bytes reply;
