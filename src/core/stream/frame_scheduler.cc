@@ -325,8 +325,10 @@ Stream* FrameScheduler::GetNextDataStream(Priority priority) {
 void FrameScheduler::QueueAbort(uint64_t stream_id, bool is_refusal, const Error& error) {
   const bool is_deferred = !is_refusal && !HasUrgentResetCapacity();
   deferred_abort_count_ += is_deferred ? 1 : 0;
-  aborts_[stream_id] = {is_refusal, error.code, error.message.substr(0, kMaxAbortReasonSize),
-                        is_deferred};
+  // The reasons would be nine tenths of a mass of resets, which a stopping node waits for.
+  const size_t reason_size =
+      is_deferred && error.code == ErrorCode::kReset ? 0 : kMaxAbortReasonSize;
+  aborts_[stream_id] = {is_refusal, error.code, error.message.substr(0, reason_size), is_deferred};
   HandleAbortLost(stream_id);
 }
 

@@ -140,7 +140,9 @@ Result<> StreamMultiplexer::HandleFrame(const StreamAbortFrame& frame) {
     return RegisterStreamId(frame.stream_id).map([](bool) {});
   }
   const bool is_refused = frame.is_refusal && stream->is_opener && !stream->is_accepted;
-  const Error error{frame.code, MaskUnprintable(frame.reason), !is_refused};
+  const Error error{
+      frame.code, frame.reason.empty() ? "the peer gave no reason" : MaskUnprintable(frame.reason),
+      !is_refused};
   if (!TryRecover(*stream, error, is_refused)) {
     table_.Fail(*stream, error, StreamTable::Notification::kNone);
   }

@@ -158,6 +158,20 @@ TEST(StreamStarvationTest, ManyResetsDelayNoOtherStream) {
   EXPECT_TRUE(pair.RunUntil([&] { return pair.server.multiplexer->GetStreamCount() == 2; }, 5s));
 }
 
+TEST(StreamStarvationTest, ManyResetsCrossASlowLinkInASecond) {
+  TestStreamPair pair({.rate = Bandwidth::FromMbps(1)});
+  for (int index = 0; index < 10'000; ++index) {
+    pair.Open();
+  }
+  pair.RunFor(5s);
+  ASSERT_EQ(pair.server.multiplexer->GetStreamCount(), 10'000);
+  for (const auto& application : pair.client.applications) {
+    pair.client.host.Reset(application->handle);
+  }
+
+  EXPECT_TRUE(pair.RunUntil([&] { return pair.server.multiplexer->GetStreamCount() == 0; }, 1s));
+}
+
 TEST(StreamStarvationTest, ManyClosesDelayNoOtherStream) {
   TestStreamPair pair({.rate = Bandwidth::FromMbps(5)});
   TestApplication& survivor = pair.Open();
