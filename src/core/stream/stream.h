@@ -128,7 +128,8 @@ struct Stream {
   uint32_t queued_bytes = 0;
   [[no_unique_address]] StreamClassifier classifier;
   // A bit for each StreamEvent that awaits dispatch.
-  uint8_t pending_events = 0;
+  uint8_t pending_events : 7 = 0;
+  bool is_http_exchange : 1 = false;
   uint64_t committed_offset = 0;
   uint64_t peer_committed_offset = 0;
   std::unique_ptr<UnansweredOpen> unanswered;
@@ -163,7 +164,6 @@ struct Stream {
   bool is_accepted : 1 = false;
   // True if the application opened the stream to SERVICE.any.
   bool is_anycast : 1 = false;
-  bool is_http_exchange : 1 = false;
   // True once a reliable frame has left, which tells the peer of the open or the accept.
   bool is_announced : 1 = false;
   bool has_acked_frame : 1 = false;

@@ -420,7 +420,8 @@ void StreamTable::DispatchStreamEvents(StreamHandle handle) {
   if (stream == nullptr) {
     return;
   }
-  const StreamEvents events = DecodeEvents(std::exchange(stream->pending_events, 0));
+  const StreamEvents events = DecodeEvents(stream->pending_events);
+  stream->pending_events = 0;
   if (stream->handler != nullptr) {
     stream->handler->HandleStreamEvents(handle, events);
   }
