@@ -12,4 +12,6 @@ that they can be cancelled and work at a limit on threads.
 
 **Cost.** A short-lived thread per lookup.
 
-**Test.** `test_daemon_answers_while_it_reads_the_hosts_file` uses a FIFO as the file.
+`getaddrinfo()` has since [replaced c-ares](daemon_operation.md#dns).
+
+**Test.** `test_daemon_answers_and_stops_while_it_reads_the_hosts_file` uses a FIFO as the file.

@@ -39,10 +39,25 @@ That may take without limit, and systemd would kill a node that is rightly waiti
 
 ## DNS
 
-c-ares replaced a thread per `getaddrinfo()` call. One channel for the whole process would be cheaper,
-but c-ares 1.18 reads `/etc/resolv.conf` only when a channel is created, and a laptop's changes with
-every network. Each lookup therefore has its own channel. NSS modules such as mDNS are no longer
-consulted.
+| Resolver | Outcome |
+|---|---|
+| A thread for each `getaddrinfo()` call (0.1.0) | Failed at a limit on threads |
+| c-ares 1.18, with a channel for each lookup so that it reads a laptop's `/etc/resolv.conf` again (0.2.0) | Needed a thread anyway for [a large hosts file](bug_hosts_file_stalled_event_loop.md). It ignored NSS modules, and an independent, model-run check found two seeds that `getent` resolved and it did not: behind a link-local name server, and after SERVFAIL for a search domain |
+| `getaddrinfo()` on detached threads, of which one always exists | Chosen |
+
+Each difference from the C library would have needed its own workaround, and the list has no end: the requirement is that a name works
+if it works for the host's other programs. A call cannot be cancelled, so nothing waits for those threads, and a destroyed lookup only
+loses its result. Up to 64 run at once, so that a dead name server does not delay a name from the hosts file. The change removed a
+dependency. It costs one idle thread, and a dead name server now takes the timeouts of `resolv.conf`.
+
+## TCP targets with a silent address
+
+A name whose IPv6 address a firewall dropped cost every connection the timeout of 5 s. Only the last option was built.
+
+- *Race the addresses* (RFC 8305). Even the first connection would be fast, but a slow server would get connections that nobody uses.
+- *Start at the address that worked last,* as for UDP. That never returns to DNS's first choice after a mere refusal.
+- *Try silent addresses last.* A timeout or an unreachable host moves an address to the end, until it succeeds. So does a client
+  that gives up after 250 ms or more, or clients with short timeouts would keep it first for ever.
 
 ## UDP targets
 

@@ -34,6 +34,20 @@ for 30 s after its last use, so retries keep it forever. Only the last option wa
 - *Compare stateless echoes from both ports.* Traffic moves only if the listening port alone fails. The
   second port must be new for each test: one that sent during the outage is broken too.
 
+Each test takes a mapping, and tests followed every retry. An independent, model-run check counted 60 mappings instead of 3 after one
+of three offices had been down for 90 s.
+
+- *Back off in time.* Not built. Resuming within a second needs a port that has not sent before the outage ended, so it needs a new port
+  every second. A delay that grows with the outage therefore delays waiting streams by as much.
+- *One budget for all peers.* Not built: dead peers would take the tests of the one that a stream waits for.
+- *Back off in datagrams.* Chosen. After 10 s of silence, a test needs 12 more unanswered datagrams. Idle retries then cost a twelfth,
+  and traffic restores the full rate. An idle home can need 12 retries to leave a broken mapping.
+
+| Mappings of a home with 40 offices, cut off beyond a NAT that keeps them for 180 s | Before the cut | 30 s | 60 s | 90 s |
+|---|---|---|---|---|
+| A test with every retry | 43 | 240 | 359 | 475 |
+| With the backoff | 40 | 119 | 133 | 151 |
+
 ## The MTU
 
 Data never went below 1,200-byte datagrams, and the padded probes that judge a circuit were 28 bytes
