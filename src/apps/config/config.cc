@@ -311,13 +311,16 @@ class ConfigParser {
   }
 
   void ReadLimits() {
-    std::optional<TableReader> table =
-        root_.ReadTable("limits", {"max_streams", "stall_timeout_s", "max_isolation_s"});
+    std::optional<TableReader> table = root_.ReadTable(
+        "limits", {"max_streams", "stall_timeout_s", "access_log_mb", "max_isolation_s"});
     if (!table) {
       return;
     }
     if (const auto count = table->ReadInteger("max_streams", 1, 16'777'216)) {
       config_.max_streams = *count;
+    }
+    if (const auto size_mb = table->ReadInteger("access_log_mb", 0, 1'000'000)) {
+      config_.max_access_log_size = static_cast<uint64_t>(*size_mb) * 1'000'000;
     }
     config_.stall_timeout = ReadStallTimeout(*table).value_or(config_.stall_timeout);
     if (const auto seconds = table->ReadInteger("max_isolation_s", 60, 365 * 86'400)) {
