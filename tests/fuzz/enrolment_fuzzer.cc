@@ -73,7 +73,7 @@ void RunInput(ByteView input) {
     CheckMessageParser(type, input);
   }
   if (const Result<Invitation> invitation = Invitation::Decode(input)) {
-    CheckInvariant(Invitation::Decode(invitation->Encode()) == invitation,
+    CheckInvariant(Invitation::Decode(invitation->Encode()).value() == *invitation,
                    "an invitation survives a round trip");
   }
   const Bytes value = EncodeStoredValue(1, input);

@@ -352,6 +352,7 @@ TEST(MemberLogTest, GivesNoNameUntilHalfOfTheFoundersHaveImported) {
   const Invitation invitation = offices.CreateInvitation(10);
   const Certificate member = offices.CreateClaim(invitation, "home-1").certificate;
   std::vector<Certificate> certificates;
+  certificates.reserve(offices.GetSize() + 1);
   for (size_t office = 0; office < 7; ++office) {
     certificates.push_back(offices.GetIdentity(office).certificate);
   }
