@@ -12,7 +12,10 @@
 namespace vantage::testbed {
 namespace {
 
-// Sent and received. It keeps a thread about half busy; see journal/emulator_shards.md.
+// Delivering data wakes a program for most packets, so it costs twice as much as reading that data
+// and delivering its acknowledgments.
+constexpr double kReceiverWeight = 2;
+// In weighted rates. It keeps a thread about a third busy; see journal/emulator_shards.md.
 constexpr Bandwidth kShardRate = Bandwidth::FromMbps(450);
 
 // The daemons take about three times the emulator's CPU time for a packet.
@@ -23,7 +26,8 @@ struct NodeGroup {
   std::vector<NodeIndex> nodes;
 };
 
-// Homes and offices exchange the same bytes, so the role with less capacity limits the other.
+// Homes and offices exchange the same bytes, so the role with less capacity limits the other. The
+// homes receive most of them.
 std::vector<Bandwidth> EstimateRatesByRole(const Scenario& scenario) {
   const auto get_capacity = [](const NodeSpec& node) {
     return std::max(node.uplink.rate, node.downlink.rate);
@@ -37,7 +41,8 @@ std::vector<Bandwidth> EstimateRatesByRole(const Scenario& scenario) {
   std::vector<Bandwidth> rates;
   rates.reserve(scenario.nodes.size());
   for (const NodeSpec& node : scenario.nodes) {
-    rates.push_back(total * (get_capacity(node) / role_capacities.at(node.is_office ? 1 : 0)));
+    const double share = get_capacity(node) / role_capacities.at(node.is_office ? 1 : 0);
+    rates.push_back(total * share * (node.is_office ? 1 : kReceiverWeight));
   }
   return rates;
 }
@@ -53,7 +58,7 @@ std::vector<Bandwidth> ComputeBulkRates(const Scenario& scenario) {
   std::vector<Bandwidth> rates(scenario.nodes.size());
   for (size_t flow = 0; flow < demands.size(); ++flow) {
     rates[demands[flow].sender] += flow_rates[flow];
-    rates[demands[flow].receiver] += flow_rates[flow];
+    rates[demands[flow].receiver] += flow_rates[flow] * kReceiverWeight;
   }
   return rates;
 }

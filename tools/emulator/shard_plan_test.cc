@@ -24,7 +24,7 @@ ShardPlan PlanAllNodes(const Scenario& scenario, size_t shard_count, size_t core
 
 TEST(ShardPlanTest, CountFollowsTheLocalTrafficUpToAThirdOfTheCores) {
   const Scenario scenario = MakeStudio();
-  EXPECT_EQ(PlanAllNodes(scenario, 0, 32).shard_count, 8);
+  EXPECT_EQ(PlanAllNodes(scenario, 0, 64).shard_count, 11);
   EXPECT_EQ(PlanAllNodes(scenario, 0, 9).shard_count, 3);
   EXPECT_EQ(PlanAllNodes(scenario, 0, 1).shard_count, 1);
 
