@@ -113,3 +113,26 @@ Joins granted within the timeout, of 1,000 at 50 a second, with seven offices an
 | 1 s | 23 | 749 |
 
 With 6,000 members the file has 1.5 MB, and an entry costs a voter 11 to 15 ms of CPU time on a loaded machine, mostly to encode and hash that file. An append-only file would remove this.
+
+On real daemons, 42 rounds of `fault_injection.commands` (seed 5), with 21 old, empty or damaged disks, 818 joins and 297 revocations, violated no property.
+
+## Cost
+
+`routing/idle_studio` with `--start-spread 60`: 6,000 homes that were issued offline first run within a minute, and all 40 offices record each. One run each.
+
+| | 0.2.1 | With the log |
+|---|---|---|
+| Log messages, all offices together | | 49 MB, and none after second 73 |
+| Peak second of the busiest office, % of its uplink | 3.8 | 5.5 |
+| Idle traffic of the busiest office, % of its uplink | 0.18 | 0.18 |
+| CPU time of the simulation | 370 s | 425 s |
+
+With 40 offices and a signer's uplink of 10 Mbit/s, 20 concurrent joins no longer raise the median time of a request by half, as they did with the ledger.
+Forty real offices on three cores, started in random order, were all current 1.1 s after the last start, and 1.4 s after a restart of all. Of 320 joins with a token of 300 uses, 64 at a time, exactly 300 succeeded, in 4.7 s.
+
+The log has 2,800 lines. With it the sources grew by about 1,000 lines, although we had expected them to shrink: the estimate assumed one writer and a manual failover.
+
+## Not built
+
+- Homes hold no signed head. One that did could expose a rollback of the only voter, but only while no later entry has hidden it.
+- An office that neither votes nor submits learns of an entry from its status messages, one every 4 s. Central policy will need a push.
