@@ -1,7 +1,5 @@
 // Requests leave a route that cannot carry them, if another can.
 
-#include <gtest/gtest-spi.h>
-
 #include "anycast_mesh.h"
 #include "network/test_scenarios.h"
 
@@ -71,7 +69,6 @@ TEST(SaturatedRouteTest, RequestsDoNotReturnToAnOfficeRelayThatIsTooNarrow) {
   EXPECT_EQ(CountFailures(harness, kLookup, 12ms, 100s), 0);
 }
 
-// Known bug: the dip ends before the next route can show that it is no wider.
 TEST(SaturatedRouteTest, DipOfAnAccessLinkCausesNoDetour) {
   FaultHarness harness(std::string(kHeader) + FormatNode("home", 50, 50) +
                        FormatNode("server", 100, 100) + FormatNode("relay", 100, 100) +
@@ -83,18 +80,16 @@ TEST(SaturatedRouteTest, DipOfAnAccessLinkCausesNoDetour) {
     CountFailures(harness, kUpload, 25ms, duration);
   }
   const bool is_direct = harness.FindInteractiveRoute(kClient, kServer) == Route();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_direct), "is_direct");
+  EXPECT_TRUE(is_direct);
 }
 
-// Known bug: only the requests themselves show whether the route is still too narrow for them.
 TEST(SaturatedRouteTest, RequestsDoNotReturnWhileTheirDemandLasts) {
   FaultHarness harness(MakeNarrowDirectScenario());
   CountFailures(harness, kLookup, 7ms, 20s);
   const size_t failure_count = CountFailures(harness, kLookup, 7ms, 60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
-// Known bug: a relay does not report its cap.
 TEST(SaturatedRouteTest, RequestsDoNotReturnToAnOfficeRelayWhoseCapIsTooLow) {
   constexpr NodeIndex kCapped = 3;
   FaultHarness harness(MakeNarrowDirectScenario() + FormatNode("capped", 100, 100) +
@@ -106,7 +101,7 @@ TEST(SaturatedRouteTest, RequestsDoNotReturnToAnOfficeRelayWhoseCapIsTooLow) {
                        }});
   CountFailures(harness, kLookup, 12ms, 30s);
   const size_t failure_count = CountFailures(harness, kLookup, 12ms, 100s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 TEST(SaturatedRouteTest, UploadsLeaveADirectPathWhoseRateHasCollapsed) {
@@ -154,7 +149,6 @@ TEST(SaturatedRouteTest, TrainsDoNotKeepReturningRequestsToASlowTokenBucket) {
   EXPECT_LE(return_count, 1);
 }
 
-// Known bug: a second drop looks like a token bucket, so the link's probes are held down.
 TEST(SaturatedRouteTest, RequestsReturnAfterASecondDropInRate) {
   FaultHarness harness(MakeNarrowDirectScenario());
   const auto returns_after_drop = [&] {
@@ -165,7 +159,7 @@ TEST(SaturatedRouteTest, RequestsReturnAfterASecondDropInRate) {
     return harness.FindInteractiveRoute(kClient, kServer) == Route();
   };
   ASSERT_TRUE(returns_after_drop());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(returns_after_drop()), "returns_after_drop");
+  EXPECT_TRUE(returns_after_drop());
 }
 
 // Returns the failures of five seeds, from 15 to 22 s after LimitDirectPath().
@@ -181,18 +175,16 @@ size_t CountFailuresAfterCollapse(const checker::Script& script, NodeIndex sourc
   return failure_count;
 }
 
-// Known bug: whenever the circuit fails, its standby clears the backlog, so that none lasts.
 TEST(SaturatedRouteTest, UploadsLeaveADirectPathWhoseOutboundRateHasCollapsed) {
   const size_t failure_count =
       CountFailuresAfterCollapse(kUpload, kClient, Bandwidth::FromMbps(0.25));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
-// Known bug: the opener does not see the backlog of replies until it counts as an overload.
 TEST(SaturatedRouteTest, RequestsLeaveADirectPathWhoseInboundRateHasCollapsed) {
   constexpr checker::Script kEcho = {.request_size = 10'000, .response_size = 10'000};
   const size_t failure_count = CountFailuresAfterCollapse(kEcho, kServer, Bandwidth::FromMbps(0.1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 }  // namespace

@@ -19,5 +19,33 @@ TEST(NarrowPathTest, SessionsDoNotOscillateBetweenAFullDirectPathAndARelay) {
   EXPECT_LT(metrics.p99_latency_ratio, 1.5);
 }
 
+// Like bench/scenarios/region_degrades.toml, with a third of the homes.
+TEST(NarrowPathTest, RequestsAndPullsLeaveARegionsPathsWithinThreeSeconds) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const Scenario scenario = MakeTestScenario(
+        FormatNode("home", 20, 80, "buffer_ms = 200\naccess_delay_ms = [2, 6]\ncount = 24") +
+            FormatNode("office", 70, 70, "buffer_ms = 100\ncount = 2\nsite_count = 2") +
+            FormatNode("branch", 30, 30) +
+            FormatNode("home-relay", 80, 200, "buffer_ms = 100\ncount = 4") +
+            FormatPath("*", "*", 28, "loss_percent = 0.5") +
+            FormatPath("home", "office-*", 45, "loss_percent = 1") +
+            FormatTraffic("interactive", "home-[0-9]*", "office-*",
+                          "zipf = 1\nrate_per_s = 3\nrequest_bytes = 200\n"
+                          "response_bytes = [1000, 20000]") +
+            FormatTraffic("bulk", "home-[0-9]*", "office-*", "fraction = 0.4") +
+            FormatEvent(10, "set_path",
+                        "between = ['home', 'office-*']\nrtt_ms = 160\nloss_percent = 3\n"
+                        "rate_mbit = 2"),
+        fmt::format("seed = {}\nsettle_s = 15\nduration_s = 30\nwarmup_s = 13", seed));
+    const Metrics metrics = WorkloadRunner(scenario).Run();
+    SCOPED_TRACE(FormatTextReport(metrics));
+    ExpectNoFailure(metrics);
+    EXPECT_LT(metrics.labels.at(0).floor_ratio.p95, 1.3);
+    EXPECT_LT(metrics.slowest_request_ms, 1000);
+    EXPECT_GT(metrics.bulk.goodput_ratio, 0.8);
+    EXPECT_LT(metrics.bulk.longest_stall_ms, 3000);
+  }
+}
+
 }  // namespace
 }  // namespace vantage::testbed

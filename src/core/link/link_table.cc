@@ -577,6 +577,12 @@ Duration LinkTable::GetPeerLateness(NodeId peer) const {
 
 bool LinkTable::IsPeerLate(NodeId peer) const { return PeerLoad::IsLate(GetPeerLateness(peer)); }
 
+bool LinkTable::HasPeerAnnouncedOverload(NodeId peer) const {
+  const auto neighbor = neighbors_.find(peer);
+  return neighbor != neighbors_.end() &&
+         PeerLoad::IsLate(neighbor->second->GetPeerLoad().GetAnnouncedLateness());
+}
+
 bool LinkTable::IsPeerTimingOutAllRoutes(NodeId peer) const {
   const auto neighbor = neighbors_.find(peer);
   return neighbor != neighbors_.end() && neighbor->second->GetPeerLoad().IsTimingOutAllRoutes();

@@ -62,6 +62,7 @@ class LinkTable final : public Neighbors {
   std::vector<NodeId> ListNeighbors() const override;
   AccessMetrics GetAccessMetrics() const override;
   bool IsPeerLate(NodeId peer) const override;
+  bool HasPeerAnnouncedOverload(NodeId peer) const override;
   bool IsPeerTimingOutAllRoutes(NodeId peer) const override;
   bool IsSharedOffice(NodeId peer) const override;
   bool TryChargeRetry(NodeId peer) override;

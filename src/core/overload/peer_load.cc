@@ -149,7 +149,7 @@ void PeerLoad::ChargeBudget() {
 bool PeerLoad::TryChargeBackgroundWork() {
   const Instant now = runtime_.GetNow();
   const double fraction = resume_fraction_.value_or(0.5);
-  if (!IsCpuLimited(GetLateness()) && !own_load_.IsCpuLimited(now) &&
+  if (!IsCpuLimited(GetAnnouncedLateness()) && !own_load_.IsCpuLimited(now) &&
       now > shortage_time_ + Scale(kMaxResumeDelay, fraction)) {
     return true;
   }

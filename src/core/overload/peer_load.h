@@ -38,10 +38,14 @@ class PeerLoad {
   // As the peer last announced, or the queue that explains recent timeouts. Zero after a silence
   // that shows a failure rather than an overload.
   Duration GetLateness() const {
+    return std::max(GetAnnouncedLateness(),
+                    runtime_.GetNow() < retry_expiry_ ? GetQueueDelay() : Duration());
+  }
+  // Without the queue, which may be on one path only.
+  Duration GetAnnouncedLateness() const {
     const Instant now = runtime_.GetNow();
-    return std::max({now < expiry_ ? load_.lateness : Duration(),
-                     now < session_expiry_ ? session_lateness_ : Duration(),
-                     now < retry_expiry_ ? GetQueueDelay() : Duration()});
+    return std::max(now < expiry_ ? load_.lateness : Duration(),
+                    now < session_expiry_ ? session_lateness_ : Duration());
   }
   // See SetQueueDelay(). Zero unless the queue is long.
   Duration GetQueueDelay() const {

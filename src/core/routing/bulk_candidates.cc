@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <utility>
 
 namespace vantage {
@@ -20,17 +21,13 @@ constexpr double kMinOfficeOffer = 0.1;
 constexpr double kMinHomeOffer = 0.3;
 // Covers the headers that a relay's rate includes and the session's does not, and some noise.
 constexpr double kMinFairRateGain = 1.15;
-// Long enough that the sessions which leave an overloaded route do not bring the overload back.
-constexpr Duration kRejectionLifetime = 2min;
-constexpr size_t kMaxRejectionCount = 64;
 
 }  // namespace
 
 bool BulkCandidates::IsEligible(const RouteCandidate& candidate,
                                 const std::vector<Route>& used_routes) const {
-  const auto rejection = rejections_.find(candidate.route);
   return !candidate.is_suspect && candidate.is_estimated &&
-         (rejection == rejections_.end() || rejection->second < context_.GetNow()) &&
+         !ranker_.IsClosedToBulk(candidate.route) &&
          std::ranges::none_of(used_routes, [&](const Route& route) {
            return route == candidate.route || ShareRelay(route, candidate.route);
          });
@@ -102,7 +99,17 @@ std::vector<BulkCandidates::Offer> BulkCandidates::TakeOffers(const BulkDemand& 
 std::vector<RouteCandidate> BulkCandidates::FinishLoadQuery(const BulkDemand& demand,
                                                             const std::vector<Route>& used_routes,
                                                             size_t free_count) {
-  const std::vector<Offer> offers = TakeOffers(demand);
+  std::vector<Offer> offers = TakeOffers(demand);
+  // A route with a penalty is the last resort.
+  const auto has_penalty = [this](const Route& route) {
+    return ranker_.GetCostModel().GetPenalty(route) > Duration::zero();
+  };
+  const bool has_good_offer = std::ranges::any_of(offers, [&](const Offer& offer) {
+    return !has_penalty(offer.candidate.route) && offer.spare_rate > demand.rate * kMinHomeOffer;
+  });
+  std::erase_if(offers, [&](const Offer& offer) {
+    return has_good_offer && has_penalty(offer.candidate.route);
+  });
   const auto home = std::ranges::find_if(offers, [&](const Offer& offer) {
     return offer.candidate.has_home_relay && offer.spare_rate > demand.rate * kMinHomeOffer;
   });
@@ -115,7 +122,8 @@ std::vector<RouteCandidate> BulkCandidates::FinishLoadQuery(const BulkDemand& de
       chosen.push_back(offer.candidate);
     }
   }
-  if (const auto direct = FindDirectPath(used_routes); direct && chosen.size() < free_count) {
+  if (const auto direct = FindDirectPath(used_routes);
+      direct && chosen.size() < free_count && !(has_good_offer && has_penalty({}))) {
     chosen.push_back(*direct);
   }
   if (home != offers.end() && (chosen.empty() || (prefers_home && chosen.size() < free_count))) {
@@ -134,14 +142,6 @@ std::vector<RouteCandidate> BulkCandidates::FinishLoadQuery(const BulkDemand& de
     }
   }
   return chosen;
-}
-
-void BulkCandidates::Reject(const Route& route) {
-  const Instant now = context_.GetNow();
-  std::erase_if(rejections_, [now](const auto& entry) { return entry.second < now; });
-  if (rejections_.size() < kMaxRejectionCount) {
-    rejections_[route] = now + context_.control.DrawInterval(kRejectionLifetime);
-  }
 }
 
 }  // namespace vantage

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -32,8 +31,6 @@ class BulkCandidates {
 
   // False if `candidate` is suspect, unmeasured or rejected, or overlaps one of `used_routes`.
   bool IsEligible(const RouteCandidate& candidate, const std::vector<Route>& used_routes) const;
-  // Keeps `route` out of the results for about two minutes.
-  void Reject(const Route& route);
 
  private:
   struct Offer : RelayOffer {
@@ -46,8 +43,6 @@ class BulkCandidates {
   const RoutingContext& context_;
   NodeId peer_;
   RouteRanker& ranker_;
-  // When each rejected route is eligible again.
-  std::map<Route, Instant> rejections_;
   std::vector<RouteCandidate> sample_;
   Instant query_time_ = kDistantPast;
 };

@@ -79,7 +79,7 @@ void BulkPlanner::Update(const Route& interactive_route) {
   preferred_route_ =
       nearest_route_.value_or(PrefersDirectPath(interactive_route) ? Route() : interactive_route);
 
-  HandleRouteFailures();
+  HandleRouteFailures(interactive_route);
   RemoveImpairedRoute();
   ShedOverloadedRoute();
   AdmitPendingRoutes();
@@ -124,19 +124,26 @@ void BulkPlanner::HandleIdle() {
 }
 
 // The remaining routes get kMinDecisionInterval to take over before a replacement is sought.
-void BulkPlanner::HandleRouteFailures() {
+void BulkPlanner::HandleRouteFailures(const Route& interactive_route) {
   const size_t previous_count = std::exchange(failed_route_count_, routes_.CountFailed());
-  if (failed_route_count_ > previous_count) {
+  const Route previous_route = std::exchange(interactive_route_, interactive_route);
+  const bool has_new_penalty =
+      previous_route != interactive_route && ranker_.HasNewPenalty(previous_route);
+  if (failed_route_count_ > previous_count || has_new_penalty) {
     next_decision_time_ = std::min(next_decision_time_, context_.GetNow() + kMinDecisionInterval);
     plateau_expiry_ = kDistantPast;
+    if (has_new_penalty) {
+      trial_.reset();
+      next_decision_time_ = context_.GetNow();
+      plateau_lifetime_ = kMinPlateauLifetime;
+    }
     route_failure_time_ = context_.GetNow();
   }
 }
 
 void BulkPlanner::RemoveImpairedRoute() {
   for (const Route& route : routes_.ListUsed()) {
-    if (circuits_.HasImpairedRelay(route)) {
-      candidates_.Reject(route);
+    if (ranker_.HasNewPenalty(route)) {
       routes_.Remove(route);
       trial_.reset();
     }
@@ -154,7 +161,7 @@ void BulkPlanner::ShedOverloadedRoute() {
   for (const Route& route : routes_.ListUsed()) {
     if (routes_.IsOverloaded(*circuits_.Find(route)) &&
         context_.control.runtime.GetRandom().DrawFraction() < kSheddingProbability) {
-      candidates_.Reject(route);
+      ranker_.RecordBulkLimit(route);
       routes_.Remove(route);
       return;
     }
@@ -169,7 +176,7 @@ void BulkPlanner::UpdateLastHop() {
   if (nearest_route_) {
     const bool is_used = Contains(routes_.ListUsed(), *nearest_route_);
     if (!is_used || last_hops_.FetchSpareRate(nearest_route_->front()) == Bandwidth()) {
-      candidates_.Reject(*nearest_route_);
+      ranker_.RecordBulkLimit(*nearest_route_);
       routes_.Remove(*std::exchange(nearest_route_, std::nullopt));
     }
   } else if (ClassifyLocalLink() != AccessState::kHasRoom) {
@@ -294,7 +301,7 @@ void BulkPlanner::OpenOfferedRoutes() {
 // The decisions' intervals limit these circuits, so they need not wait for the ActionBudget, which
 // a home's many interactive sessions keep empty.
 void BulkPlanner::OpenCandidate(const RouteCandidate& candidate) {
-  const bool has_cpu_time = circuits_.HasSharedOffice() ? !circuits_.IsPeerOverloaded()
+  const bool has_cpu_time = circuits_.HasSharedOffice() ? !circuits_.IsEndpointOverloaded()
                                                         : circuits_.TryChargeBackgroundWork();
   if (has_cpu_time && circuits_.OpenWithoutBudget(candidate) != nullptr) {
     pending_routes_.push_back(candidate.route);
@@ -311,7 +318,7 @@ void BulkPlanner::AdmitPendingRoutes() {
       return false;
     }
     if (routes_.IsOverloaded(*circuit)) {
-      candidates_.Reject(route);
+      ranker_.RecordBulkLimit(route);
     } else if (route == nearest_route_) {
       trial_.emplace(BulkTrial::Kind::kRemoval, routes_.ListUsed(),
                      rates_.GetRate(kBulkRateWindow));
@@ -383,7 +390,7 @@ void BulkPlanner::EvaluateTrial() {
     for (const Route& route : routes_.ListUsed()) {
       if ((ranker_.HasHomeRelay(route) || (trial.NeedsLargeEffect() && !route.empty())) &&
           !Contains(trial.GetPreviousRoutes(), route)) {
-        candidates_.Reject(route);
+        ranker_.RecordBulkLimit(route);
       }
     }
     routes_.Assign(trial.GetPreviousRoutes());

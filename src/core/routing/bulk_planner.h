@@ -34,7 +34,7 @@ class BulkPlanner final : public BulkPolicy {
   bool IsPull() const { return direction_ == BulkDirection::kPull; }
   bool PrefersDirectPath(const Route& interactive_route) const;
   void HandleIdle();
-  void HandleRouteFailures();
+  void HandleRouteFailures(const Route& interactive_route);
   void RemoveImpairedRoute();
   void ShedOverloadedRoute();
 
@@ -74,6 +74,7 @@ class BulkPlanner final : public BulkPolicy {
   std::optional<BulkTrial> trial_;
 
   // As of the last Update(). Bulk takes `preferred_route_` where a relay gains it nothing.
+  Route interactive_route_;
   Route preferred_route_;
   Duration rtt_{};
   BulkDemand demand_;

@@ -14,72 +14,37 @@ constexpr Duration kConnectTimeout = 2500ms;
 // After an endpoint's outage, the other circuits need up to this long for their next probe.
 constexpr Duration kOutageRecoveryTime = 1s;
 constexpr Duration kRateAveragingTime = 2s;
+// All clients of a failed peer race, and most of them are silent, so those try one route at a time.
+constexpr Duration kMaxActiveAge = 3s;
+
 // A few replies that arrive together at a slow relay.
 constexpr Duration kNormalRelayWait = 100ms;
-
-// Random loss stays below this on any hop. More shows a policer or an overflowing buffer.
-constexpr double kNormalHopLoss = 0.07;
-constexpr double kExcessLossWeight = 400;
-constexpr int kMaxOverloadFactor = 4;
-// At 30% loss a request needs about this many retransmissions until the repair count has adapted.
-constexpr int kLossyRelayFactor = 2;
-// Long enough to change the route and detect loss on the new one.
-constexpr Duration kCommonLossInterval = 6s;
-constexpr Duration kAccessLossMemory = 20s;
+// A refusal counts as this wait.
+constexpr Duration kRefusalDelay = 1s;
+// Three hops at the highest supported loss lose 9%. At heavy loss, a request needs about
+// kHeavyLossFactor retransmissions until the repair count has adapted.
+constexpr double kNormalLoss = 0.1;
+constexpr double kHeavyLoss = 0.23;
+constexpr int kHeavyLossFactor = 2;
+// Two probes through one queue differ by less than this factor.
+constexpr int kOwnExcessFactor = 3;
+// An access link's overload, and a policer's losses, end within this time.
 constexpr Duration kSettlingTime = 2s;
-// A shorter queue may be in an endpoint's access link, before any probe has reported it.
-constexpr Duration kMinOverloadDuration = 1s;
-// A route is left at once if its delay exceeds both its base and another route's by this much.
-constexpr Duration kSlowRelayDelay = 400ms;
-// It is then charged this multiple of the other's cost.
-constexpr int kSlowRelayFactor = 2;
-constexpr Duration kComparisonInterval = 1200ms;
-// Far above what congestion control leaves on a direct path that is merely full.
-constexpr Duration kMinAccessQueueDelay = 50ms;
-// A session's requests may overload the downlink from this part of its capacity on, and that is at
-// least this rate on the slowest supported link.
+// Long enough to change the route and find the same hidden delay on the new one.
+constexpr Duration kCommonDelayInterval = 6s;
+constexpr Duration kCommonDelayMemory = 20s;
+// A session's requests may overload an access link from this part of its capacity on.
 constexpr double kMinOverloadShare = 0.4;
-constexpr Bandwidth kMinOverloadRate = Bandwidth::FromMbps(2);
 
-struct RouteLoss {
-  // The mean of both directions.
-  double one_way = 0;
-  double worst_hop = 0;
-};
-
-RouteLoss ComputeRouteLoss(const CircuitMetrics& metrics) {
-  RouteLoss loss;
+// The mean of both directions.
+double ComputeRouteLoss(const CircuitMetrics& metrics) {
+  double loss = 0;
   for (const RouteMetrics* hops : {&metrics.outbound_hops, &metrics.inbound_hops}) {
     for (const HopMetrics& hop : *hops) {
-      loss.one_way += hop.loss.rate / 2;
-      loss.worst_hop = std::max(loss.worst_hop, hop.loss.rate);
+      loss += hop.loss.rate / 2;
     }
   }
   return loss;
-}
-
-// The cost of an overloaded relay, bounded as in the revised ARPANET metric. Queues on the first
-// link do not count: they are likely on this node's access link, which every route crosses.
-Duration ComputeOverloadCost(const TrackedCircuit& metrics) {
-  if (metrics.route.empty() || metrics.state != CircuitState::kWorking ||
-      metrics.outbound_hops.empty() || metrics.inbound_hops.empty()) {
-    return {};
-  }
-  // The average remembers packets that waited in a paused relay.
-  Duration delay = std::min(metrics.smoothed_rtt, metrics.latest_rtt) - metrics.base_rtt -
-                   kNormalQueueDelay - metrics.outbound_hops.front().queue_delay -
-                   metrics.inbound_hops.back().queue_delay;
-  // Acknowledgments pass the replies that wait for a relay, so the round trip does not show those.
-  for (const HopMetrics& hop : metrics.inbound_hops) {
-    delay = std::max(delay, hop.relay_wait - kNormalRelayWait);
-  }
-  // A falling estimate is what remains of an outage. Beside offices, the policer is an endpoint's.
-  const double excess_loss = metrics.is_loss_falling || !metrics.has_home_relay
-                                 ? 0
-                                 : std::max(0.0, metrics.worst_hop_loss - kNormalHopLoss);
-  return std::min(std::max(delay, Duration::zero()) +
-                      Scale(metrics.base_rtt, kExcessLossWeight * excess_loss * excess_loss),
-                  kMaxOverloadFactor * metrics.base_rtt);
 }
 
 }  // namespace
@@ -98,6 +63,15 @@ bool TrackedCircuit::IsPending(Instant now) const {
   return state == CircuitState::kConnecting && now < creation_time + answer_time;
 }
 
+// The minimum of a new circuit includes any queue, so its estimate is the safer reference.
+bool TrackedCircuit::HasOwnExcess(const TrackedCircuit& other) const {
+  const bool is_new = other.probe_reply_count <= kMaxTrialCount && other.expected_rtt > Duration();
+  const Duration other_excess =
+      is_new ? std::max(other.excess_delay, other.latest_rtt - other.expected_rtt)
+             : other.excess_delay;
+  return excess_delay > kOwnExcessFactor * other_excess;
+}
+
 bool TrackedCircuit::HasFailed(Instant now) const {
   return state == CircuitState::kFailing || state == CircuitState::kRefused ||
          (!IsWorking() && now >= creation_time + kConnectTimeout + 2 * expected_rtt);
@@ -107,9 +81,9 @@ void CircuitTable::Refresh() {
   const SessionMetrics metrics = session_.GetMetrics();
   stream_count_ = metrics.stream_count;
   last_activity_time_ = metrics.last_activity_time;
-  if (metrics.is_endpoint_overloaded) {
-    downlink_overload_time_ = endpoint_overload_time_ = context_.GetNow();
-  }
+  is_endpoint_overloaded_ = metrics.is_endpoint_overloaded;
+  route_limits_ = metrics.route_limits;
+  roles_ = metrics.roles;
   const auto find_metrics = [&](const TrackedCircuit& circuit) {
     return std::ranges::find(metrics.circuits, circuit.number, &CircuitMetrics::number);
   };
@@ -129,15 +103,27 @@ void CircuitTable::Refresh() {
     Update(circuit, *find_metrics(circuit), context_.GetNow() - refresh_time_);
     if (was_stalled && was_overdue && circuit.IsWorking()) {
       outage_end_time_ = context_.GetNow();
-      ranker_.ResetFailureBackoff();
+      context_.hops.ResetFailureBackoff(context_.GetNow());
     }
   }
-  if (const auto current =
-          std::ranges::find(circuits_, metrics.roles.interactive, &TrackedCircuit::number);
-      current != circuits_.end()) {
-    DetectSlowRelay(*current);
-    if (current->IsWorking()) {
-      ranker_.RecordLimits(current->route, current->base_rtt, metrics.route_limits);
+  // The capacities are read last, because refreshing their cached value visits every link.
+  if (is_endpoint_overloaded_ || (std::ranges::any_of(circuits_,
+                                                      [this](const TrackedCircuit& circuit) {
+                                                        return ComputeHiddenDelay(circuit) >
+                                                               Duration::zero();
+                                                      }) &&
+                                  !HasRoomForCopies())) {
+    access_overload_time_ = context_.GetNow();
+  }
+  for (TrackedCircuit& circuit : circuits_) {
+    UpdateCost(circuit);
+  }
+  // Bulk has no probes that could compare its routes.
+  for (const TrackedCircuit& circuit : circuits_) {
+    if (circuit.heavy_loss_start_time < context_.GetNow() - kSettlingTime &&
+        !ranker_.HasNewPenalty(circuit.route) && circuit.number != roles_.interactive &&
+        circuit.hidden_delay > Duration::zero() && !circuit.route.empty()) {
+      ChargePenalty(circuit.route, circuit.hidden_delay);
     }
   }
   refresh_time_ = context_.GetNow();
@@ -151,10 +137,15 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   };
   const uint64_t sent = get_increase(circuit.bulk_bytes_delivered, metrics.bulk_bytes_delivered);
   const uint64_t received = get_increase(circuit.bulk_bytes_received, metrics.bulk_bytes_received);
-  const uint64_t interactive_bytes =
-      get_increase(circuit.interactive_bytes, metrics.interactive_bytes);
-  ranker_.RecordInteractiveBytes(interactive_bytes);
-  interactive_rate_.Add(context_.GetNow(), static_cast<double>(interactive_bytes));
+  const uint64_t interactive_sent =
+      get_increase(circuit.interactive_bytes_delivered, metrics.interactive_bytes_delivered);
+  const uint64_t interactive_received =
+      get_increase(circuit.interactive_bytes_received, metrics.interactive_bytes_received);
+  if (circuit.number != roles_.mirror) {
+    ranker_.RecordInteractiveBytes(interactive_sent + interactive_received);
+    send_rate_.Add(context_.GetNow(), static_cast<double>(interactive_sent));
+    receive_rate_.Add(context_.GetNow(), static_cast<double>(interactive_received));
+  }
   bulk_bytes_sent_ += sent;
   bulk_bytes_received_ += received;
   const Duration window = std::max(elapsed, kRateAveragingTime);
@@ -163,118 +154,167 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
     *rate = *rate * (1 - ToSeconds(elapsed) / ToSeconds(window)) +
             Bandwidth::FromBytes(static_cast<double>(byte_count), window);
   }
+  const Instant now = context_.GetNow();
   if (metrics.state != circuit.state) {
-    circuit.state_time = context_.GetNow();
+    circuit.state_time = now;
+    if (metrics.state == CircuitState::kWorking) {
+      for (const Hop& hop : ranker_.ListHops(circuit.route)) {
+        context_.hops.ClearFailure(hop);
+      }
+    }
   }
-  const RouteLoss loss = ComputeRouteLoss(metrics);
-  if (metrics.last_probe_reply_time != circuit.last_probe_reply_time) {
-    ++circuit.probe_reply_count;
-    circuit.is_loss_falling =
-        loss.worst_hop <= std::exchange(circuit.worst_hop_loss, loss.worst_hop);
-  }
+  circuit.probe_reply_count +=
+      metrics.last_probe_reply_time != circuit.last_probe_reply_time ? 1 : 0;
   static_cast<CircuitMetrics&>(circuit) = metrics;
-  // The samples around an outage say nothing about load. A wait for this node's own downlink forms
-  // in the last relay, and would follow the session to any other office.
-  if (!circuit.route.empty() && !circuit.has_home_relay && !HasSlowRelay(circuit.route) &&
-      (endpoint_overload_time_ == context_.GetNow() || HasAccessLinkQueue())) {
-    ranker_.ForgetOverload(circuit.route);
-  } else if (context_.GetNow() > circuit.state_time + kSettlingTime &&
-             (circuit.has_home_relay || !WasDownlinkOverloaded())) {
-    const Duration cost = ComputeOverloadCost(circuit);
-    circuit.overload_start_time = cost > Duration::zero()
-                                      ? std::min(circuit.overload_start_time, context_.GetNow())
+  circuit.inbound_loss.Update(now, circuit.inbound_packets);
+  circuit.outbound_loss.Update(now, circuit.outbound_packets);
+  circuit.heavy_loss_start_time = circuit.IsWorking() && circuit.GetRecentLoss() > kHeavyLoss
+                                      ? std::min(circuit.heavy_loss_start_time, now)
                                       : kDistantFuture;
-    if (context_.GetNow() - kMinOverloadDuration >= circuit.overload_start_time) {
-      ranker_.RecordOverload(circuit.route, cost);
-    }
-  }
-  DetectLossyRelay(circuit);
-  circuit.cost = ranker_.ComputeCost(metrics.route, metrics.base_rtt, loss.one_way);
 }
 
-// Loss on two disjoint routes is on an endpoint's access link, which no change of route avoids.
-void CircuitTable::DetectLossyRelay(TrackedCircuit& circuit) {
+void CircuitTable::UpdateCost(TrackedCircuit& circuit) {
   const Instant now = context_.GetNow();
-  const bool has_new_loss = circuit.inbound_loss.Update(now, circuit.inbound_packets);
-  if (!circuit.outbound_loss.Update(now, circuit.outbound_packets) && !has_new_loss) {
-    return;
+  const RouteCostModel& costs = ranker_.GetCostModel();
+  circuit.cost = ranker_.ComputeCost(circuit.route, circuit.base_rtt, ComputeRouteLoss(circuit));
+  circuit.penalty = costs.GetPenalty(circuit.route);
+  circuit.unloaded_rtt = costs.GetUnloadedRtt(circuit.route, circuit.base_rtt);
+  const bool is_common =
+      now < std::max(access_overload_time_ + kSettlingTime, common_delay_expiry_);
+  circuit.hidden_delay = is_common ? Duration() : ComputeHiddenDelay(circuit);
+  circuit.excess_delay = circuit.GetRttExcess() + circuit.hidden_delay;
+  const std::optional<LinkMetrics> link =
+      context_.control.FindLink(ranker_.ListHops(circuit.route).front().to);
+  if (circuit.excess_delay < kNormalQueueDelay + (link ? link->jitter : Duration())) {
+    circuit.excess_delay = {};
   }
-  const bool is_common = now < lossy_route_time_ + kCommonLossInterval &&
-                         circuit.route != lossy_route_ && !ShareRelay(circuit.route, lossy_route_);
-  if (is_common || now < access_loss_expiry_ || WasDownlinkOverloaded()) {
-    access_loss_expiry_ = now + kAccessLossMemory;
-    ranker_.ForgetOverload(std::exchange(lossy_route_, {}));
-    return;
-  }
-  lossy_route_ = circuit.route;
-  lossy_route_time_ = now;
-  ranker_.RecordOverload(circuit.route, kLossyRelayFactor * circuit.base_rtt);
 }
 
-// A circuit's timeouts follow a queue that grows steadily, so it never fails. Simultaneous probes
-// show whether the queue is a relay's, or is on an endpoint's access link, which all routes cross.
-void CircuitTable::DetectSlowRelay(TrackedCircuit& circuit) {
+Duration CircuitTable::ComputeHiddenDelay(const TrackedCircuit& circuit) const {
+  Duration delay{};
+  for (const RouteMetrics* hops : {&circuit.outbound_hops, &circuit.inbound_hops}) {
+    for (const HopMetrics& hop : *hops) {
+      delay = std::max(delay, hop.relay_wait - kNormalRelayWait);
+    }
+  }
+  const double loss_level = (circuit.GetRecentLoss() - kNormalLoss) / (kHeavyLoss - kNormalLoss);
+  delay += Scale(kHeavyLossFactor * circuit.base_rtt, std::clamp(loss_level, 0.0, 1.0));
+  const bool is_limited = route_limits_.is_inbound_limited || route_limits_.is_outbound_limited;
+  return is_limited && circuit.number == roles_.interactive ? std::max(delay, kRefusalDelay)
+                                                            : delay;
+}
+
+Bandwidth CircuitTable::GetAccessCapacity(BulkDirection direction) const {
+  const bool is_pull = direction == BulkDirection::kPull;
+  const NodeLoad& load = context_.links.GetOwnLoad();
+  const LinkMap::Report* report = context_.links.FindReport(session_.GetPeer());
+  const NodeLoad peer_load = report != nullptr ? report->load : NodeLoad();
+  Bandwidth capacity = Bandwidth::Unlimited();
+  for (const AccessLoad& link :
+       {is_pull ? load.downlink : load.uplink, is_pull ? peer_load.uplink : peer_load.downlink}) {
+    capacity = link.capacity > Bandwidth() ? std::min(capacity, link.capacity) : capacity;
+  }
+  return capacity;
+}
+
+bool CircuitTable::HasRoomForCopies() const {
+  return std::ranges::all_of(kBulkDirections, [this](BulkDirection direction) {
+    const RateMeter& meter = direction == BulkDirection::kPull ? receive_rate_ : send_rate_;
+    return meter.GetRate(context_.GetNow()) / kMinOverloadShare < GetAccessCapacity(direction);
+  });
+}
+
+bool CircuitTable::IsEndpointOverloaded() const {
+  return is_endpoint_overloaded_ ||
+         context_.control.neighbors.HasPeerAnnouncedOverload(session_.GetPeer());
+}
+
+bool CircuitTable::IsActive() const {
+  return context_.GetNow() < last_activity_time_ + kMaxActiveAge;
+}
+
+// Other sessions use the first hop too, so it is blamed only for a queue that its link measures.
+Hop CircuitTable::FindSlowestHop(const TrackedCircuit& circuit) const {
+  const RouteHops hops = ranker_.GetCostModel().ListPenaltyHops(circuit.route);
+  const std::optional<LinkMetrics> link = context_.control.FindLink(hops.front().to);
+  const bool has_queue =
+      link && circuit.excess_delay > Duration::zero() &&
+      link->inbound_queue_delay + link->outbound.queue_delay > circuit.excess_delay / 2;
+  return hops[circuit.route.empty() || has_queue ? 0 : 1];
+}
+
+Hop CircuitTable::FindFailedHop(const Route& route) const {
+  const RouteHops hops = ranker_.ListHops(route);
+  const std::optional<LinkMetrics> link = context_.control.FindLink(hops.front().to);
+  return hops[route.empty() || !link || link->is_peer_silent ? 0 : 1];
+}
+
+// Probes cannot tell whether a hidden delay is an endpoint's. It is, if the next route has it too.
+void CircuitTable::ChargePenalty(const Route& route, Duration delay) {
   const Instant now = context_.GetNow();
-  const Duration delay =
-      std::max(circuit.latest_rtt, now - std::min(now, circuit.unanswered_since));
-  if (circuit.route.empty() || !circuit.IsWorking() || delay < circuit.base_rtt + kSlowRelayDelay) {
-    circuit.comparison_time = kDistantPast;
-    return;
+  const TrackedCircuit& circuit = *Find(route);
+  if (circuit.hidden_delay > circuit.GetRttExcess() && circuit.number == roles_.interactive &&
+      now < std::exchange(hidden_penalty_time_, now) + kCommonDelayInterval) {
+    common_delay_expiry_ = now + kCommonDelayMemory;
+  } else {
+    context_.hops.ChargePenalty(now, FindSlowestHop(circuit), delay);
+    ranker_.HandleFault();
   }
-  const bool is_probe_due = now > circuit.comparison_time + kComparisonInterval;
-  if (is_probe_due) {
-    circuit.comparison_time = now;
-  }
-  for (const TrackedCircuit& other : circuits_) {
-    if (!other.IsWorking() || other.is_suspected || ShareRelay(other.route, circuit.route)) {
-      continue;
-    }
-    if (is_probe_due) {
-      session_.ProbeCircuit(circuit.number);
-      session_.ProbeCircuit(other.number);
-    } else if (other.last_probe_reply_time > circuit.comparison_time &&
-               now > circuit.comparison_time + circuit.base_rtt + kAnswerMargin &&
-               std::max(other.latest_rtt, other.last_probe_reply_time - circuit.comparison_time) <
-                   delay - kSlowRelayDelay) {
-      slow_route_ = circuit.route;
-      slow_route_time_ = now;
-      ranker_.RecordOverload(circuit.route, kSlowRelayFactor * other.cost);
-      circuit.cost = std::max(circuit.cost, kSlowRelayFactor * other.cost);
-      return;
-    }
+  for (TrackedCircuit& other : circuits_) {
+    UpdateCost(other);
   }
 }
 
-bool CircuitTable::HasSlowRelay(const Route& route) const {
-  return context_.GetNow() < slow_route_time_ + kCommonLossInterval &&
-         ShareRelay(route, slow_route_);
+void CircuitTable::ClearPenalty(const Route& route) {
+  for (const Hop& hop : ranker_.GetCostModel().ListPenaltyHops(route)) {
+    context_.hops.ClearPenalty(hop);
+  }
+  for (TrackedCircuit& circuit : circuits_) {
+    UpdateCost(circuit);
+  }
 }
 
-bool CircuitTable::HasImpairedRelay(const Route& route) const {
-  return HasSlowRelay(route) || (context_.GetNow() < lossy_route_time_ + kCommonLossInterval &&
-                                 ShareRelay(route, lossy_route_));
+void CircuitTable::RecordFailedTest(const TrackedCircuit& circuit) {
+  const RouteHops hops = ranker_.GetCostModel().ListPenaltyHops(circuit.route);
+  const Hop penalized = std::ranges::max(
+      hops, {}, [this](const Hop& hop) { return context_.hops.GetState(hop).penalty; });
+  context_.hops.RecordFault(
+      context_.GetNow(), circuit.penalty > Duration::zero() ? penalized : FindSlowestHop(circuit),
+      HopFault::kDelay);
+}
+
+void CircuitTable::RecordOutage(const TrackedCircuit& circuit, bool is_recent_route) {
+  const Instant now = context_.GetNow();
+  const Hop hop = FindFailedHop(circuit.route);
+  const bool is_flapping = is_recent_route &&
+                           context_.hops.GetState(hop).fault_time != kDistantPast &&
+                           context_.hops.GetState(hop).fault != HopFault::kFailure;
+  if (circuit.base_rtt > Duration::zero()) {
+    ranker_.RecordMeasurement(circuit.route, circuit.base_rtt, circuit.cost);
+  }
+  if (is_flapping) {
+    context_.hops.ChargePenalty(now, hop, circuit.base_rtt);
+  }
+  context_.hops.RecordFault(now, hop, HopFault::kFailure);
+  ranker_.HandleFault();
+}
+
+const TrackedCircuit* CircuitTable::FindBest(
+    const std::function<bool(const TrackedCircuit&)>& predicate) const {
+  const TrackedCircuit* best = nullptr;
+  for (const TrackedCircuit& circuit : circuits_) {
+    if (circuit.IsWorking() && predicate(circuit) &&
+        (best == nullptr ||
+         ranker_.Perturb(circuit.route, circuit.cost) < ranker_.Perturb(best->route, best->cost))) {
+      best = &circuit;
+    }
+  }
+  return best;
 }
 
 const TrackedCircuit* CircuitTable::Find(const Route& route) const {
   const auto found = std::ranges::find(circuits_, route, &TrackedCircuit::route);
   return found == circuits_.end() ? nullptr : &*found;
-}
-
-bool CircuitTable::WasDownlinkOverloaded() {
-  const Instant now = context_.GetNow();
-  // The load is read last, because refreshing its cached value visits every link.
-  if (const Bandwidth rate = interactive_rate_.GetRate(now);
-      rate > kMinOverloadRate &&
-      rate > context_.links.GetOwnLoad().downlink.capacity * kMinOverloadShare) {
-    downlink_overload_time_ = now;
-  }
-  return now < downlink_overload_time_ + kSettlingTime;
-}
-
-// The direct path has few packets, so it shows the queue after the relayed route has been charged.
-bool CircuitTable::HasAccessLinkQueue() const {
-  const std::optional<LinkMetrics> link = context_.control.FindLink(session_.GetPeer());
-  return link && link->inbound_queue_delay > kMinAccessQueueDelay;
 }
 
 bool CircuitTable::IsPeerOverloaded() const {
@@ -305,7 +345,7 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate,
   // A standby that fails again and again must not load a shared office without limit.
   const bool is_free = circuits_.empty() ||
                        (HasSharedOffice() ? opened_count_ : circuits_.size()) < kFreeCircuitCount;
-  return is_free || ((promises_large_gain ? !IsPeerOverloaded() : TryChargeBackgroundWork()) &&
+  return is_free || ((promises_large_gain ? !IsEndpointOverloaded() : TryChargeBackgroundWork()) &&
                      budget.TryConsume(context_.GetNow()))
              ? OpenWithoutBudget(candidate)
              : nullptr;
@@ -324,6 +364,7 @@ const TrackedCircuit* CircuitTable::OpenWithoutBudget(const RouteCandidate& cand
   circuit.number = *number;
   circuit.route = candidate.route;
   circuit.has_home_relay = candidate.has_home_relay;
+  circuit.is_collocated = candidate.is_collocated;
   circuit.creation_time = circuit.state_time = context_.GetNow();
   circuit.expected_rtt = candidate.is_estimated ? candidate.rtt : Duration::zero();
   return &circuit;
@@ -344,7 +385,9 @@ void CircuitTable::RemoveIf(const std::function<bool(const TrackedCircuit&)>& pr
     if (circuit.IsWorking()) {
       ranker_.RecordMeasurement(circuit.route, circuit.base_rtt, circuit.cost);
     } else if (!circuit.IsPending(context_.GetNow()) && !IsRecoveringFromOutage(circuit)) {
-      ranker_.RecordFailure(circuit.route);
+      context_.hops.RecordFault(context_.GetNow(), FindFailedHop(circuit.route),
+                                HopFault::kFailure);
+      ranker_.HandleFault();
     }
     session_.RemoveCircuit(circuit.number);
     removed.push_back(circuit.number);

@@ -6,11 +6,16 @@
 #include <functional>
 
 #include "base/rate_meter.h"
+#include "routing/recent_loss_meter.h"
 #include "routing/route_ranker.h"
-#include "routing/sustained_loss_detector.h"
 #include "transport/route_policy.h"
 
 namespace vantage {
+
+// The trial circuits that a session opens at a time.
+inline constexpr size_t kMaxTrialCount = 3;
+// A route that saves this fraction of the cost is tried without delay.
+inline constexpr double kLargeGain = 0.25;
 
 // The rate that one more bulk stream would get on all of `hops`.
 Bandwidth GetAvailableRate(const RouteMetrics& hops);
@@ -26,18 +31,21 @@ struct TrackedCircuit : CircuitMetrics {
   // From the candidate; zero if unknown.
   Duration expected_rtt{};
   bool has_home_relay = false;
+  bool is_collocated = false;
   size_t probe_reply_count = 0;
-  // The highest loss of a hop, as of the last probe, and whether that probe showed it falling.
-  double worst_hop_loss = 1;
-  bool is_loss_falling = true;
-  // Since when every update has shown an overloaded relay.
-  Instant overload_start_time = kDistantFuture;
-  // When a long delay made the session probe its circuits, or kDistantPast once that has ended.
-  Instant comparison_time = kDistantPast;
-  SustainedLossDetector inbound_loss;
-  SustainedLossDetector outbound_loss;
-  // Valid if IsWorking().
+  RecentLossMeter inbound_loss;
+  RecentLossMeter outbound_loss;
+  // Since when the circuit has worked and either has shown heavy loss.
+  Instant heavy_loss_start_time = kDistantFuture;
+  // Valid if IsWorking(). `penalty` is a part of `cost`.
   Duration cost{};
+  Duration penalty{};
+  // The round trip from which `cost` follows.
+  Duration unloaded_rtt{};
+  // The delay of requests that a probe does not suffer: waits in nodes, and retransmissions.
+  Duration hidden_delay{};
+  // That, and the latest round trip beyond `unloaded_rtt`. Zero unless the sum is abnormal.
+  Duration excess_delay{};
   // Of bulk, averaged over about two seconds.
   Bandwidth pull_rate;
   Bandwidth push_rate;
@@ -49,6 +57,21 @@ struct TrackedCircuit : CircuitMetrics {
     return direction == BulkDirection::kPull ? inbound_hops : outbound_hops;
   }
   bool IsWorking() const { return state == CircuitState::kWorking && base_rtt > Duration::zero(); }
+  uint64_t GetInteractiveBytes() const {
+    return interactive_bytes_delivered + interactive_bytes_received;
+  }
+  double GetRecentLoss() const {
+    return std::max(inbound_loss.GetLossRate(), outbound_loss.GetLossRate());
+  }
+  Duration GetRttExcess() const { return std::max(latest_rtt - unloaded_rtt, Duration()); }
+  // The time of a request that is sent now.
+  Duration GetLatestCost() const { return cost + std::max(excess_delay - penalty, Duration()); }
+  // True if most of `excess_delay` is not on an access link that `other` crosses too.
+  bool HasOwnExcess(const TrackedCircuit& other) const;
+  // True if this circuit lacks the excess delay of `other`, and is faster for that.
+  bool IsFasterThan(const TrackedCircuit& other) const {
+    return other.HasOwnExcess(*this) && GetLatestCost() < other.GetLatestCost();
+  }
   // True while a first answer can still be expected.
   bool IsPending(Instant now) const;
   // True if the circuit should be given up rather than waited for.
@@ -74,6 +97,12 @@ class CircuitTable {
     return context_.control.neighbors.TryChargeBackgroundWork(session_.GetPeer());
   }
   bool TryChargeRetry() { return context_.control.neighbors.TryChargeRetry(session_.GetPeer()); }
+  // An endpoint's access link or CPU is overloaded, which no change of route avoids.
+  bool IsEndpointOverloaded() const;
+  // False once the session has been silent for so long that nothing waits for a route.
+  bool IsActive() const;
+  // True if the endpoints' access links can carry the session's requests twice.
+  bool HasRoomForCopies() const;
   size_t GetStreamCount() const { return stream_count_; }
   // See SessionMetrics.
   Instant GetLastActivityTime() const { return last_activity_time_; }
@@ -88,9 +117,20 @@ class CircuitTable {
   // True if `route` has failed, shares a relay with a circuit that has, or starts with a relay that
   // has stopped answering.
   bool SharesFailedRelay(const Route& route) const;
-  // True if a circuit through a relay of `route` has just had sustained heavy loss, or a long delay
-  // that another circuit did not have.
-  bool HasImpairedRelay(const Route& route) const;
+  // Returns the cheapest working circuit that satisfies `predicate`, or null.
+  const TrackedCircuit* FindBest(const std::function<bool(const TrackedCircuit&)>& predicate) const;
+  // The hop that is most likely to cause the excess delay of `circuit`.
+  Hop FindSlowestHop(const TrackedCircuit& circuit) const;
+
+  void Probe(const TrackedCircuit& circuit) { session_.ProbeCircuit(circuit.number); }
+  // Charges `delay` to the slowest hop of the circuit on `route`.
+  void ChargePenalty(const Route& route, Duration delay);
+  void ClearPenalty(const Route& route);
+  // Starts the backoff of a circuit that is no better than the interactive one.
+  void RecordFailedTest(const TrackedCircuit& circuit);
+  // `circuit` has failed while in use. If `is_recent_route` and it has had a fault
+  // before, it gets a penalty and so returns only after a test.
+  void RecordOutage(const TrackedCircuit& circuit, bool is_recent_route);
 
   // Returns the circuit on the candidate's route, which it adds if necessary, or null if the
   // session or the ActionBudget refuses. If `promises_large_gain`, a shared office's smaller
@@ -103,14 +143,11 @@ class CircuitTable {
 
  private:
   void Update(TrackedCircuit& circuit, const CircuitMetrics& metrics, Duration elapsed);
-  void DetectLossyRelay(TrackedCircuit& circuit);
-  void DetectSlowRelay(TrackedCircuit& circuit);
-  bool HasSlowRelay(const Route& route) const;
-  // True if this session's interactive traffic has recently filled much of the node's downlink.
-  bool WasDownlinkOverloaded();
-  // The direct path has a long queue, which is probably on an endpoint's access link, as after a
-  // drop in its rate.
-  bool HasAccessLinkQueue() const;
+  void UpdateCost(TrackedCircuit& circuit);
+  Duration ComputeHiddenDelay(const TrackedCircuit& circuit) const;
+  Hop FindFailedHop(const Route& route) const;
+  // The lowest known capacity of the two access links that carry data in `direction`.
+  Bandwidth GetAccessCapacity(BulkDirection direction) const;
   bool IsRecoveringFromOutage(const TrackedCircuit& circuit) const;
 
   const RoutingContext& context_;
@@ -120,16 +157,18 @@ class CircuitTable {
   Instant refresh_time_ = kDistantPast;
   // When an overdue circuit last ended a stall, which suggests that an endpoint was down.
   Instant outage_end_time_ = kDistantPast;
-  RateMeter interactive_rate_{200ms};
-  Instant endpoint_overload_time_ = kDistantPast;
-  Instant downlink_overload_time_ = kDistantPast;
-  // The last route that was lossy, and when.
-  Route lossy_route_;
-  Instant lossy_route_time_ = kDistantPast;
-  // The same for a slow one.
-  Route slow_route_;
-  Instant slow_route_time_ = kDistantPast;
-  Instant access_loss_expiry_ = kDistantPast;
+  // Of interactive packets.
+  RateMeter send_rate_{1s};
+  RateMeter receive_rate_{1s};
+  // As of the last Refresh().
+  bool is_endpoint_overloaded_ = false;
+  RouteLimits route_limits_;
+  CircuitRoles roles_;
+  // When the session's requests last filled an access link.
+  Instant access_overload_time_ = kDistantPast;
+  // When a hidden delay last caused a penalty, and until when such delays are the endpoints'.
+  Instant hidden_penalty_time_ = kDistantPast;
+  Instant common_delay_expiry_ = kDistantPast;
   bool is_established_ = false;
   size_t opened_count_ = 0;
   size_t stream_count_ = 0;

@@ -17,6 +17,12 @@ constexpr size_t kMaxSubscriberCount = 24;
 constexpr Duration kMaxSubscriberSilence = 25s;
 constexpr size_t kMaxWaitingQueryCount = 32;
 constexpr Duration kMaxTargetMeasurementAge = 10min;
+// At the estimated rate. A longer train would look like the queue of a full path.
+constexpr Duration kTrainDuration = 30ms;
+// Large enough for the BandwidthEstimator, and within the smallest usable MTU.
+constexpr size_t kTrainPacketSize = 950;
+constexpr uint64_t kMinTrainLength = 3;
+constexpr uint64_t kMaxTrainLength = 10;
 
 template <typename T>
 std::optional<T> DecodeAs(ByteView encoded) {
@@ -62,6 +68,24 @@ void LinkExchange::Handle(NodeId peer, const LinkQuery& query) {
   LinkReport report = CreateReport(query);
   report.is_at_neighbor_limit = report.is_complete && !context_.is_office && !AdmitSubscriber(peer);
   context_.Send(peer, report);
+}
+
+void LinkExchange::RequestTrain(NodeId neighbor) {
+  const Bandwidth rate =
+      context_.FindLink(neighbor).value_or(LinkMetrics()).inbound_bottleneck_bandwidth;
+  const auto length = static_cast<uint64_t>(rate.GetBytesIn(kTrainDuration)) / kTrainPacketSize;
+  context_.Send(neighbor, TrainRequest{std::max(length, kMinTrainLength)});
+}
+
+void LinkExchange::Handle(NodeId peer, const TrainRequest& request) {
+  if (!context_.FindLink(peer) || !train_budget_.TryConsume(context_.GetNow())) {
+    return;
+  }
+  for (uint64_t index = 0; index < std::min(request.packet_count, kMaxTrainLength); ++index) {
+    context_.Send(peer, TrainPacket{Bytes(kTrainPacketSize)});
+  }
+  // The receiver evaluates a train at the next packet that is not part of it.
+  context_.Send(peer, TrainPacket{});
 }
 
 // The homes that started first are in everyone's reports, and would otherwise become hubs.

@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "base/action_budget.h"
 #include "directory/rpc.h"
 #include "routing/link_map.h"
 #include "routing/rate_reservations.h"
@@ -20,9 +21,13 @@ class LinkExchange {
   void Start();
   // The answer enters the LinkMap.
   void QuerySessionPeer(NodeId peer, LinkQuery::Scope scope);
+  // Renews the inbound bandwidth estimate of the link to `neighbor`. Otherwise only traffic does,
+  // which a low estimate keeps away from that link.
+  void RequestTrain(NodeId neighbor);
 
   void Handle(NodeId peer, const LinkQuery& query);
   void Handle(NodeId peer, const LinkReport& report) { links_.StoreReport(peer, report); }
+  void Handle(NodeId peer, const TrainRequest& request);
   void HandleProbeResult(NodeId member);
 
  private:
@@ -37,6 +42,8 @@ class LinkExchange {
   // The members that have selected this home as a neighbour.
   std::set<NodeId> subscribers_;
   RateReservations reservations_;
+  // Bounds the trains that this node sends to 0.8 Mbit/s.
+  ActionBudget train_budget_{100ms, 2};
   // The target and the sender of each query that waits for a probe.
   std::set<std::pair<NodeId, NodeId>> waiting_queries_;
 };

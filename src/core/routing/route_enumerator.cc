@@ -17,6 +17,8 @@ constexpr size_t kMaxFallbackRouteCount = 16;
 // Three cities fit in kMaxHomeRouteCount. The spread is that of measurements on busy hosts.
 constexpr size_t kMaxCityRouteCount = 3;
 constexpr Duration kCityRttSpread = 3ms;
+// Of the direct path. Covers the difference between two homes' access delays.
+constexpr double kMinParallelFraction = 0.8;
 // A little above the median of measured internet paths.
 constexpr Duration kUnmeasuredHopRtt = 150ms;
 
@@ -50,6 +52,9 @@ class RouteEnumerator {
     if (const LinkMap::Measurement* direct = links.FindMeasurement(peer);
         direct != nullptr && direct->is_reachable) {
       best_rtt_ = direct->link.rtt;
+      if (options.is_direct_path_impaired) {
+        parallel_rtt_ = Scale(best_rtt_, kMinParallelFraction);
+      }
     }
   }
 
@@ -84,8 +89,10 @@ class RouteEnumerator {
     std::vector<RouteEstimate> home_routes;
     std::vector<RouteEstimate> collocated_routes;
     JoinLinks(first_hops_, last_hops_, [&](const ReportedLink& first, const ReportedLink& last) {
+      const auto [short_rtt, long_rtt] = std::minmax(first.rtt, last.rtt);
       const bool is_collocated =
-          !first.is_office && std::min(first.rtt, last.rtt) < kMaxCollocatedRtt;
+          !first.is_office &&
+          (short_rtt < kMaxCollocatedRtt || (long_rtt > parallel_rtt_ && short_rtt < long_rtt / 2));
       std::vector<RouteEstimate>& other_routes = first.is_office ? office_routes : home_routes;
       (is_collocated ? collocated_routes : other_routes)
           .push_back({.route = {first.peer},
@@ -260,6 +267,8 @@ class RouteEnumerator {
   std::vector<ReportedLink> first_hops_;
   std::vector<ReportedLink> last_hops_;
   Duration best_rtt_ = Duration::max();
+  // A longer hop probably runs beside the impaired direct path.
+  Duration parallel_rtt_ = Duration::max();
   std::vector<RouteEstimate> routes_;
 };
 

@@ -36,6 +36,8 @@ struct EnumerationOptions {
   // Adds a route through every relay that may reach the peer. The LinkMap bounds their number.
   // Also adds the routes of Basis::kFallback.
   bool is_exhaustive = false;
+  // Then a home that is no nearer to one endpoint than the other is counts as collocated with that.
+  bool is_direct_path_impaired = false;
 };
 
 // Returns a bounded number of relayed routes to `peer`, in no particular order: the fastest through

@@ -9,16 +9,16 @@ namespace vantage {
 namespace {
 
 // About twice the candidates.
-constexpr size_t kMaxTrialCount = 64;
+constexpr size_t kMaxMeasurementCount = 64;
+constexpr size_t kMaxLostRouteCount = 3;
 // The interval is a third of the time since changes were last expected, within these bounds.
 constexpr Duration kMinEnumerationInterval = 200ms;
 constexpr Duration kMaxEnumerationInterval = 20s;
 // From the length of a host's stall to the shortest hold-down.
 constexpr Duration kMinMeasurementLifetime = 3s;
 constexpr Duration kMeasurementLifetime = 5min;
-// From a relay's restart to about two minutes.
-constexpr Duration kMinFailureLifetime = 4s;
-constexpr int kMaxFailureDoublingCount = 5;
+// Covers the next update of each bulk planner.
+constexpr Duration kNewPenaltyTime = 3s;
 // The saving that InteractivePlanner demands of a new route, so that chance decides only ties.
 constexpr double kPerturbationFraction = 0.02;
 // A full relay still gives a newcomer a share.
@@ -44,11 +44,14 @@ const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
     context_.links.RecordLink(peer_);
     if (context_.UsesRelays()) {
       const auto has_failed = [this](const Route& route) {
-        const auto trial = trials_.find(route);
-        return trial != trials_.end() && trial->second.failure_count > 0;
+        return costs_.GetPenalty(route) > Duration::zero() ||
+               std::ranges::any_of(ListHops(route), [this](const Hop& hop) {
+                 return context_.hops.GetState(hop).fault == HopFault::kFailure;
+               });
       };
-      estimates_ = EnumerateRelayedRoutes(context_.control, context_.links, peer_,
-                                          {has_failed, is_exhaustive_});
+      estimates_ = EnumerateRelayedRoutes(
+          context_.control, context_.links, peer_,
+          {has_failed, is_exhaustive_, costs_.ComputeImpairmentCost({}) > Duration::zero()});
     }
     link_map_version_ = context_.links.GetVersion();
     next_enumeration_time_ =
@@ -56,10 +59,26 @@ const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
                                    kMaxEnumerationInterval);
     ranking_expiry_ = kDistantPast;
   }
-  if (now >= ranking_expiry_) {
+  if (now >= ranking_expiry_ || hop_table_version_ != context_.hops.GetVersion()) {
     RankCandidates();
   }
   return candidates_;
+}
+
+std::vector<RouteCandidate> RouteRanker::ListLostRoutes() const {
+  std::vector<RouteCandidate> routes;
+  for (const auto& [route, measurement] : measurements_) {
+    const auto known = std::ranges::find(candidates_, route, &RouteCandidate::route);
+    const bool has_had_fault = std::ranges::any_of(ListHops(route), [this](const Hop& hop) {
+      return context_.hops.GetState(hop).fault_time != kDistantPast;
+    });
+    if (has_had_fault && (known == candidates_.end() || !known->is_estimated)) {
+      routes.push_back(CreateCandidate({route, measurement.rtt}));
+    }
+  }
+  std::ranges::stable_sort(routes, {}, &RouteCandidate::rtt);
+  routes.resize(std::min(routes.size(), kMaxLostRouteCount));
+  return routes;
 }
 
 void RouteRanker::ExpectChanges() {
@@ -78,6 +97,7 @@ void RouteRanker::SetExhaustive(bool is_exhaustive) {
 void RouteRanker::RankCandidates() {
   // Load costs decay.
   ranking_expiry_ = context_.GetNow() + kMaxEnumerationInterval;
+  hop_table_version_ = context_.hops.GetVersion();
   // An unmeasured direct path ranks first, so that it gets measured. The standby covers for it.
   const LinkMap::Measurement* direct = context_.links.FindMeasurement(peer_);
   const bool is_reachable = direct != nullptr && direct->is_reachable;
@@ -100,10 +120,17 @@ void RouteRanker::RankCandidates() {
   candidates_.clear();
   for (const auto& [rank, candidate] : ranked) {
     candidates_.push_back(candidate);
+    const auto measurement = measurements_.find(candidate.route);
+    for (const Instant expiry :
+         {candidate.retry_time,
+          measurement != measurements_.end() ? measurement->second.expiry : kDistantPast}) {
+      ranking_expiry_ =
+          std::min(ranking_expiry_, expiry > context_.GetNow() ? expiry : kDistantFuture);
+    }
   }
 }
 
-RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) {
+RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) const {
   const Route& route = estimate.route;
   RouteCandidate candidate{.route = route,
                            .rtt = estimate.rtt,
@@ -112,23 +139,29 @@ RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) {
                            .has_home_relay = HasHomeRelay(route),
                            .is_collocated = estimate.is_collocated,
                            .is_fallback = estimate.basis == RouteEstimate::Basis::kFallback};
-  const auto found = trials_.find(route);
-  if (found == trials_.end()) {
-    return candidate;
+  const Instant now = context_.GetNow();
+  for (const Hop& hop : ListHops(route)) {
+    if (const HopState& state = context_.hops.GetState(hop); state.fault == HopFault::kFailure) {
+      candidate.failure_time = std::max(candidate.failure_time, state.fault_time);
+      candidate.retry_time = std::max(candidate.retry_time, state.retry_time);
+    }
   }
-  const Trial& trial = found->second;
-  candidate.failure_time = trial.failure_time;
-  if (context_.GetNow() >= trial.expiry) {
-    return candidate;
+  candidate.is_suspect = now < candidate.retry_time;
+  for (const Hop& hop : costs_.ListPenaltyHops(route)) {
+    candidate.retry_time = std::max(candidate.retry_time, context_.hops.GetState(hop).retry_time);
   }
-  ranking_expiry_ = std::min(ranking_expiry_, trial.expiry);
-  candidate.is_suspect = trial.failure_count > 0;
-  if (!candidate.is_suspect) {
-    candidate.rtt = trial.rtt;
-    candidate.cost = trial.cost + costs_.ComputeLoadCost(route);
+  if (const auto found = measurements_.find(route); found != measurements_.end() &&
+                                                    now < found->second.expiry &&
+                                                    candidate.failure_time == kDistantPast) {
+    candidate.rtt = found->second.rtt;
+    candidate.cost = found->second.cost + costs_.ComputeLoadCost(route);
     candidate.is_estimated = true;
   }
   return candidate;
+}
+
+RouteHops RouteRanker::ListHops(const Route& route) const {
+  return vantage::ListHops(context_.control.self, route, peer_);
 }
 
 bool RouteRanker::HasHomeRelay(const Route& route) const {
@@ -142,24 +175,6 @@ Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss)
 
 void RouteRanker::RecordInteractiveBytes(uint64_t byte_count) {
   if (costs_.RecordInteractiveBytes(byte_count)) {
-    ranking_expiry_ = kDistantPast;
-  }
-}
-
-void RouteRanker::RecordOverload(const Route& route, Duration delay) {
-  if (costs_.RecordOverload(route, delay)) {
-    ranking_expiry_ = kDistantPast;
-  }
-}
-
-void RouteRanker::RecordLimits(const Route& route, Duration rtt, const RouteLimits& limits) {
-  if (costs_.RecordLimits(route, rtt, limits)) {
-    ranking_expiry_ = kDistantPast;
-  }
-}
-
-void RouteRanker::ForgetOverload(const Route& route) {
-  if (costs_.ForgetOverload(route)) {
     ranking_expiry_ = kDistantPast;
   }
 }
@@ -190,51 +205,47 @@ Duration RouteRanker::Perturb(const Route& route, Duration cost) const {
   return Scale(cost, 1 + kPerturbationFraction * (1 - GetSamplingKey(route)));
 }
 
-RouteRanker::Trial& RouteRanker::InsertTrial(const Route& route) {
-  ranking_expiry_ = kDistantPast;
-  if (trials_.size() >= kMaxTrialCount && !trials_.contains(route)) {
-    trials_.erase(std::ranges::min_element(trials_, {},
-                                           [](const auto& entry) { return entry.second.expiry; }));
-  }
-  return trials_[route];
-}
-
 // A busy host inflates a measurement, so it overrides the estimate for longer each time it repeats.
 void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, Duration cost) {
-  Trial& trial = InsertTrial(route);
+  ranking_expiry_ = kDistantPast;
+  if (measurements_.size() >= kMaxMeasurementCount && !measurements_.contains(route)) {
+    measurements_.erase(std::ranges::min_element(
+        measurements_, {}, [](const auto& entry) { return entry.second.expiry; }));
+  }
+  Measurement& measurement = measurements_[route];
   const Duration lifetime =
-      std::clamp(4 * trial.lifetime, kMinMeasurementLifetime, kMeasurementLifetime);
-  trial = {context_.GetNow() + context_.control.DrawInterval(lifetime), lifetime, rtt,
-           cost - costs_.ComputeLoadCost(route)};
+      std::clamp(4 * measurement.lifetime, kMinMeasurementLifetime, kMeasurementLifetime);
+  measurement = {context_.GetNow() + context_.control.DrawInterval(lifetime), lifetime, rtt,
+                 cost - costs_.ComputeLoadCost(route)};
 }
 
-void RouteRanker::RecordFailure(const Route& route) {
+void RouteRanker::HandleFault() {
   ExpectChanges();
-  Trial& trial = InsertTrial(route);
-  const int factor = 1 << std::min(trial.failure_count++, kMaxFailureDoublingCount);
-  trial.expiry = context_.GetNow() + context_.control.DrawInterval(kMinFailureLifetime * factor);
-  trial.failure_time = context_.GetNow();
   link_map_version_ = 0;
 }
 
-void RouteRanker::ResetFailureBackoff() {
-  for (auto& [route, trial] : trials_) {
-    if (trial.failure_count > 1) {
-      trial.failure_count = 1;
-      trial.expiry = std::min(trial.expiry, context_.GetNow() + kMinFailureLifetime);
-      ranking_expiry_ = kDistantPast;
-    }
-  }
+// The hop that follows the first relay is part of no other route of this node.
+void RouteRanker::RecordBulkLimit(const Route& route) {
+  context_.hops.RecordFault(context_.GetNow(), ListHops(route)[route.empty() ? 0 : 1],
+                            HopFault::kBulkLimit);
 }
 
-void RouteRanker::ForgetFailures(NodeId neighbor) {
-  if (std::erase_if(trials_, [&](const auto& entry) {
-        const auto& [route, trial] = entry;
-        return trial.failure_count > 0 && (route.empty() ? peer_ : route.front()) == neighbor;
-      }) > 0) {
-    ExpectChanges();
-    ranking_expiry_ = kDistantPast;
-  }
+bool RouteRanker::IsClosedToBulk(const Route& route) const {
+  return HasNewPenalty(route) || context_.hops.GetState(ListHops(route)[route.empty() ? 0 : 1])
+                                     .IsBackingOff(context_.GetNow(), HopFault::kBulkLimit);
+}
+
+bool RouteRanker::NeedsTest(const Route& route) const {
+  return std::ranges::any_of(costs_.ListPenaltyHops(route), [this](const Hop& hop) {
+    const HopState& state = context_.hops.GetState(hop);
+    return state.fault == HopFault::kDelay || state.penalty > Duration::zero();
+  });
+}
+
+bool RouteRanker::HasNewPenalty(const Route& route) const {
+  return std::ranges::any_of(costs_.ListPenaltyHops(route), [this](const Hop& hop) {
+    return context_.GetNow() < context_.hops.GetState(hop).penalty_time + kNewPenaltyTime;
+  });
 }
 
 }  // namespace vantage

@@ -27,18 +27,23 @@ struct RouteCandidate {
   bool is_suspect = false;
   // When a circuit on the route last failed, unless a later one has worked.
   Instant failure_time = kDistantPast;
+  // The end of the longest backoff of a hop.
+  Instant retry_time = kDistantPast;
 };
 
 bool ShareRelay(const Route& first, const Route& second);
 
-// Ranks candidate routes to one peer from the LinkMap, and remembers what circuits have measured on
-// them.
+// Ranks candidate routes to one peer from the LinkMap, the HopTable and the round trips that
+// circuits have measured.
 class RouteRanker {
  public:
   RouteRanker(const RoutingContext& context, NodeId peer);
 
   // Best first, suspect routes last. Includes the direct path. Valid until the next call.
   const std::vector<RouteCandidate>& ListCandidates();
+  // The fastest routes that circuits have measured and the candidates lack. After a long outage,
+  // the LinkMap lacks the failed hop for minutes.
+  std::vector<RouteCandidate> ListLostRoutes() const;
   // Makes the candidates follow the LinkMap closely again, as they do in a new session.
   void ExpectChanges();
   // See EnumerationOptions.
@@ -56,46 +61,47 @@ class RouteRanker {
   const RouteCostModel& GetCostModel() const { return costs_; }
   // See RouteCostModel.
   void RecordInteractiveBytes(uint64_t byte_count);
-  void RecordOverload(const Route& route, Duration delay);
-  void RecordLimits(const Route& route, Duration rtt, const RouteLimits& limits);
-  void ForgetOverload(const Route& route);
   // `cost` is a result of ComputeCost() from the same moment.
   void RecordMeasurement(const Route& route, Duration rtt, Duration cost);
-  // Makes the route suspect for a time that doubles with each consecutive failure.
-  void RecordFailure(const Route& route);
-  // Lifts the suspicion from the routes whose first hop is `neighbor`.
-  void ForgetFailures(NodeId neighbor);
-  // Counts each route's failures as one. Call after an outage, in which all routes failed alike.
-  void ResetFailureBackoff();
+  // A route has failed or got a penalty, so that it leaves its part of a quota to another.
+  void HandleFault();
+  // Keeps bulk off `route` for a while.
+  void RecordBulkLimit(const Route& route);
+  // True if a hop of `route` has had a bulk limit or has got a penalty recently.
+  bool IsClosedToBulk(const Route& route) const;
+  // True if a hop of `route` has just got a penalty.
+  bool HasNewPenalty(const Route& route) const;
+  // True if a hop of `route` has delayed requests, and has not passed a test since.
+  bool NeedsTest(const Route& route) const;
+  RouteHops ListHops(const Route& route) const;
 
  private:
-  struct Trial {
-    // Until this time the trial overrides the LinkMap.
+  struct Measurement {
+    // Until this time it overrides the LinkMap.
     Instant expiry;
     Duration lifetime{};
     Duration rtt{};
     // Without the load cost, which changes.
     Duration cost{};
-    int failure_count = 0;
-    Instant failure_time = kDistantPast;
   };
 
   void RankCandidates();
-  RouteCandidate CreateCandidate(const RouteEstimate& estimate);
+  RouteCandidate CreateCandidate(const RouteEstimate& estimate) const;
   // Returns a fixed random key in (0, 1). The route with the highest key is a sample weighted by
   // spare capacity.
   double GetSamplingKey(const Route& route) const;
-  Trial& InsertTrial(const Route& route);
 
   const RoutingContext& context_;
   NodeId peer_;
   uint64_t salt_;
-  std::map<Route, Trial> trials_;
+  std::map<Route, Measurement> measurements_;
   RouteCostModel costs_;
   std::vector<RouteEstimate> estimates_;
   std::vector<RouteCandidate> candidates_;
   // Of `estimates_`. Zero forces an enumeration.
   uint64_t link_map_version_ = 0;
+  // Of `candidates_`.
+  uint64_t hop_table_version_ = 0;
   bool is_exhaustive_ = false;
   Instant attention_time_;
   Instant next_enumeration_time_ = kDistantPast;

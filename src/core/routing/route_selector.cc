@@ -64,10 +64,10 @@ void RouteSelector::HandleLookupFailure(NodeId member, const Error& error) {
   }
 }
 
-void RouteSelector::HandleLinkUp(NodeId neighbor) {
+void RouteSelector::HandleLinkUp() {
   for (auto& [peer, entry] : sessions_) {
     if (entry.router) {
-      entry.router->HandleLinkUp(neighbor);
+      entry.router->HandleLinkUp();
     }
   }
 }

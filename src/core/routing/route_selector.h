@@ -24,7 +24,7 @@ class RouteSelector final : public RoutePolicy {
   void HandleStallNotice(NodeId responder, NodeId office);
   void HandleRecordAdded(NodeId member);
   void HandleLookupFailure(NodeId member, const Error& error);
-  void HandleLinkUp(NodeId neighbor);
+  void HandleLinkUp();
   // Probes the direct circuits to `peer` for which a stream waits, whatever their backoff.
   void ProbeDirectPath(NodeId peer);
 

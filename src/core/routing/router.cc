@@ -105,7 +105,8 @@ class Router::Components final : public NeighborObserver {
   void HandleLinkUp(NodeId peer) override {
     neighbor_selector.HandleLinkUp(peer);
     directory.HandleLinkUp(peer);
-    route_selector.HandleLinkUp(peer);
+    hops.ClearFailures(context.self, peer);
+    route_selector.HandleLinkUp();
     ProbeRestartedPeer(peer);
     announcer.HandleLinkUp(peer);
     if (context.IsOffice(peer) && directory.GetReplica().ListLinkedOffices().size() == 1) {
@@ -138,8 +139,7 @@ class Router::Components final : public NeighborObserver {
       std::visit(
           [&](const auto& alternative) {
             Dispatch(peer, alternative, directory, directory.GetAttestations(), resolver, exchange,
-                     addresses, hole_puncher, stall_notifier, health, announcer, office_monitor,
-                     bandwidth_prober);
+                     addresses, hole_puncher, stall_notifier, health, announcer, office_monitor);
           },
           *message);
       administration.RecordContact(peer);
@@ -166,7 +166,7 @@ class Router::Components final : public NeighborObserver {
   LinkExchange exchange{context, links, prober, rpc};
   NeighborSelector neighbor_selector{context, directory, links, prober};
   RelayRecovery relay_recovery{context, links, prober, hole_puncher};
-  BandwidthProber bandwidth_prober{context};
+  HopTable hops{context.runtime.GetRandom()};
   ConfirmedBottlenecks bottlenecks;
   ShortestReplyRtt shortest_reply_rtt;
   ActionBudgets budgets;
@@ -174,7 +174,7 @@ class Router::Components final : public NeighborObserver {
   RoutingContext routing{context,      config.tuning,  rpc,         resolver,
                          links,        prober,         exchange,    neighbor_selector,
                          hole_puncher, relay_recovery, bottlenecks, shortest_reply_rtt,
-                         budgets,      standby_relays, directory,   bandwidth_prober};
+                         budgets,      standby_relays, directory,   hops};
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
                                  route_selector.HandleStallNotice(responder, office);
                                }};

@@ -6,8 +6,8 @@
 #include "directory/directory.h"
 #include "directory/record_resolver.h"
 #include "directory/rpc.h"
-#include "routing/bandwidth_prober.h"
 #include "routing/hole_puncher.h"
+#include "routing/hop_table.h"
 #include "routing/link_exchange.h"
 #include "routing/link_map.h"
 #include "routing/neighbor_selector.h"
@@ -76,7 +76,7 @@ struct RoutingContext {
   // The first relays of the sessions' standbys.
   RelayClaims& standby_relays;
   const Directory& directory;
-  BandwidthProber& bandwidth_prober;
+  HopTable& hops;
 
   bool IsSharedOffice(NodeId peer) const { return control.neighbors.IsSharedOffice(peer); }
   bool UsesRelays() const { return tuning.routing != "direct"; }

@@ -48,11 +48,6 @@ SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& sessi
 
 void SessionRouter::ScheduleUpdate() { timer_.ArmNoLaterThan(context_.GetNow()); }
 
-void SessionRouter::HandleLinkUp(NodeId neighbor) {
-  ranker_.ForgetFailures(neighbor);
-  interactive_.HandleLinkUp();
-}
-
 void SessionRouter::ProbeDirectPath() {
   if (const TrackedCircuit* circuit = circuits_.Find({});
       circuit != nullptr && circuits_.GetStreamCount() > 0) {
@@ -124,6 +119,7 @@ void SessionRouter::Update() {
     timer_.ArmCoarselyAfter(
         context_.control.DrawInterval(is_working ? kActiveUpdateInterval : kBusyUpdateInterval));
   }
+  timer_.ArmNoLaterThan(interactive_.GetDeadline());
 }
 
 // After an outage of this node, its links would otherwise wait out their backoff.
@@ -174,6 +170,9 @@ void SessionRouter::ApplyRoles() {
   if (const std::optional<Route>& standby = interactive_.GetStandby()) {
     roles.standby = circuits_.Find(*standby)->number;
   }
+  if (const std::optional<Route> mirror = interactive_.GetMirror()) {
+    roles.mirror = circuits_.Find(*mirror)->number;
+  }
   for (const auto& [direction, policy] : bulk_) {
     for (const Route& route : policy->GetRoutes()) {
       if (const TrackedCircuit* circuit = circuits_.Find(route)) {
@@ -195,8 +194,8 @@ void SessionRouter::ProbeCandidates() {
   next_probe_time_ = now + kProbeInterval;
   for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
     if (circuit.state == CircuitState::kWorking &&
-        (!HasRole(circuit.number) || AskBulkPolicies(&BulkPolicy::NeedsProbes, circuit.route) ||
-         now < inspection_end_)) {
+        (!HasRole(circuit.number) || interactive_.NeedsProbes(circuit.route) ||
+         AskBulkPolicies(&BulkPolicy::NeedsProbes, circuit.route) || now < inspection_end_)) {
       session_.ProbeCircuit(circuit.number);
     }
   }

@@ -17,7 +17,7 @@ class SessionRouter {
 
   // Reconsiders the circuits after the current event.
   void ScheduleUpdate();
-  void HandleLinkUp(NodeId neighbor);
+  void HandleLinkUp() { interactive_.HandleLinkUp(); }
   void ProbeDirectPath();
   // The peer has no working circuit, and reached this node through `office`.
   void HandleStallNotice(NodeId office);

@@ -392,28 +392,28 @@ CircuitMetrics Circuit::GetMetrics() const {
     outbound.sent_count += static_cast<int64_t>(recovery_.GetSent(priority).GetNextNumber());
   }
   inbound.lost_count = inbound.sent_count - received_packet_count_;
-  return {
-      .number = identity_.number,
-      .route = identity_.route,
-      .state = GetState(),
-      .is_suspected = IsSuspected(),
-      .unanswered_since = GetUnansweredSince(),
-      .base_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetMinRtt() : Duration(),
-      .smoothed_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetRtt() : Duration(),
-      .latest_rtt = recovery_.GetRtt().GetInteractive().HasSample()
-                        ? recovery_.GetRtt().GetInteractive().GetLatest()
-                        : Duration(),
-      .outbound_hops = telemetry_.GetOutboundHops(),
-      .inbound_hops = telemetry_.GetInboundHops(),
-      .last_probe_reply_time = last_probe_reply_time_,
-      .bulk_bytes_delivered =
-          GetDeliveredBytes(Priority::kBulk) + GetDeliveredBytes(Priority::kLargeMessage),
-      .bulk_bytes_received = bulk_bytes_received_,
-      .interactive_bytes = GetDeliveredBytes(Priority::kInteractive) + interactive_bytes_received_,
-      .sent_bulk_weight = owner_.GetBulkWeight(*this),
-      .received_bulk_weight = DecodeWeight(received_weight_code_),
-      .inbound_packets = inbound,
-      .outbound_packets = outbound};
+  return {.number = identity_.number,
+          .route = identity_.route,
+          .state = GetState(),
+          .is_suspected = IsSuspected(),
+          .unanswered_since = GetUnansweredSince(),
+          .base_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetMinRtt() : Duration(),
+          .smoothed_rtt = recovery_.GetRtt().GetInteractive().HasSample() ? GetRtt() : Duration(),
+          .latest_rtt = recovery_.GetRtt().GetInteractive().HasSample()
+                            ? recovery_.GetRtt().GetInteractive().GetLatest()
+                            : Duration(),
+          .outbound_hops = telemetry_.GetOutboundHops(),
+          .inbound_hops = telemetry_.GetInboundHops(),
+          .last_probe_reply_time = last_probe_reply_time_,
+          .bulk_bytes_delivered =
+              GetDeliveredBytes(Priority::kBulk) + GetDeliveredBytes(Priority::kLargeMessage),
+          .bulk_bytes_received = bulk_bytes_received_,
+          .interactive_bytes_delivered = GetDeliveredBytes(Priority::kInteractive),
+          .interactive_bytes_received = interactive_bytes_received_,
+          .sent_bulk_weight = owner_.GetBulkWeight(*this),
+          .received_bulk_weight = DecodeWeight(received_weight_code_),
+          .inbound_packets = inbound,
+          .outbound_packets = outbound};
 }
 
 }  // namespace vantage

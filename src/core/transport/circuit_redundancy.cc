@@ -40,28 +40,33 @@ std::vector<RepairDecoder::RecoveredPacket> CircuitRedundancy::RecoverPackets(
   return {};
 }
 
-bool CircuitRedundancy::AddCopy(Priority priority, ByteView stream_frames) {
-  RingQueue<Bytes>& copies = copies_[GetIndex(priority)];
+bool CircuitRedundancy::AddCopy(Instant now, Priority priority, ByteView stream_frames) {
+  RingQueue<Copy>& copies = copies_[GetIndex(priority)];
   if (copies.size() >= kMaxQueuedCopyCount) {
     return false;
   }
-  PushGrowing(copies, CopyBytes(stream_frames));
+  PushGrowing(copies, Copy{now, CopyBytes(stream_frames)});
   return true;
 }
 
 bool CircuitRedundancy::WriteCopy(Priority priority, size_t max_size, ByteWriter& writer) {
-  RingQueue<Bytes>& copies = copies_[GetIndex(priority)];
+  RingQueue<Copy>& copies = copies_[GetIndex(priority)];
   // The MTU may have shrunk. An empty packet would make the scheduler forget the waiting data.
-  while (!copies.empty() && copies.front().size() > max_size) {
+  while (!copies.empty() && copies.front().stream_frames.size() > max_size) {
     copies.pop_front();
   }
   if (copies.empty()) {
     return false;
   }
-  writer.WriteBytes(copies.front());
+  writer.WriteBytes(copies.front().stream_frames);
   copies.pop_front();
   ShrinkIfSparse(copies);
   return true;
+}
+
+Duration CircuitRedundancy::GetCopyWait(Instant now) const {
+  const RingQueue<Copy>& copies = copies_[GetIndex(Priority::kInteractive)];
+  return copies.empty() ? Duration() : now - copies.front().queue_time;
 }
 
 }  // namespace vantage

@@ -23,12 +23,19 @@ class CircuitRedundancy {
       const std::optional<RepairFrame>& repair, const ReceivedPackets& received);
 
   // For these three, `priority` is not paced. Returns false if the queue is full.
-  bool AddCopy(Priority priority, ByteView stream_frames);
+  bool AddCopy(Instant now, Priority priority, ByteView stream_frames);
   bool HasCopy(Priority priority) const { return !copies_[GetIndex(priority)].empty(); }
   // Moves the first copy that fits `max_size` to `writer`. Returns false if there is none.
   bool WriteCopy(Priority priority, size_t max_size, ByteWriter& writer);
+  // How long the oldest interactive copy has been queued, or zero.
+  Duration GetCopyWait(Instant now) const;
 
  private:
+  struct Copy {
+    Instant queue_time;
+    Bytes stream_frames;
+  };
+
   struct Code {
     explicit Code(Priority priority) : encoder(priority) {}
 
@@ -42,7 +49,7 @@ class CircuitRedundancy {
   std::array<std::unique_ptr<Code>, kPriorityCount> codes_;
   // Received bulk packets below this number may be followed by repair packets.
   uint64_t coded_bulk_end_ = 0;
-  std::array<RingQueue<Bytes>, 2> copies_;
+  std::array<RingQueue<Copy>, 2> copies_;
 };
 
 }  // namespace vantage

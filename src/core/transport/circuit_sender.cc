@@ -186,7 +186,7 @@ void Circuit::HandleSendTimer() {
 }
 
 void Circuit::SendCopy(Priority priority, ByteView stream_frames) {
-  if (redundancy_.AddCopy(priority, stream_frames)) {
+  if (redundancy_.AddCopy(runtime_.GetNow(), priority, stream_frames)) {
     Activate(priority);
   }
 }
@@ -286,6 +286,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   if (GetRelayWait() > kMaxRelayWait / 4) {
     hop.relay_wait = owner_.GetInteractiveWait();
   }
+  hop.relay_wait = std::max(hop.relay_wait, redundancy_.GetCopyWait(runtime_.GetNow()));
   header.hops = RouteMetrics{hop};
   if (is_opener_) {
     header.setup = GetSetup();

@@ -240,6 +240,7 @@ void OpenerSession::HandleSelectionChange() {
   CircuitRoles roles;
   roles.interactive = interactive_ != nullptr ? interactive_->GetNumber() : 0;
   roles.standby = standby_ != nullptr ? std::optional(standby_->GetNumber()) : std::nullopt;
+  roles.mirror = roles_.mirror;
   for (const Circuit* circuit : SelectBulkCircuits(roles_.pull)) {
     roles.pull.push_back(circuit->GetNumber());
   }
@@ -249,8 +250,8 @@ void OpenerSession::HandleSelectionChange() {
     open_circuits.push_back(circuit->GetNumber());
   }
   // A change of the other fields can wait for the next regular probe.
-  const bool is_urgent =
-      roles.interactive != plan_.roles.interactive || roles.pull != plan_.roles.pull;
+  const bool is_urgent = roles.interactive != plan_.roles.interactive ||
+                         roles.pull != plan_.roles.pull || roles.mirror != plan_.roles.mirror;
   if (roles == plan_.roles && open_circuits == plan_.open_circuits) {
     return;
   }

@@ -50,8 +50,9 @@ struct CircuitMetrics {
   // Totals of bulk packets acknowledged by the peer, and received from it.
   uint64_t bulk_bytes_delivered = 0;
   uint64_t bulk_bytes_received = 0;
-  // The same for the interactive priority, both directions together.
-  uint64_t interactive_bytes = 0;
+  // The same for the interactive priority.
+  uint64_t interactive_bytes_delivered = 0;
+  uint64_t interactive_bytes_received = 0;
   // The circuit's part of the backlogged bulk streams, at this end and at the peer.
   double sent_bulk_weight = 0;
   double received_bulk_weight = 0;

@@ -199,9 +199,11 @@ Circuit* Session::GetCopyTarget() const {
     }
   }
   const bool needs_copy = interactive_->NeedsCopies() || context_.link_context.tuning.standby_copy;
-  return needs_copy && standby_ != nullptr && standby_->IsAlive() && GetPeerLoad().TryChargeCopy()
-             ? standby_
-             : nullptr;
+  if (needs_copy && standby_ != nullptr && standby_->IsAlive() && GetPeerLoad().TryChargeCopy()) {
+    return standby_;
+  }
+  Circuit* mirror = roles_.mirror ? FindCircuit(*roles_.mirror) : nullptr;
+  return mirror != nullptr && mirror != interactive_ && mirror->IsAlive() ? mirror : nullptr;
 }
 
 Bandwidth Session::GetFairRate() const {

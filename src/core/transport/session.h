@@ -132,6 +132,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void ActivatePriorities();
   bool ProvesRoute(const Circuit& circuit) const;
   void ResendFromFormerCircuits(const Circuit* previous_interactive);
+  // When a large packet last passed, in either direction.
+  Instant GetLargePacketTime() const;
   void UpdateStall();
   // True if the session is stalled, and no packet sent since then has been acknowledged.
   bool IsStallUnanswered() const;

@@ -83,6 +83,9 @@ void Session::SelectCircuits() {
   if (is_failover || stall_.GetDetectionTime() != kDistantPast) {
     failover_end_ = runtime_.GetNow() + kFailoverDuration;
   }
+  if (previous != nullptr && previous != interactive_) {
+    admission_.HandleRouteChange();
+  }
   ResendFromFormerCircuits(previous);
   UpdateStall();
   ActivatePriorities();
@@ -175,17 +178,20 @@ bool Session::ProvesRoute(const Circuit& circuit) const {
          circuit.GetLastProbeReplyTime() >= stall_.GetDetectionTime();
 }
 
+Instant Session::GetLargePacketTime() const {
+  Instant time = kDistantPast;
+  for (const auto& circuit : circuits_) {
+    time = std::max({time, circuit->GetLargeDeliveryTime(), circuit->GetLargeReceiveTime()});
+  }
+  return time;
+}
+
 void Session::UpdateStall() {
   if (std::ranges::any_of(circuits_,
                           [this](const auto& circuit) { return ProvesRoute(*circuit); })) {
     stall_.End();
   } else if (!IsStalled()) {
-    Instant large_packet_time = kDistantPast;
-    for (const auto& circuit : circuits_) {
-      large_packet_time = std::max(
-          {large_packet_time, circuit->GetLargeDeliveryTime(), circuit->GetLargeReceiveTime()});
-    }
-    stall_.Start(runtime_.GetNow(), last_receive_time_, large_packet_time);
+    stall_.Start(runtime_.GetNow(), last_receive_time_, GetLargePacketTime());
     ScheduleMaintenance(runtime_.GetNow());
     for (const auto& circuit : circuits_) {
       InheritLargePacketDoubt(*circuit);
@@ -250,7 +256,7 @@ void Session::HandleHealthChange(Circuit& circuit) {
   const bool was_in_use = &circuit == interactive_ || roles_.HasBulkRole(circuit.GetNumber());
   if (was_in_use && !circuit.IsUsable() && !IsStalled()) {
     ++context_.link_context.counters.failovers;
-    stall_.HandleFailover(runtime_.GetNow());
+    stall_.HandleFailover(runtime_.GetNow(), GetLargePacketTime());
   }
   // The margin for the peer's lateness has been spent, and would delay a second failover again.
   if (&circuit == interactive_ && !circuit.IsAlive() && standby_ != nullptr) {

@@ -14,11 +14,13 @@ class StallTracker {
 
   void HandlePacketReceived() { first_timeout_time_ = kDistantFuture; }
   void HandleTimeout(Instant now) { first_timeout_time_ = std::min(first_timeout_time_, now); }
-  // A circuit in use has become failing.
-  void HandleFailover(Instant now) {
-    failover_time_ = now > failover_time_ + kMaxFailoverTime ? now : failover_time_;
+  // A circuit in use has become failing. `large_packet_time` is when a large packet last passed, in
+  // either direction. If that was after the previous failover, that one has succeeded.
+  void HandleFailover(Instant now, Instant large_packet_time) {
+    if (large_packet_time >= failover_time_ || now > failover_time_ + kMaxFailoverTime) {
+      failover_time_ = now;
+    }
   }
-  // `large_packet_time` is when a large packet last passed, in either direction.
   void Start(Instant now, Instant last_receive_time, Instant large_packet_time) {
     detection_time_ = now;
     start_time_ =

@@ -124,6 +124,8 @@ class SessionAdmission {
 
   // The first relay of the interactive circuit, or std::nullopt on the direct path.
   void SetRelay(std::optional<NodeId> relay_id);
+  // The capacity and the queue of the former route do not limit the next.
+  void HandleRouteChange() { route_ = AdmissionController(Bottleneck::kRoute); }
   // Call for each acknowledgment of interactive packets on that circuit.
   void HandleAck(const Delivery& delivery);
 

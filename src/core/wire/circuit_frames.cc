@@ -28,6 +28,7 @@ constexpr uint64_t kStopExtension = 1;
 constexpr uint8_t kFailingFlag = 1;
 constexpr uint8_t kRoutineFlag = 2;
 constexpr uint8_t kFailingListFlag = 4;
+constexpr uint8_t kMirrorFlag = 8;
 
 constexpr Duration kAckDelayUnit = 64us;
 constexpr uint64_t kMaxAckDelayUnits = 1 << 20;
@@ -97,6 +98,9 @@ ProbeFrame ReadProbeFrame(ByteReader& reader) {
   if ((flags & kFailingListFlag) != 0) {
     probe.failing_circuits = ReadNumbers(reader);
   }
+  if ((flags & kMirrorFlag) != 0) {
+    plan.roles.mirror = ReadNumber(reader);
+  }
   return probe;
 }
 
@@ -162,7 +166,8 @@ void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer) {
   const CircuitPlan& plan = probe.plan;
   writer.WriteU8(kProbe);
   writer.WriteU8((probe.is_failing ? kFailingFlag : 0) | (probe.is_routine ? kRoutineFlag : 0) |
-                 (probe.failing_circuits.empty() ? 0 : kFailingListFlag));
+                 (probe.failing_circuits.empty() ? 0 : kFailingListFlag) |
+                 (plan.roles.mirror ? kMirrorFlag : 0));
   WriteRouteMetrics(probe.echoed_hops, writer);
   writer.WriteVarint(plan.version);
   writer.WriteVarint(plan.roles.interactive);
@@ -172,6 +177,9 @@ void WriteProbeFrame(const ProbeFrame& probe, ByteWriter& writer) {
   writer.WriteVarint(plan.next_number);
   if (!probe.failing_circuits.empty()) {
     WriteNumbers(probe.failing_circuits, writer);
+  }
+  if (plan.roles.mirror) {
+    writer.WriteVarint(*plan.roles.mirror);
   }
 }
 

@@ -41,6 +41,9 @@ struct CircuitRoles {
   // Gets a copy of interactive packets while `interactive` is unconfirmed or has a timeout pending,
   // and takes over when that fails.
   std::optional<CircuitNumber> standby;
+  // Gets a copy of interactive packets while no standby needs one. That shows whether its route can
+  // carry them, and delays none if it cannot.
+  std::optional<CircuitNumber> mirror;
   // The circuits of the responder's bulk. It spreads over those that work, each as fast as it
   // allows; together they take one fair share of a common bottleneck. With none, bulk follows
   // interactive traffic.

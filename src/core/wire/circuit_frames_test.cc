@@ -32,16 +32,17 @@ ProbeFrame DrawProbe(TestValues& values) {
     return numbers;
   };
   const auto standby = values.DrawInteger<CircuitNumber>(31);
-  return {
-      .echoed_hops = values.DrawHops(),
-      .plan = {.version = values.DrawInteger(63),
-               .roles = {values.DrawInteger<CircuitNumber>(),
-                         values.DrawFlag() ? std::optional(standby) : std::nullopt, draw_numbers()},
-               .open_circuits = draw_numbers(),
-               .next_number = values.DrawInteger<CircuitNumber>()},
-      .is_failing = values.DrawFlag(),
-      .is_routine = values.DrawFlag(),
-      .failing_circuits = draw_numbers()};
+  return {.echoed_hops = values.DrawHops(),
+          .plan = {.version = values.DrawInteger(63),
+                   .roles = {values.DrawInteger<CircuitNumber>(),
+                             values.DrawFlag() ? std::optional(standby) : std::nullopt,
+                             values.DrawFlag() ? std::optional(standby / 2) : std::nullopt,
+                             draw_numbers()},
+                   .open_circuits = draw_numbers(),
+                   .next_number = values.DrawInteger<CircuitNumber>()},
+          .is_failing = values.DrawFlag(),
+          .is_routine = values.DrawFlag(),
+          .failing_circuits = draw_numbers()};
 }
 
 auto GetFields(const AckFrame& ack) {

@@ -1,0 +1,119 @@
+#include "routing/route_tester.h"
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+// Exceeds a round trip and a train.
+constexpr Duration kTrainInterval = 600ms;
+// The estimate is a mean of many trains, so the shortest one lowers the cost by a few percent.
+constexpr double kMaxCostAfterTrain = 0.99;
+// Sparse requests need longer to show what the route does to them.
+constexpr Duration kMinMirrorTime = 1500ms;
+constexpr uint64_t kMinMirroredBytes = 40'000;
+constexpr Duration kMaxStateTime = 4s;
+
+}  // namespace
+
+// The route whose backoff ended first goes first, so that one that stays impaired hides no other.
+void RouteTester::Start(const TrackedCircuit& current,
+                        const std::function<Duration(const Route&)>& get_limit) {
+  std::optional<RouteCandidate> best;
+  const auto consider = [&](const RouteCandidate& candidate, bool is_lost) {
+    const Route& route = candidate.route;
+    if (route == current.route || candidate.rtt >= current.cost ||
+        candidate.retry_time > (best ? best->retry_time : context_.GetNow())) {
+      return;
+    }
+    const Duration impairment = ranker_.GetCostModel().ComputeImpairmentCost(route);
+    const TrackedCircuit* circuit = circuits_.Find(route);
+    const bool needs_test = is_lost || ranker_.NeedsTest(route) || impairment > Duration::zero() ||
+                            (circuit != nullptr && circuit->HasOwnExcess(current));
+    if (needs_test && candidate.cost - impairment < get_limit(route) &&
+        (!best || candidate.retry_time < best->retry_time) && !circuits_.SharesFailedRelay(route)) {
+      best = candidate;
+    }
+  };
+  for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
+    if (candidate.is_estimated) {
+      consider(candidate, /*is_lost=*/false);
+    }
+  }
+  for (const RouteCandidate& candidate : ranker_.ListLostRoutes()) {
+    consider(candidate, /*is_lost=*/true);
+  }
+  if (!best || !circuits_.HasRoomForCopies()) {
+    return;
+  }
+  if (const TrackedCircuit* circuit = circuits_.Open(*best)) {
+    route_ = best->route;
+    SetState(State::kProbing, *circuit);
+  }
+}
+
+void RouteTester::SetState(State state, const TrackedCircuit& circuit) {
+  state_ = state;
+  state_time_ = context_.GetNow();
+  start_bytes_ = circuit.GetInteractiveBytes();
+  start_narrow_cost_ = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
+  if (state == State::kMeasuringBandwidth) {
+    context_.exchange.RequestTrain(ranker_.GetCostModel().FindFirstRemoteNode(route_));
+  }
+}
+
+// A probe may wait for one message, which the narrow path's cost includes. Where requests have
+// queued before, each is expected to wait for one other again.
+Duration RouteTester::ComputeCost(const TrackedCircuit& circuit,
+                                  const TrackedCircuit& current) const {
+  const Duration narrow_cost = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
+  const Duration excess = circuit.HasOwnExcess(current) ? circuit.excess_delay : Duration();
+  return circuit.cost - circuit.penalty +
+         std::max(excess - narrow_cost,
+                  circuit.penalty > Duration::zero() ? narrow_cost : Duration());
+}
+
+bool RouteTester::Advance(const TrackedCircuit& current, Duration limit) {
+  const TrackedCircuit* circuit = circuits_.Find(route_);
+  if (circuit == nullptr) {
+    Cancel();
+    return false;
+  }
+  const Duration age = context_.GetNow() - state_time_;
+  const bool is_better = ComputeCost(*circuit, current) < limit;
+  const Duration narrow_cost = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
+  if (circuit->HasFailed(context_.GetNow()) ||
+      (state_ == State::kProbing && age >= kMaxStateTime)) {
+    Fail(*circuit);
+  } else if (state_ == State::kMirroring) {
+    const bool has_enough_bytes =
+        circuit->GetInteractiveBytes() >= start_bytes_ + kMinMirroredBytes;
+    if (!is_better) {
+      Fail(*circuit);
+    } else if (age >= (has_enough_bytes ? kMinMirrorTime : kMaxStateTime) &&
+               !circuit->is_suspected) {
+      circuits_.ClearPenalty(route_);
+      Cancel();
+      return true;
+    }
+  } else if (state_ == State::kProbing
+                 ? circuit->IsWorking() && circuit->last_probe_reply_time > state_time_
+                 : age >= kTrainInterval) {
+    const bool may_widen =
+        narrow_cost > Duration::zero() &&
+        (state_ == State::kProbing || narrow_cost < Scale(start_narrow_cost_, kMaxCostAfterTrain));
+    if (is_better || may_widen) {
+      SetState(is_better ? State::kMirroring : State::kMeasuringBandwidth, *circuit);
+    } else {
+      Fail(*circuit);
+    }
+  }
+  return false;
+}
+
+void RouteTester::Fail(const TrackedCircuit& circuit) {
+  circuits_.RecordFailedTest(circuit);
+  Cancel();
+}
+
+}  // namespace vantage

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "routing/circuit_table.h"
+
+namespace vantage {
+
+// Chooses a standby that shares no relay with a session's interactive route.
+class StandbySelector {
+ public:
+  StandbySelector(const RoutingContext& context, CircuitTable& circuits, RouteRanker& ranker)
+      : context_(context), circuits_(circuits), ranker_(ranker), claim_(context.standby_relays) {}
+
+  // Opens the circuits that it needs. `has_been_used` is true once an application has used the
+  // session.
+  void Update(const Route& interactive_route, bool has_been_used);
+  // Has a circuit.
+  const std::optional<Route>& GetStandby() const { return standby_; }
+
+ private:
+  bool CanBeStandby(const Route& route, bool has_home_relay) const;
+  // Added to a route's cost when standbys are compared.
+  Duration GetTierCost(const RouteCandidate& candidate) const;
+  void SelectStandby();
+
+  const RoutingContext& context_;
+  CircuitTable& circuits_;
+  RouteRanker& ranker_;
+  Route interactive_route_;
+  std::optional<Route> standby_;
+  RelayClaim claim_;
+};
+
+}  // namespace vantage
