@@ -26,7 +26,7 @@ class OffersTest : public testing::Test {
   static constexpr NodeIndex kSource = kOfficeCount;
 
   // Each office lists `other_service_count` names before the service, which `providers` offer.
-  void StartMesh(std::set<NodeIndex> providers, size_t other_service_count) {
+  void StartMesh(std::set<NodeIndex> providers, size_t other_service_count, int seed = 1) {
     providers_ = std::move(providers);
     MeshOptions options{.rtts = {}};
     for (NodeIndex office = 0; office < kOfficeCount; ++office) {
@@ -41,7 +41,8 @@ class OffersTest : public testing::Test {
         config.service_names.emplace_back(ScriptedApplication::kService);
       }
     };
-    harness_.emplace(MakeScenario(options), FaultHarness::Options{.configure = configure});
+    harness_.emplace(fmt::format("seed = {}\n", seed) + MakeScenario(options),
+                     FaultHarness::Options{.configure = configure});
     for (NodeIndex office = 0; office < kOfficeCount; ++office) {
       if (!providers_.contains(office) && other_service_count > 0) {
         GetStreams(office).StopListening(ScriptedApplication::kService);
@@ -132,13 +133,16 @@ TEST_F(OffersTest, NewServiceIsReachedAlthoughItsRecordWasLost) {
 
 // A known issue, which journal/bug_replacement_service_is_found_late.md explains.
 TEST_F(OffersTest, ReplacementOfAStoppedOfficeIsReachedAlthoughItsRecordWasLost) {
-  StartMesh({4}, 0);
-  harness_->InjectFault(4, Fault::kCrash, 1min);
-  GetSimulator().RunFor(3s);
-  harness_->InjectFault(kSource, Fault::kCutInbound, 500ms);
-  SetOffer(5, true);
-  GetSimulator().RunFor(500ms);
-  const std::string error = RunLookup().error;
+  std::string error;
+  for (int seed = 1; seed <= 5; ++seed) {
+    StartMesh({4}, 0, seed);
+    harness_->InjectFault(4, Fault::kCrash, 1min);
+    GetSimulator().RunFor(3s);
+    harness_->InjectFault(kSource, Fault::kCutInbound, 500ms);
+    SetOffer(5, true);
+    GetSimulator().RunFor(500ms);
+    error += RunLookup().error;
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "unreachable");
 }
 

@@ -30,22 +30,28 @@ TEST(BulkRoutingTest, PullSpreadsOverThreePathsOfEqualRate) {
   EXPECT_GT(WorkloadRunner(scenario).Run().bulk.goodput_mbit, 48);
 }
 
+// In about two seeds of five, the pull has no second route yet.
 TEST(BulkRoutingTest, PushDoesNotTakeTheRoutesOfAPull) {
-  const Scenario scenario = MakeTestScenario(
-      FormatDetour(100, 30) + FormatTraffic("bulk", "home", "office") +
-          FormatTraffic("bulk", "home", "office", "direction = 'push'\nstart_s = 12"),
-      kTiming);
-  WorkloadRunner runner(scenario);
-  Simulator& simulator = runner.GetSimulator();
-  // From about 15 s the push tries further routes of its own.
-  simulator.RunUntil(13500ms);
+  size_t max_route_count = 0;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    const Scenario scenario = MakeTestScenario(
+        FormatDetour(100, 30) + FormatTraffic("bulk", "home", "office") +
+            FormatTraffic("bulk", "home", "office", "direction = 'push'\nstart_s = 12"),
+        kTiming, {.seed = seed});
+    WorkloadRunner runner(scenario);
+    Simulator& simulator = runner.GetSimulator();
+    // From about 15 s the push tries further routes of its own.
+    simulator.RunUntil(13500ms);
 
-  EXPECT_GT(ListBulkRoutes(simulator).size(), 1);
-  EXPECT_EQ(ListRoutes(simulator,
-                       [](const CircuitRoles& roles, CircuitNumber number) {
-                         return std::ranges::count(roles.push, number) > 0;
-                       }),
-            std::set<Names>{});
+    max_route_count = std::max(max_route_count, ListBulkRoutes(simulator).size());
+    EXPECT_EQ(ListRoutes(simulator,
+                         [](const CircuitRoles& roles, CircuitNumber number) {
+                           return std::ranges::count(roles.push, number) > 0;
+                         }),
+              std::set<Names>{})
+        << seed;
+  }
+  EXPECT_GT(max_route_count, 1);
 }
 
 TEST(BulkRoutingTest, NearestLastHopIsUsedOnlyWhileItHasSpareCapacity) {

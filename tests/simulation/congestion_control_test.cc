@@ -81,7 +81,11 @@ TEST(CongestionControlTest, LateHostDoesNotIdleALongFastLink) {
 }
 
 TEST(CongestionControlTest, HeadroomKeepsATokenBucketFull) {
-  EXPECT_LE(MeasureLatencyRatio("cases/token_bucket", 0.85), 1.1);
+  const std::vector<Metrics> runs = RunSeeds(
+      5, [](uint64_t seed) { return RunScenarioFile("cases/token_bucket", {.seed = seed}); });
+  std::ranges::for_each(runs, ExpectNoFailure);
+  EXPECT_LE(GetMedian(runs, &Metrics::p99_latency_ratio), 1.1);
+  EXPECT_GE(GetMedian(runs, [](const Metrics& run) { return run.bulk.goodput_ratio; }), 0.85);
 }
 
 TEST(CongestionControlTest, SharedPolicerIsNotEmptiedToTestItsRate) {
