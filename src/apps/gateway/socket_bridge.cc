@@ -261,6 +261,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       if (!http_exchange_->HasRequestBody()) {
         AvoidTimeWait(socket_.Get());
       }
+      input_ = DirectionState::kEnded;
       Close();
     } else if (input_ == DirectionState::kSourceReset) {
       GetStreams().CloseWithReset(stream_);
