@@ -26,13 +26,22 @@ single-threaded Python server for 8 s. The second sends 700 POSTs a second to No
 
 | Design | Uploads | Single-threaded median | Failed POSTs, `tcp_tw_reuse = 1` | With the kernel's default |
 |---|---|---|---|---|
-| 0.2.1: `Connection: close` | Truncated | 103 ms (3 runs) | 0 (3 runs) | 0 (2 runs) |
+| 0.2.1: `Connection: close` | Truncated | 103 ms (3 runs) | 0 (3 runs) | See below |
 | Omit it, and let the home close (an earlier attempt, undone) | Whole | 1,046 ms | | 19,708 of 36,995 |
 | The office closes | Whole | 103 ms (3 runs) | 0 (3 runs) | 20,200 |
-| It also reuses its ports (chosen) | Whole | 104 ms | | 0 |
+| It also reuses its ports (chosen) | Whole | 104 ms | | See below |
 
-Two more pairs of the last column ran while compilers overloaded the machine. 0.2.1 lost 979 and 1,496 POSTs in them, and the chosen
-design 908 and 315.
+With the kernel's default, 0.2.1 and the chosen design ran side by side seven times, on three cores of a busy machine. The cause of the
+failures was not recorded. They occurred only in runs whose p99 the load had at least tripled for both.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| 0.2.1: failed POSTs | 0 | 979 | 1,496 | 0 | 0 | 0 | 0 |
+| Chosen: failed POSTs | 0 | 908 | 315 | 13 | 0 | 0 | 0 |
+| 0.2.1: p99, ms | 404 | Infinite | Infinite | 600 | 122 | 117 | 452 |
+| Chosen: p99, ms | 254 | Infinite | 18,741 | 432 | 121 | 120 | 1,039 |
+
+The medians were 102-108 ms throughout.
 
 The end that closes first keeps its port in `TIME_WAIT`. The package sets `tcp_tw_reuse`, but a tarball or a container does not, and the
 third row would have been a regression there.
