@@ -252,7 +252,7 @@ def test_office_from_a_snapshot_of_the_ca_adopts_the_log_of_the_mesh(cluster, of
     paris.start()
     join(cluster, invite(paris, "--address", format_address(paris.address)), "second")
     office.start()
-    wait_until(lambda: all(b"contractor" in (node.state_directory / "revocations.state").read_bytes()
+    wait_until(lambda: all(b"contractor" in copy_disk(node)["revocations.state"]
                            and {"first", "second"} <= set(node.run("members").stdout.split())
                            for node in (office, paris)), "each office knows both histories")
 

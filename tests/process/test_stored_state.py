@@ -154,7 +154,7 @@ def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster, is_re
 def load_mesh_of_0_2_1(cluster):
     """Returns its three offices, whose files are not copies, and the tokens by their names."""
     directory = REPOSITORY / "tests/fixtures/membership-0.2.1"
-    offices = list(load_fixture(cluster, directory, ["london", "paris", "tokyo"], keeps_times=False))
+    offices = load_fixture(cluster, directory, ["london", "paris", "tokyo"], keeps_times=False)[:]
     for office in offices:
         office.config["seeds"] = [format_address(other.address) for other in offices]
         for name in ("revocations", "invitations"):

@@ -370,28 +370,31 @@ Result<IssuedOffice> IssueOfficeIdentity(const std::filesystem::path& ca_directo
                                          const std::filesystem::path& state_directory, WallTime now,
                                          RandomSource& random) {
   return CaEntry::Open(ca_directory, options.name).and_then([&](CaEntry entry) {
-    return LoadCaContents(ca_directory).and_then([&](CaContents contents) -> Result<IssuedOffice> {
-      if (const Result<> marked = MarkRevocationsOfEarlierRelease(ca_directory, contents);
-          !marked) {
-        return tl::unexpected(marked.error());
-      }
-      options.with_intermediate |= signs_if_first && !contents.HasValidOffice(now);
-      CaContents published{.certificates = contents.certificates};
-      std::vector<Revocation> offline_revocations;
-      for (const Revocation& revocation : contents.revocations) {
-        const bool is_offline = GetNodeId(revocation.name) != GetNodeId(options.name) &&
-                                IsExistingPath(GetOfflineMarkerPath(ca_directory, revocation.name));
-        (is_offline ? offline_revocations : published.revocations).push_back(revocation);
-      }
-      const bool is_first = !published.HasValidOffice(now);
-      const bool is_ca_copy = IsCaCopy(ca_directory);
-      return (is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {}))
-          .and_then([&] { return ReadEarlierRevocations(ca_directory, published.revocations); })
-          .and_then([&] { return IssueEntry(entry, options, state_directory, now, random); })
-          .map([&](const Identity& identity) {
-            return IssuedOffice{identity, is_first && !is_ca_copy, published, offline_revocations};
-          });
-    });
+    return LoadCaContents(ca_directory)
+        .and_then([&](const CaContents& contents) -> Result<IssuedOffice> {
+          if (const Result<> marked = MarkRevocationsOfEarlierRelease(ca_directory, contents);
+              !marked) {
+            return tl::unexpected(marked.error());
+          }
+          options.with_intermediate |= signs_if_first && !contents.HasValidOffice(now);
+          CaContents published{.certificates = contents.certificates};
+          std::vector<Revocation> offline_revocations;
+          for (const Revocation& revocation : contents.revocations) {
+            const bool is_offline =
+                GetNodeId(revocation.name) != GetNodeId(options.name) &&
+                IsExistingPath(GetOfflineMarkerPath(ca_directory, revocation.name));
+            (is_offline ? offline_revocations : published.revocations).push_back(revocation);
+          }
+          const bool is_first = !published.HasValidOffice(now);
+          const bool is_ca_copy = IsCaCopy(ca_directory);
+          return (is_ca_copy ? Result<>() : WriteTracedFile(GetOriginPath(ca_directory), {}))
+              .and_then([&] { return ReadEarlierRevocations(ca_directory, published.revocations); })
+              .and_then([&] { return IssueEntry(entry, options, state_directory, now, random); })
+              .map([&](const Identity& identity) {
+                return IssuedOffice{identity, is_first && !is_ca_copy, published,
+                                    offline_revocations};
+              });
+        });
   });
 }
 
