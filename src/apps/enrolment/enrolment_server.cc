@@ -30,6 +30,10 @@ void EnrolmentServer::CreateInvitation(InvitationTerms terms,
 }
 
 void EnrolmentServer::CancelInvitation(uint64_t id, MemberLog::Callback callback) {
+  if (const Result<> membership = directory_.CheckOwnMembership(); !membership) {
+    callback(membership);
+    return;
+  }
   // An office that has not caught up stores the cancellation too, for its repair.
   if (const std::optional<Invitation> invitation = log_.GetRegistry().FindInvitation(id)) {
     RecordCancellation(*invitation);

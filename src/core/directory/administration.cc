@@ -185,7 +185,9 @@ NameResponse Administration::Respond(const NameRequest& request) const {
   const MemberLog& log = directory_.GetLog();
   const RevocationSet& revocations = context_.members.GetRevocations();
   std::vector<Certificate> certificates = log.GetRegistry().ListCertificates(request.name);
-  NameResponse response{.has_intact_log = log.GetHead().index > 0 && !log.HasLostDisk(),
+  // A genesis with other founders lacks what those know.
+  const bool is_only_founder = log.GetState().founder_count == 1 && directory_.IsReady();
+  NameResponse response{.has_intact_log = !log.HasLostDisk() && (log.GetHead().index > 0 || is_only_founder),
                         .may_predate_log = std::ranges::any_of(
                             certificates, std::bind_front(&Administration::MayPredateLog, this))};
   if (const MemberRecordPtr record = context_.members.FindRecord(request.name)) {
