@@ -123,19 +123,19 @@ void EnrolmentServer::AdvanceJoin(const Join& join) {
     FinishJoin(join, tl::unexpected(claim.error()));
     return;
   }
-  log_.Submit(*claim, [this, join, certificate = claim->certificate](const Result<>& committed) {
-    if (committed) {
-      if (const std::optional<Revocation> takeover = signer_.SignTakeover(certificate)) {
-        std::ignore = directory_.AddRevocation(takeover->Encode());
-      }
-      FinishJoin(join, certificate);
-    } else if (committed.error().code == ErrorCode::kDenied && !join.is_log_current) {
-      // The holder that this office did not know may be revoked.
-      RepeatJoin(join);
-    } else {
-      FinishJoin(join, tl::unexpected(committed.error()));
-    }
-  });
+  log_.Submit(
+      *claim, [this, join, invitation = *invitation, now = *now](const Result<>& committed) {
+        if (committed) {
+          // This office may only now know that the token has a revoked user.
+          FinishJoin(join, signer_.SignEnrolment(join.request, invitation, now)
+                               .map([](const ClaimName& stored) { return stored.certificate; }));
+        } else if (committed.error().code == ErrorCode::kDenied && !join.is_log_current) {
+          // The holder that this office did not know may be revoked.
+          RepeatJoin(join);
+        } else {
+          FinishJoin(join, tl::unexpected(committed.error()));
+        }
+      });
 }
 
 void EnrolmentServer::RepeatJoin(Join join) {
@@ -144,6 +144,10 @@ void EnrolmentServer::RepeatJoin(Join join) {
 }
 
 void EnrolmentServer::FinishJoin(const Join& join, const Result<Certificate>& certificate) {
+  if (const std::optional<Revocation> takeover =
+          certificate ? signer_.SignTakeover(*certificate) : std::nullopt) {
+    std::ignore = directory_.AddRevocation(takeover->Encode());
+  }
   joining_keys_.erase(join.request.key);
   join.reply({join.request.key, certificate});
 }

@@ -189,6 +189,18 @@ TEST_F(EnrolmentTest, NameIsTakenUntilItIsRevoked) {
   EXPECT_TRUE(Join(Invite({.name = "joined"}), "joined", 2));
 }
 
+TEST_F(EnrolmentTest, RevocationOfATokensUserStopsAJoinInProgress) {
+  const Secret secret = Invite({.max_use_count = 2});
+  ASSERT_TRUE(Join(secret, "first"));
+  std::string refusal;
+  server->HandleRequest(SignJoin(secret, "second", 2), [&](const CertificateReply& reply) {
+    refusal = GetRefusal(reply.certificate);
+  });
+  Revoke("first");
+  AdvanceTime(1s);
+  EXPECT_THAT(refusal, HasSubstr("cancelled by the revocation"));
+}
+
 TEST_F(EnrolmentTest, NameCanBeRevokedAndEnrolledManyTimes) {
   for (uint8_t key_byte = 0; key_byte < 140; ++key_byte) {
     ASSERT_TRUE(Join(Invite({.name = "runner"}), "runner", key_byte)) << int{key_byte};

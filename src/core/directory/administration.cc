@@ -187,9 +187,10 @@ NameResponse Administration::Respond(const NameRequest& request) const {
   std::vector<Certificate> certificates = log.GetRegistry().ListCertificates(request.name);
   // A genesis with other founders lacks what those know.
   const bool is_only_founder = log.GetState().founder_count == 1 && directory_.IsReady();
-  NameResponse response{.has_intact_log = !log.HasLostDisk() && (log.GetHead().index > 0 || is_only_founder),
-                        .may_predate_log = std::ranges::any_of(
-                            certificates, std::bind_front(&Administration::MayPredateLog, this))};
+  NameResponse response{
+      .has_intact_log = !log.HasLostDisk() && (log.GetHead().index > 0 || is_only_founder),
+      .may_predate_log =
+          std::ranges::any_of(certificates, std::bind_front(&Administration::MayPredateLog, this))};
   if (const MemberRecordPtr record = context_.members.FindRecord(request.name)) {
     certificates.push_back(record->GetCertificate());
   }
