@@ -89,4 +89,6 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Fault testing of transfers and membership](command_fault_testing.md)
 - [The network model and the simulator](simulator.md)
 - [The WAN emulator](emulator.md)
+- [Dividing the emulator among threads](emulator_shards.md)
+- [Generating paths that degrade](degrading_paths.md)
 - [Architecture review](architecture_review.md)

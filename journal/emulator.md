@@ -20,6 +20,8 @@ Closing a TUN device waits for RCU grace periods. Closing 300 in turn took 19 s;
 
 ## Throughput
 
+The writer threads of this section have since been [replaced](emulator_shards.md).
+
 A write to a TUN device runs the receiver's network stack, and for a TCP acknowledgment the sender's
 too, so writes dominate.
 

@@ -53,7 +53,7 @@ def parse_arguments() -> argparse.Namespace:
         help="interval between the emulator's deliveries (default: 200, or "
              f"{DISTRIBUTED_TICK_US} on several machines)")
     add("--emulator-threads", type=int, metavar="COUNT",
-        help="threads that move packets (default: by the link rates, up to a third of the cores)")
+        help="threads that move packets (default: by the link rates, up to half of the cores)")
     add("--keep-awake", action="store_true",
         help="keep the emulator's cores from halting, which lowers its timing error in a VM")
     add("--json", type=Path, metavar="FILE", help="also write the full report there")

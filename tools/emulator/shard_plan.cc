@@ -15,11 +15,17 @@ namespace {
 // Delivering data wakes a program for most packets, so it costs twice as much as reading that data
 // and delivering its acknowledgments.
 constexpr double kReceiverWeight = 2;
-// In weighted rates. It keeps a thread about a third busy; see journal/emulator_shards.md.
-constexpr Bandwidth kShardRate = Bandwidth::FromMbps(450);
 
-// The daemons take about three times the emulator's CPU time for a packet.
-constexpr size_t kCoresPerShard = 3;
+// A thread per `rate`, in weighted rates, but no more than one per `core_count` cores.
+struct ThreadBudget {
+  Bandwidth rate;
+  size_t core_count = 0;
+};
+// The first keeps a thread a third busy, and leaves most cores to the daemons. The second only
+// keeps it from saturating. See journal/emulator_shards.md.
+constexpr std::array<ThreadBudget, 2> kThreadBudgets = {
+    {{.rate = Bandwidth::FromMbps(450), .core_count = 3},
+     {.rate = Bandwidth::FromMbps(1800), .core_count = 2}}};
 
 struct NodeGroup {
   Bandwidth rate;
@@ -100,8 +106,10 @@ ShardPlan PlanShards(const Scenario& scenario, const std::vector<bool>& is_local
     for (const NodeGroup& group : groups) {
       total += group.rate;
     }
-    shard_count =
-        std::min(static_cast<size_t>(std::ceil(total / kShardRate)), core_count / kCoresPerShard);
+    for (const ThreadBudget& budget : kThreadBudgets) {
+      const auto needed_count = static_cast<size_t>(std::ceil(total / budget.rate));
+      shard_count = std::max(shard_count, std::min(needed_count, core_count / budget.core_count));
+    }
   }
   ShardPlan plan{.shard_count = std::max<size_t>(1, std::min(shard_count, groups.size()))};
   plan.node_shards.resize(scenario.nodes.size());

@@ -16,7 +16,7 @@ struct ShardPlan {
 };
 
 // Balances the estimated traffic of the nodes for which `is_local` holds. A `shard_count` of 0
-// selects as many shards as that traffic needs, up to a third of `core_count`. The nodes of a site
+// selects as many shards as that traffic needs, up to half of `core_count`. The nodes of a site
 // that ever has a core bottleneck stay together, because one model must hold that queue.
 ShardPlan PlanShards(const Scenario& scenario, const std::vector<bool>& is_local,
                      size_t shard_count, size_t core_count);

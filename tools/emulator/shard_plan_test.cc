@@ -22,10 +22,11 @@ ShardPlan PlanAllNodes(const Scenario& scenario, size_t shard_count, size_t core
                     core_count);
 }
 
-TEST(ShardPlanTest, CountFollowsTheLocalTrafficUpToAThirdOfTheCores) {
+TEST(ShardPlanTest, CountFollowsTheLocalTrafficAndTheCores) {
   const Scenario scenario = MakeStudio();
   EXPECT_EQ(PlanAllNodes(scenario, 0, 64).shard_count, 11);
-  EXPECT_EQ(PlanAllNodes(scenario, 0, 9).shard_count, 3);
+  EXPECT_EQ(PlanAllNodes(scenario, 0, 12).shard_count, 4);
+  EXPECT_EQ(PlanAllNodes(scenario, 0, 4).shard_count, 2);
   EXPECT_EQ(PlanAllNodes(scenario, 0, 1).shard_count, 1);
 
   // Each home's 10 Mbit/s are sent and received.
