@@ -390,6 +390,23 @@ TEST(RestartedMajorityTest, EnrolsOnceForcedOrOnceTheThirdOfficeIsRevoked) {
   }
 }
 
+TEST(FailoverTest, SpareOfficesReplaceFailedVotersAndThenCommitNothing) {
+  EnrolmentMesh mesh(8);
+  const Secret secret = mesh.CreateToken(1);
+  const std::vector<Voter> voters = mesh.GetDirectory("office-0").GetLog().GetVoters();
+  const std::string& survivor = voters.back().name;
+  const MemberLog& log = mesh.GetDirectory(survivor).GetLog();
+  for (size_t index = 0; index < 3; ++index) {
+    mesh.simulator.Kill(GetIndex(mesh.simulator, voters[index].name));
+    mesh.simulator.RunFor(VoterSelector::kReplacementDelay + 1min);
+  }
+  const LogHead head = log.GetHead();
+  mesh.simulator.RunFor(5min);
+  EXPECT_EQ(log.GetHead(), head);
+  mesh.StartJoin(survivor, secret, "member");
+  EXPECT_THAT(mesh.TakeOutcomes(), ElementsAre("granted"));
+}
+
 TEST(FailoverTest, JoinSucceedsAtOnceAfterAnyOneOfThreeOfficesFails) {
   for (size_t failed = 0; failed < 3; ++failed) {
     EnrolmentMesh mesh;
