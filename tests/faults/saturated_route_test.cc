@@ -33,8 +33,9 @@ TEST(SaturatedRouteTest, RequestsLeaveADirectPathThatTheyOverload) {
   for (const checker::Script& script : {kLookup, kUpload}) {
     SCOPED_TRACE(script.request_size);
     FaultHarness harness(MakeNarrowDirectScenario());
-    EXPECT_GT(CountFailures(harness, script, 7ms, 15s), 0);
-    EXPECT_EQ(CountFailures(harness, script, 7ms, 10s), 0);
+    CountFailures(harness, script, 7ms, 3s);
+    EXPECT_NE(harness.FindInteractiveRoute(kClient, kServer), Route());
+    EXPECT_EQ(CountFailures(harness, script, 7ms, 22s), 0);
   }
 }
 

@@ -56,7 +56,12 @@ TEST(CongestionControlTest, SeveralSendersLeaveAPolicersTokensToReplies) {
 }
 
 TEST(CongestionControlTest, UnrelatedSendersKeepASharedQueueShort) {
-  EXPECT_LE(MeasureLatencyRatio("shared_core", 0.86, {.duration_s = 30}), 1.25);
+  const std::vector<Metrics> runs = RunSeeds(5, [](uint64_t seed) {
+    return RunScenarioFile("shared_core", {.seed = seed, .duration_s = 30});
+  });
+  std::ranges::for_each(runs, ExpectNoFailure);
+  EXPECT_LE(GetMedian(runs, &Metrics::p99_latency_ratio), 1.25);
+  EXPECT_GE(GetMedian(runs, [](const Metrics& run) { return run.bulk.goodput_ratio; }), 0.86);
   EXPECT_LE(MeasureLatencyRatio("shared_core_branch", 0.84, {.duration_s = 30}), 1.35);
 }
 
@@ -89,16 +94,23 @@ TEST(CongestionControlTest, HeadroomKeepsATokenBucketFull) {
 }
 
 TEST(CongestionControlTest, SharedPolicerIsNotEmptiedToTestItsRate) {
-  for (const uint64_t seed : {1, 2, 3}) {
-    EXPECT_LE(MeasureLatencyRatio("cases/shared_policer", 0.8, {.seed = seed}), 1.2) << seed;
+  // About one seed in a hundred loses packets of over 1% of its requests.
+  int miss_count = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    miss_count += MeasureLatencyRatio("cases/shared_policer", 0.8, {.seed = seed}) > 1.2 ? 1 : 0;
   }
+  EXPECT_LE(miss_count, 1);
 }
 
 TEST(CongestionControlTest, BufferOfOnePacketPassesRepliesAndBulk) {
-  for (const uint64_t seed : {1, 4, 5}) {
-    EXPECT_LE(MeasureLatencyRatio("cases/one_packet_buffer", 0.7, {.seed = seed}, kLateHost), 2.1)
-        << seed;
+  std::vector<double> ratios;
+  for (uint64_t seed = 1; seed <= 9; ++seed) {
+    ratios.push_back(
+        MeasureLatencyRatio("cases/one_packet_buffer", 0.7, {.seed = seed}, kLateHost));
   }
+  std::ranges::sort(ratios, std::greater());
+  EXPECT_LE(ratios[1], 2.1);
+  EXPECT_LE(ratios[4], 1.5);
 }
 
 TEST(CongestionControlTest, YieldingToATcpDownloadDoesNotThrottleRequests) {

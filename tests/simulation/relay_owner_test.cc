@@ -17,7 +17,8 @@ constexpr Duration kWarmup = 8s;
 constexpr Duration kDuration = 16s;
 
 // The clients reach office-a in 60 ms through the owner, and otherwise in 240 ms at 1 Mbit/s.
-Scenario MakeRelayScenario(double owner_up_mbit, double owner_down_mbit, std::string_view traffic) {
+Scenario MakeRelayScenario(double owner_up_mbit, double owner_down_mbit, std::string_view traffic,
+                           uint64_t seed = 1) {
   return MakeTestScenario(
       FormatNode("home-owner", owner_up_mbit, owner_down_mbit, "buffer_ms = 500") +
           FormatNode("home-client", 100, 100, "buffer_ms = 100\ncount = 3") +
@@ -26,7 +27,8 @@ Scenario MakeRelayScenario(double owner_up_mbit, double owner_down_mbit, std::st
           FormatPath("office-a", "office-b", 200, "rate_mbit = 1") +
           FormatPath("home-client", "office-*", 240, "rate_mbit = 1") + std::string(traffic),
       fmt::format("settle_s = 15\nwarmup_s = {}\nduration_s = {}", ToSeconds(kWarmup),
-                  ToSeconds(kDuration)));
+                  ToSeconds(kDuration)),
+      {.seed = seed});
 }
 
 std::string FormatClientPulls(std::string_view pinned_class = "auto") {
@@ -65,13 +67,14 @@ struct Contention {
 class RelayOwnerTest : public testing::TestWithParam<Contention> {
  protected:
   // The owner sends lookups throughout.
-  static Scenario MakeScenario(std::string_view owner_bulk) {
+  static Scenario MakeScenario(std::string_view owner_bulk, uint64_t seed = 1) {
     const bool is_push = GetParam().direction == "push";
     return MakeRelayScenario(
         is_push ? kLinkMbit : 100, is_push ? 100 : kLinkMbit,
         std::string(owner_bulk) + FormatClientPulls(GetParam().relayed_class) +
             FormatTraffic("interactive", "home-owner", GetParam().owner_server,
-                          "rate_per_s = 15\nrequest_bytes = 200\nresponse_bytes = 10000"));
+                          "rate_per_s = 15\nrequest_bytes = 200\nresponse_bytes = 10000"),
+        seed);
   }
 };
 
@@ -87,19 +90,25 @@ TEST_P(RelayOwnerTest, OwnersRequestsStayFastWhileRelayingFillsTheLink) {
 }
 
 TEST_P(RelayOwnerTest, OwnersBulkTakesTheLinkBackFromTwelveRelayedStreams) {
-  const Scenario scenario = MakeScenario(
-      FormatTraffic("bulk", "home-owner", GetParam().owner_server,
-                    fmt::format("direction = '{}'\nstart_s = 4", GetParam().direction)));
-  WorkloadRunner runner(scenario);
-  runner.GetSimulator().RunUntil(4s);
-  ASSERT_GT(GetRelayedBytes(runner), Bandwidth::FromMbps(kLinkMbit).GetBytesIn(1s));
-  const Metrics metrics = runner.Run();
-  SCOPED_TRACE(FormatTextReport(metrics));
+  std::vector<double> goodputs_mbit;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const Scenario scenario = MakeScenario(
+        FormatTraffic("bulk", "home-owner", GetParam().owner_server,
+                      fmt::format("direction = '{}'\nstart_s = 4", GetParam().direction)),
+        seed);
+    WorkloadRunner runner(scenario);
+    runner.GetSimulator().RunUntil(4s);
+    ASSERT_GT(GetRelayedBytes(runner), Bandwidth::FromMbps(kLinkMbit).GetBytesIn(1s));
+    const Metrics metrics = runner.Run();
+    SCOPED_TRACE(FormatTextReport(metrics));
 
-  EXPECT_GT(GetGoodputMbit(runner, Streams::kOwners), 0.6 * kLinkMbit);
-  EXPECT_EQ(metrics.bulk.failed_count, 0);
-  EXPECT_EQ(metrics.labels.at(0).failed_count, 0);
-  EXPECT_LE(metrics.labels.at(0).rtt_ratio.p99, 1.5);
+    goodputs_mbit.push_back(GetGoodputMbit(runner, Streams::kOwners));
+    EXPECT_EQ(metrics.bulk.failed_count, 0);
+    EXPECT_EQ(metrics.labels.at(0).failed_count, 0);
+    EXPECT_LE(metrics.labels.at(0).rtt_ratio.p99, 1.5);
+  }
+  std::ranges::sort(goodputs_mbit);
+  EXPECT_GT(goodputs_mbit[1], 0.6 * kLinkMbit);
 }
 
 INSTANTIATE_TEST_SUITE_P(

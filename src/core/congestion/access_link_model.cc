@@ -142,6 +142,18 @@ void AccessLinkModel::UpdateConfirmation(Instant now, const Window& window, bool
   }
 }
 
+bool AccessLinkModel::DiscardDrop(Instant now) {
+  if (GetCapacity().value_or(ramp_limit_) >= peak_rate_ * kDroppedCapacityRatio) {
+    return false;
+  }
+  controller_ = {};
+  controller_.Restart(now, Bandwidth::Unlimited());
+  shallow_capacity_.reset();
+  own_queue_time_ = kDistantPast;
+  ramp_limit_ = Bandwidth::Unlimited();
+  return true;
+}
+
 void AccessLinkModel::UpdateRampLimit(Instant now, Duration duration) {
   if (now - own_queue_time_ > kOwnQueueMemory) {
     ramp_limit_ = Bandwidth::Unlimited();

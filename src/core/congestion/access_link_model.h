@@ -30,6 +30,8 @@ class AccessLinkModel {
   // Behind a shallow buffer, probing would drop requests' packets. While `capacity` is set, it
   // replaces the controller's, and the limit stays below it.
   void SetShallowCapacity(std::optional<Bandwidth> capacity) { shallow_capacity_ = capacity; }
+  // Forgets a capacity that is far below the recent rates. Returns true if it was.
+  bool DiscardDrop(Instant now);
 
   std::optional<Bandwidth> GetCapacity() const;
   // The same while a queue, bulk or trains confirm it, and otherwise Bandwidth::Unlimited(). Only

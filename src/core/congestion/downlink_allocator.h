@@ -104,6 +104,13 @@ class DownlinkAllocator {
   // Returns none if there are more than `max_count`.
   std::vector<BulkUsage> ListBulkUsage(Instant now, size_t max_count) const;
 
+  // See AccessLinkModel.
+  void DiscardDrop(Instant now) {
+    if (estimator_.DiscardDrop(now)) {
+      shallow_estimator_ = {};
+    }
+  }
+
   const AccessLinkModel& GetEstimator() const { return estimator_; }
   // What one backlogged bulk stream may get. Zero until the capacity is known.
   Bandwidth GetFairRate() const { return fair_rate_; }

@@ -28,6 +28,8 @@ class UplinkShaper {
   void HandlePacketSent(Instant now, Priority priority, size_t size);
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
+  // See AccessLinkModel.
+  void DiscardDrop(Instant now) { estimator_.DiscardDrop(now); }
   const AccessLinkModel& GetEstimator() const { return estimator_; }
   Bandwidth GetSendRate(Instant now) const { return send_rate_.GetRate(now); }
   // The scheduler gave `byte_count` bytes per unit of weight to every backlogged bulk source.

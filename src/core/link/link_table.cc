@@ -611,6 +611,11 @@ void LinkTable::ReserveDownlink(const Neighbor& last_hop, double size, Duration 
   }
 }
 
+void LinkTable::HandlePathFault() {
+  context_.uplink.DiscardDrop(context_.runtime.GetNow());
+  context_.downlink.DiscardDrop(context_.runtime.GetNow());
+}
+
 AccessMetrics LinkTable::GetAccessMetrics() const {
   const Instant now = context_.runtime.GetNow();
   AccessMetrics metrics{.uplink_capacity = context_.uplink.GetEstimator().GetCapacity(),

@@ -61,6 +61,7 @@ class LinkTable final : public Neighbors {
   std::optional<LinkMetrics> GetLinkMetrics(NodeId peer) const override;
   std::vector<NodeId> ListNeighbors() const override;
   AccessMetrics GetAccessMetrics() const override;
+  void HandlePathFault() override;
   bool IsPeerLate(NodeId peer) const override;
   bool HasPeerAnnouncedOverload(NodeId peer) const override;
   bool IsPeerTimingOutAllRoutes(NodeId peer) const override;

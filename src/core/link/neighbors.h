@@ -121,6 +121,9 @@ class Neighbors {
   // Peers with a link that is up, in an unspecified order.
   virtual std::vector<NodeId> ListNeighbors() const = 0;
   virtual AccessMetrics GetAccessMetrics() const = 0;
+  // A path has had a delay that another path did not have. So a recent drop in the capacity of this
+  // node's access link was probably that path's, and the capacity is measured again.
+  virtual void HandlePathFault() = 0;
 
   // See PeerLoad.
   virtual bool IsPeerLate(NodeId peer) const = 0;

@@ -102,7 +102,8 @@ std::vector<RouteCandidate> BulkCandidates::FinishLoadQuery(const BulkDemand& de
   std::vector<Offer> offers = TakeOffers(demand);
   // A route with a penalty is the last resort.
   const auto has_penalty = [this](const Route& route) {
-    return ranker_.GetCostModel().GetPenalty(route) > Duration::zero();
+    return ranker_.GetCostModel().GetPenalty(ranker_.IsCollocated(route) ? Route() : route) >
+           Duration::zero();
   };
   const bool has_good_offer = std::ranges::any_of(offers, [&](const Offer& offer) {
     return !has_penalty(offer.candidate.route) && offer.spare_rate > demand.rate * kMinHomeOffer;

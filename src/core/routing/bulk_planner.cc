@@ -134,7 +134,7 @@ void BulkPlanner::HandleRouteFailures(const Route& interactive_route) {
     plateau_expiry_ = kDistantPast;
     if (has_new_penalty) {
       trial_.reset();
-      next_decision_time_ = context_.GetNow();
+      penalty_time_ = next_decision_time_ = context_.GetNow();
       plateau_lifetime_ = kMinPlateauLifetime;
     }
     route_failure_time_ = context_.GetNow();
@@ -143,7 +143,8 @@ void BulkPlanner::HandleRouteFailures(const Route& interactive_route) {
 
 void BulkPlanner::RemoveImpairedRoute() {
   for (const Route& route : routes_.ListUsed()) {
-    if (ranker_.HasNewPenalty(route)) {
+    if (ranker_.HasNewPenalty(route) ||
+        (circuits_.Find(route)->is_collocated && ranker_.HasNewPenalty({}))) {
       routes_.Remove(route);
       trial_.reset();
     }
@@ -336,7 +337,8 @@ void BulkPlanner::AdmitPendingRoutes() {
 // The limit falls with the rate, which must not displace a route that has only just been added.
 void BulkPlanner::AddRoute(const Route& route) {
   const bool is_replacement = !trial_ && !route.empty() && CountFreeSlots() == 0;
-  if (route != preferred_route_ && !trial_) {
+  // The rate from before a penalty says nothing about what the route gains.
+  if (route != preferred_route_ && !trial_ && context_.GetNow() > penalty_time_ + kBulkRateWindow) {
     trial_.emplace(BulkTrial::Kind::kAddition, routes_.ListUsed(), demand_.rate);
   }
   if (is_replacement) {

@@ -88,6 +88,7 @@ class BulkPlanner final : public BulkPolicy {
   Bandwidth decision_rate_;
   Instant decision_time_ = kDistantPast;
 
+  Instant penalty_time_ = kDistantPast;
   Instant route_failure_time_ = kDistantPast;
   Instant load_query_time_ = kDistantPast;
   Instant next_decision_time_ = kDistantPast;

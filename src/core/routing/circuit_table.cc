@@ -30,9 +30,8 @@ constexpr int kHeavyLossFactor = 2;
 constexpr int kOwnExcessFactor = 3;
 // An access link's overload, and a policer's losses, end within this time.
 constexpr Duration kSettlingTime = 2s;
-// Long enough to change the route and find the same hidden delay on the new one.
-constexpr Duration kCommonDelayInterval = 6s;
-constexpr Duration kCommonDelayMemory = 20s;
+// Long enough to change the route and find the same loss on the new one.
+constexpr Duration kCommonLossTime = 6s;
 // A session's requests may overload an access link from this part of its capacity on.
 constexpr double kMinOverloadShare = 0.4;
 
@@ -72,6 +71,11 @@ bool TrackedCircuit::HasOwnExcess(const TrackedCircuit& other) const {
   return excess_delay > kOwnExcessFactor * other_excess;
 }
 
+bool TrackedCircuit::IsDelayedByLoss() const {
+  return GetRecentLoss() > kNormalLoss && hidden_delay > GetRttExcess() &&
+         hidden_delay <= kHeavyLossFactor * base_rtt;
+}
+
 bool TrackedCircuit::HasFailed(Instant now) const {
   return state == CircuitState::kFailing || state == CircuitState::kRefused ||
          (!IsWorking() && now >= creation_time + kConnectTimeout + 2 * expected_rtt);
@@ -106,14 +110,12 @@ void CircuitTable::Refresh() {
       context_.hops.ResetFailureBackoff(context_.GetNow());
     }
   }
-  // The capacities are read last, because refreshing their cached value visits every link.
-  if (is_endpoint_overloaded_ || (std::ranges::any_of(circuits_,
-                                                      [this](const TrackedCircuit& circuit) {
-                                                        return ComputeHiddenDelay(circuit) >
-                                                               Duration::zero();
-                                                      }) &&
-                                  !HasRoomForCopies())) {
-    access_overload_time_ = context_.GetNow();
+  if (IsActive() && context_.GetNow() > capacity_time_ + kSettlingTime) {
+    SampleAccessCapacities();
+  }
+  // The losses and the backlog of an outage say nothing about a route either.
+  if (is_endpoint_overloaded_ || !HasRoomForCopies() || was_stalled || !is_established_) {
+    endpoint_fault_time_ = context_.GetNow();
   }
   for (TrackedCircuit& circuit : circuits_) {
     UpdateCost(circuit);
@@ -168,6 +170,9 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   static_cast<CircuitMetrics&>(circuit) = metrics;
   circuit.inbound_loss.Update(now, circuit.inbound_packets);
   circuit.outbound_loss.Update(now, circuit.outbound_packets);
+  if (circuit.GetRecentLoss() > kNormalLoss && now < common_loss_time_ + kCommonLossTime) {
+    common_loss_time_ = now;
+  }
   circuit.heavy_loss_start_time = circuit.IsWorking() && circuit.GetRecentLoss() > kHeavyLoss
                                       ? std::min(circuit.heavy_loss_start_time, now)
                                       : kDistantFuture;
@@ -176,12 +181,13 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
 void CircuitTable::UpdateCost(TrackedCircuit& circuit) {
   const Instant now = context_.GetNow();
   const RouteCostModel& costs = ranker_.GetCostModel();
-  circuit.cost = ranker_.ComputeCost(circuit.route, circuit.base_rtt, ComputeRouteLoss(circuit));
+  circuit.is_collocated = circuit.has_home_relay && ranker_.IsCollocated(circuit.route);
+  circuit.cost = ranker_.ComputeCost(circuit.route, circuit.base_rtt, ComputeRouteLoss(circuit)) +
+                 ranker_.GetSharedCost(circuit.is_collocated);
   circuit.penalty = costs.GetPenalty(circuit.route);
   circuit.unloaded_rtt = costs.GetUnloadedRtt(circuit.route, circuit.base_rtt);
-  const bool is_common =
-      now < std::max(access_overload_time_ + kSettlingTime, common_delay_expiry_);
-  circuit.hidden_delay = is_common ? Duration() : ComputeHiddenDelay(circuit);
+  circuit.hidden_delay =
+      now < endpoint_fault_time_ + kSettlingTime ? Duration() : ComputeHiddenDelay(circuit);
   circuit.excess_delay = circuit.GetRttExcess() + circuit.hidden_delay;
   const std::optional<LinkMetrics> link =
       context_.control.FindLink(ranker_.ListHops(circuit.route).front().to);
@@ -198,30 +204,35 @@ Duration CircuitTable::ComputeHiddenDelay(const TrackedCircuit& circuit) const {
     }
   }
   const double loss_level = (circuit.GetRecentLoss() - kNormalLoss) / (kHeavyLoss - kNormalLoss);
-  delay += Scale(kHeavyLossFactor * circuit.base_rtt, std::clamp(loss_level, 0.0, 1.0));
+  if (context_.GetNow() > common_loss_time_ + kCommonLossTime) {
+    delay += Scale(kHeavyLossFactor * circuit.base_rtt, std::clamp(loss_level, 0.0, 1.0));
+  }
   const bool is_limited = route_limits_.is_inbound_limited || route_limits_.is_outbound_limited;
   return is_limited && circuit.number == roles_.interactive ? std::max(delay, kRefusalDelay)
                                                             : delay;
 }
 
-Bandwidth CircuitTable::GetAccessCapacity(BulkDirection direction) const {
-  const bool is_pull = direction == BulkDirection::kPull;
-  const NodeLoad& load = context_.links.GetOwnLoad();
+// An endpoint whose paths all narrow at once takes that for its own capacity, so the peak counts.
+void CircuitTable::SampleAccessCapacities() {
+  const Instant now = context_.GetNow();
+  const NodeLoad& own = context_.links.GetOwnLoad();
   const LinkMap::Report* report = context_.links.FindReport(session_.GetPeer());
-  const NodeLoad peer_load = report != nullptr ? report->load : NodeLoad();
-  Bandwidth capacity = Bandwidth::Unlimited();
-  for (const AccessLoad& link :
-       {is_pull ? load.downlink : load.uplink, is_pull ? peer_load.uplink : peer_load.downlink}) {
-    capacity = link.capacity > Bandwidth() ? std::min(capacity, link.capacity) : capacity;
-  }
-  return capacity;
+  const NodeLoad peer = report != nullptr ? report->load : NodeLoad();
+  const auto get_lower = [](const AccessLoad& local, const AccessLoad& remote) {
+    return remote.capacity > Bandwidth() ? std::min(local.capacity, remote.capacity)
+                                         : local.capacity;
+  };
+  receive_capacity_.Raise(now, get_lower(own.downlink, peer.uplink));
+  send_capacity_.Raise(now, get_lower(own.uplink, peer.downlink));
+  capacity_time_ = now;
 }
 
 bool CircuitTable::HasRoomForCopies() const {
-  return std::ranges::all_of(kBulkDirections, [this](BulkDirection direction) {
-    const RateMeter& meter = direction == BulkDirection::kPull ? receive_rate_ : send_rate_;
-    return meter.GetRate(context_.GetNow()) / kMinOverloadShare < GetAccessCapacity(direction);
-  });
+  const auto has_room = [now = context_.GetNow()](const RateMeter& meter, const PeakRate& peak) {
+    const Bandwidth capacity = peak.GetRate(now);
+    return capacity == Bandwidth() || meter.GetRate(now) < capacity * kMinOverloadShare;
+  };
+  return has_room(receive_rate_, receive_capacity_) && has_room(send_rate_, send_capacity_);
 }
 
 bool CircuitTable::IsEndpointOverloaded() const {
@@ -235,7 +246,7 @@ bool CircuitTable::IsActive() const {
 
 // Other sessions use the first hop too, so it is blamed only for a queue that its link measures.
 Hop CircuitTable::FindSlowestHop(const TrackedCircuit& circuit) const {
-  const RouteHops hops = ranker_.GetCostModel().ListPenaltyHops(circuit.route);
+  const RouteHops hops = ranker_.ListHops(circuit.route);
   const std::optional<LinkMetrics> link = context_.control.FindLink(hops.front().to);
   const bool has_queue =
       link && circuit.excess_delay > Duration::zero() &&
@@ -249,15 +260,20 @@ Hop CircuitTable::FindFailedHop(const Route& route) const {
   return hops[route.empty() || !link || link->is_peer_silent ? 0 : 1];
 }
 
-// Probes cannot tell whether a hidden delay is an endpoint's. It is, if the next route has it too.
+// Probes cannot tell whether loss is on an endpoint's access link. It is, if the next route has it
+// too, unless that shares the path, as do a collocated relay and one in the same city as the last.
 void CircuitTable::ChargePenalty(const Route& route, Duration delay) {
   const Instant now = context_.GetNow();
   const TrackedCircuit& circuit = *Find(route);
-  if (circuit.hidden_delay > circuit.GetRttExcess() && circuit.number == roles_.interactive &&
-      now < std::exchange(hidden_penalty_time_, now) + kCommonDelayInterval) {
-    common_delay_expiry_ = now + kCommonDelayMemory;
+  const bool is_lossy = circuit.IsDelayedByLoss() && circuit.number == roles_.interactive;
+  if (is_lossy && now < last_lossy_.time + kCommonLossTime && !circuit.is_collocated &&
+      std::chrono::abs(circuit.base_rtt - last_lossy_.rtt) > kMaxCollocatedRtt / 2) {
+    common_loss_time_ = now;
+    ClearPenalty(last_lossy_.route);
   } else {
+    last_lossy_ = is_lossy ? LossyRoute{route, circuit.base_rtt, now} : last_lossy_;
     context_.hops.ChargePenalty(now, FindSlowestHop(circuit), delay);
+    context_.control.neighbors.HandlePathFault();
     ranker_.HandleFault();
   }
   for (TrackedCircuit& other : circuits_) {
@@ -266,7 +282,7 @@ void CircuitTable::ChargePenalty(const Route& route, Duration delay) {
 }
 
 void CircuitTable::ClearPenalty(const Route& route) {
-  for (const Hop& hop : ranker_.GetCostModel().ListPenaltyHops(route)) {
+  for (const Hop& hop : ranker_.ListHops(route)) {
     context_.hops.ClearPenalty(hop);
   }
   for (TrackedCircuit& circuit : circuits_) {
@@ -275,7 +291,7 @@ void CircuitTable::ClearPenalty(const Route& route) {
 }
 
 void CircuitTable::RecordFailedTest(const TrackedCircuit& circuit) {
-  const RouteHops hops = ranker_.GetCostModel().ListPenaltyHops(circuit.route);
+  const RouteHops hops = ranker_.ListHops(circuit.route);
   const Hop penalized = std::ranges::max(
       hops, {}, [this](const Hop& hop) { return context_.hops.GetState(hop).penalty; });
   context_.hops.RecordFault(
@@ -290,7 +306,7 @@ void CircuitTable::RecordOutage(const TrackedCircuit& circuit, bool is_recent_ro
                            context_.hops.GetState(hop).fault_time != kDistantPast &&
                            context_.hops.GetState(hop).fault != HopFault::kFailure;
   if (circuit.base_rtt > Duration::zero()) {
-    ranker_.RecordMeasurement(circuit.route, circuit.base_rtt, circuit.cost);
+    ranker_.RecordMeasurement(circuit.route, circuit.base_rtt, ComputeRouteLoss(circuit));
   }
   if (is_flapping) {
     context_.hops.ChargePenalty(now, hop, circuit.base_rtt);
@@ -364,7 +380,6 @@ const TrackedCircuit* CircuitTable::OpenWithoutBudget(const RouteCandidate& cand
   circuit.number = *number;
   circuit.route = candidate.route;
   circuit.has_home_relay = candidate.has_home_relay;
-  circuit.is_collocated = candidate.is_collocated;
   circuit.creation_time = circuit.state_time = context_.GetNow();
   circuit.expected_rtt = candidate.is_estimated ? candidate.rtt : Duration::zero();
   return &circuit;
@@ -383,7 +398,7 @@ void CircuitTable::RemoveIf(const std::function<bool(const TrackedCircuit&)>& pr
       continue;
     }
     if (circuit.IsWorking()) {
-      ranker_.RecordMeasurement(circuit.route, circuit.base_rtt, circuit.cost);
+      ranker_.RecordMeasurement(circuit.route, circuit.base_rtt, ComputeRouteLoss(circuit));
     } else if (!circuit.IsPending(context_.GetNow()) && !IsRecoveringFromOutage(circuit)) {
       context_.hops.RecordFault(context_.GetNow(), FindFailedHop(circuit.route),
                                 HopFault::kFailure);

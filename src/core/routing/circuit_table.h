@@ -66,6 +66,9 @@ struct TrackedCircuit : CircuitMetrics {
   Duration GetRttExcess() const { return std::max(latest_rtt - unloaded_rtt, Duration()); }
   // The time of a request that is sent now.
   Duration GetLatestCost() const { return cost + std::max(excess_delay - penalty, Duration()); }
+  // True if loss causes most of `excess_delay`.
+  bool IsDelayedByLoss() const;
+  int64_t GetLostCount() const { return inbound_packets.lost_count + outbound_packets.lost_count; }
   // True if most of `excess_delay` is not on an access link that `other` crosses too.
   bool HasOwnExcess(const TrackedCircuit& other) const;
   // True if this circuit lacks the excess delay of `other`, and is faster for that.
@@ -142,12 +145,17 @@ class CircuitTable {
   void RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate);
 
  private:
+  struct LossyRoute {
+    Route route;
+    Duration rtt{};
+    Instant time = kDistantPast;
+  };
+
   void Update(TrackedCircuit& circuit, const CircuitMetrics& metrics, Duration elapsed);
   void UpdateCost(TrackedCircuit& circuit);
   Duration ComputeHiddenDelay(const TrackedCircuit& circuit) const;
   Hop FindFailedHop(const Route& route) const;
-  // The lowest known capacity of the two access links that carry data in `direction`.
-  Bandwidth GetAccessCapacity(BulkDirection direction) const;
+  void SampleAccessCapacities();
   bool IsRecoveringFromOutage(const TrackedCircuit& circuit) const;
 
   const RoutingContext& context_;
@@ -160,15 +168,20 @@ class CircuitTable {
   // Of interactive packets.
   RateMeter send_rate_{1s};
   RateMeter receive_rate_{1s};
+  // The lower of the two access links that they cross.
+  PeakRate send_capacity_;
+  PeakRate receive_capacity_;
+  Instant capacity_time_ = kDistantPast;
   // As of the last Refresh().
   bool is_endpoint_overloaded_ = false;
   RouteLimits route_limits_;
   CircuitRoles roles_;
-  // When the session's requests last filled an access link.
-  Instant access_overload_time_ = kDistantPast;
-  // When a hidden delay last caused a penalty, and until when such delays are the endpoints'.
-  Instant hidden_penalty_time_ = kDistantPast;
-  Instant common_delay_expiry_ = kDistantPast;
+  // When an endpoint was last overloaded or down, which explains any hidden delay.
+  Instant endpoint_fault_time_ = kDistantPast;
+  // The last interactive route whose loss caused a penalty.
+  LossyRoute last_lossy_;
+  // When loss was last seen that the next route had too.
+  Instant common_loss_time_ = kDistantPast;
   bool is_established_ = false;
   size_t opened_count_ = 0;
   size_t stream_count_ = 0;

@@ -11,7 +11,7 @@ constexpr Duration kMaxRoundTime = 3s;
 // One late answer may be a stalled host's.
 constexpr int kMinWinCount = 2;
 // A change of route is expected to cost its detour and the margin for about this long.
-constexpr Duration kDetourHorizon = 3s;
+constexpr Duration kDetourHorizon = 2s;
 constexpr Duration kDetourMargin = 10ms;
 
 }  // namespace
@@ -72,11 +72,16 @@ void DegradationDetector::FinishRound(const TrackedCircuit& current, const Track
     comparison.win_count = 0;
     comparison.saving = 0;
     comparison.winner.reset();
-    OpenAlternatives(current);
+    OpenAlternatives(current, current);
     StartRound(current);
     return;
   }
   comparison.winner = winner->route;
+  // Without new losses, the loss rate may be what remains of an outage.
+  if (current.IsDelayedByLoss() && current.GetLostCount() <= comparison.lost_count) {
+    StartRound(current);
+    return;
+  }
   comparison.saving += ToSeconds(current.GetLatestCost() - winner->GetLatestCost()) *
                        ToSeconds(context_.GetNow() - comparison.round_time);
   const Duration detour = std::max(winner->GetLatestCost() - current.cost, Duration());
@@ -85,6 +90,7 @@ void DegradationDetector::FinishRound(const TrackedCircuit& current, const Track
     circuits_.ChargePenalty(current.route, current.excess_delay);
     comparison_.reset();
   } else {
+    OpenAlternatives(current, *winner);
     StartRound(current);
   }
 }
@@ -92,32 +98,34 @@ void DegradationDetector::FinishRound(const TrackedCircuit& current, const Track
 void DegradationDetector::StartRound(const TrackedCircuit& current) {
   const Instant now = context_.GetNow();
   comparison_->round_time = now;
+  comparison_->lost_count = current.GetLostCount();
   comparison_->round_end_time =
       now + current.base_rtt + (current.GetRttExcess() / 2) +
       std::clamp((now - comparison_->start_time) / 3, kMinRoundTime, kMaxRoundTime);
   for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
-    if (circuit.IsWorking()) {
+    if (circuit.IsWorking() && circuits_.GetCircuits().size() > 1) {
       circuits_.Probe(circuit);
     }
   }
 }
 
 // Estimates from before the change may be as wrong as the route's, so each candidate is tried once.
-void DegradationDetector::OpenAlternatives(const TrackedCircuit& current) {
+void DegradationDetector::OpenAlternatives(const TrackedCircuit& current,
+                                           const TrackedCircuit& best) {
   const Hop blamed_hop = circuits_.FindSlowestHop(current);
   size_t count = 0;
-  ranker_.ExpectChanges();
+  ranker_.HandleDegradation(current.route);
   for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
     if (count < kMaxTrialCount && candidate.is_estimated && !candidate.is_suspect &&
-        candidate.cost < Scale(current.GetLatestCost(), 1 - kLargeGain) &&
+        candidate.cost < Scale(best.GetLatestCost(), 1 - kLargeGain) &&
         circuits_.Find(candidate.route) == nullptr &&
         !Contains(comparison_->tried_routes, candidate.route) &&
-        !Contains(ranker_.GetCostModel().ListPenaltyHops(candidate.route), blamed_hop) &&
+        !Contains(ranker_.ListHops(candidate.route), blamed_hop) &&
         !ShareRelay(candidate.route, current.route) &&
         !circuits_.SharesFailedRelay(candidate.route) &&
         circuits_.Open(candidate, /*promises_large_gain=*/true) != nullptr) {
       comparison_->tried_routes.push_back(candidate.route);
-      ++count;
+      count += candidate.is_collocated ? 0 : 1;
     }
   }
 }

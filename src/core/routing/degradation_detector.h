@@ -29,9 +29,10 @@ class DegradationDetector {
   struct Comparison {
     Route route;
     Instant start_time;
-    // The current round.
+    // The current round, and the circuit's losses at its start.
     Instant round_time = kDistantPast;
     Instant round_end_time = kDistantPast;
+    int64_t lost_count = 0;
     // The consecutive rounds that another circuit has won, the last such circuit's route, and the
     // sum of their gains times their durations, in s².
     int win_count = 0;
@@ -46,7 +47,8 @@ class DegradationDetector {
   const TrackedCircuit* FindWinner(const TrackedCircuit& current) const;
   void FinishRound(const TrackedCircuit& current, const TrackedCircuit* winner);
   void StartRound(const TrackedCircuit& current);
-  void OpenAlternatives(const TrackedCircuit& current);
+  // Tries the candidates that promise to be much faster than `best`.
+  void OpenAlternatives(const TrackedCircuit& current, const TrackedCircuit& best);
 
   const RoutingContext& context_;
   CircuitTable& circuits_;

@@ -52,7 +52,7 @@ void HopTable::RecordFault(Instant now, const Hop& hop, HopFault fault) {
   HopState& state = states_[hop];
   state.first_fault_time =
       now > state.retry_time + kMaxBackoff ? now : std::min(state.first_fault_time, now);
-  const Duration backoff = std::clamp((now - state.first_fault_time) / 2, kMinBackoff, kMaxBackoff);
+  const Duration backoff = std::clamp((now - state.first_fault_time) / 3, kMinBackoff, kMaxBackoff);
   state.fault = fault;
   state.fault_time = now;
   state.retry_time =

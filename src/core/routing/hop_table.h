@@ -63,7 +63,7 @@ class HopTable {
   // Returns the default state for a hop without a recent fault.
   const HopState& GetState(const Hop& hop) const;
 
-  // Starts a backoff, whose mean is half the time since the first fault, within bounds.
+  // Starts a backoff, whose mean is a third of the time since the first fault, within bounds.
   void RecordFault(Instant now, const Hop& hop, HopFault fault);
   // Records HopFault::kDelay, and raises the penalty to `delay`.
   void ChargePenalty(Instant now, const Hop& hop, Duration delay);

@@ -199,24 +199,44 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
     }
     return;
   }
-  // Only the failed route itself must prove stable before it replaces a far worse fallback.
-  const bool replaces_fallback =
-      best->route != displaced_route_ && best->cost < Scale(current.cost, 1 - kLargeGain);
-  const bool is_forced = current.penalty > best->penalty;
-  const bool is_immediate = is_forced || (displaced_route_ ? replaces_fallback : IsConverging());
-  if (is_immediate || (state_ == State::kSwitching && now >= switch_time_)) {
-    if (!is_forced) {
-      hold_down_end_ = now + context_.control.DrawInterval(kMeanHoldDown);
-    }
-    SetRoute(best->route);
-    if (!route_.empty()) {
-      context_.neighbor_selector.AddUsefulRelay(route_.front());
-    }
+  // Only the failed route itself must prove stable before it replaces a far worse one. An older
+  // probe may have missed a queue on an access link.
+  const bool is_large_gain = best->route != displaced_route_ &&
+                             best->cost < Scale(current.cost, 1 - kLargeGain) &&
+                             (displaced_route_ || HasFreshProbe(*best));
+  if (is_large_gain || current.penalty > best->penalty || (!displaced_route_ && IsConverging()) ||
+      (state_ == State::kSwitching && now >= switch_time_)) {
+    SwitchRoute(current, *best);
   } else if (state_ != State::kSwitching) {
     SetState(State::kSwitching);
     switch_time_ = now + context_.control.DrawInterval(
                              best->route == displaced_route_ ? kSwitchDelay / 2 : kSwitchDelay);
   }
+}
+
+void InteractivePlanner::SwitchRoute(const TrackedCircuit& current, const TrackedCircuit& next) {
+  const Instant now = context_.GetNow();
+  // The cost of a narrow path can rise before the DegradationDetector has finished.
+  if (current.penalty <= next.penalty && current.excess_delay > current.unloaded_rtt &&
+      HasFreshProbe(next)) {
+    circuits_.ChargePenalty(route_, current.excess_delay);
+  }
+  if (current.penalty > next.penalty) {
+    // The first route that was better need not be the best.
+    convergence_end_ = std::max(convergence_end_, now + kRemeasurementTime);
+  } else {
+    hold_down_end_ = now + context_.control.DrawInterval(kMeanHoldDown);
+  }
+  SetRoute(next.route);
+  if (!route_.empty()) {
+    context_.neighbor_selector.AddUsefulRelay(route_.front());
+  }
+}
+
+bool InteractivePlanner::HasFreshProbe(const TrackedCircuit& circuit) const {
+  return circuit.excess_delay == Duration::zero() &&
+         circuit.unanswered_since > context_.GetNow() - circuit.base_rtt &&
+         circuit.last_probe_reply_time + kFailoverDelay > context_.GetNow();
 }
 
 void InteractivePlanner::SetRoute(const Route& route) {

@@ -61,6 +61,10 @@ class InteractivePlanner {
   }
   void ReplaceBrokenRoute(const TrackedCircuit& current);
   void AdoptBetterRoute(const TrackedCircuit& current);
+  // True if a probe has just shown that `circuit` has no excess delay.
+  bool HasFreshProbe(const TrackedCircuit& circuit) const;
+  // Leaves `current`, which works.
+  void SwitchRoute(const TrackedCircuit& current, const TrackedCircuit& next);
   void SetRoute(const Route& route);
   void CheckDirectPath();
   void OpenTrials(const TrackedCircuit& current);

@@ -33,16 +33,11 @@ constexpr double kMaxHomeLoad = 0.4;
 constexpr double kMaxUtilization = 0.95;
 // Spans several requests at the lowest rate that can overload a home.
 constexpr Duration kLoadAveragingTime = 3s;
-// A return to an overloaded home costs seconds of slow requests, so it must be rare.
-constexpr Duration kPeakRateMemory = 2min;
 
 }  // namespace
 
 RouteCostModel::RouteCostModel(const RoutingContext& context, NodeId peer)
-    : context_(context),
-      peer_(peer),
-      interactive_rate_(kLoadAveragingTime),
-      peak_time_(context.GetNow()) {}
+    : context_(context), peer_(peer), interactive_rate_(kLoadAveragingTime) {}
 
 // A young circuit's minimum includes any queue. The link has known the direct path for longer.
 Duration RouteCostModel::GetUnloadedRtt(const Route& route, Duration rtt) const {
@@ -75,24 +70,10 @@ Duration RouteCostModel::ComputeImpairmentCost(const Route& route) const {
 
 Duration RouteCostModel::GetPenalty(const Route& route) const {
   Duration penalty{};
-  for (const Hop& hop : ListPenaltyHops(route)) {
+  for (const Hop& hop : ListHops(context_.control.self, route, peer_)) {
     penalty = std::max(penalty, context_.hops.GetState(hop).GetPenalty(context_.GetNow()));
   }
   return penalty;
-}
-
-RouteHops RouteCostModel::ListPenaltyHops(const Route& route) const {
-  RouteHops hops = ListHops(context_.control.self, route, peer_);
-  for (size_t index = 0; index < route.size() && IsCollocated(route[index]); ++index) {
-    hops[index + 1].from = context_.control.self;
-  }
-  return hops;
-}
-
-bool RouteCostModel::IsCollocated(NodeId relay) const {
-  const LinkMap::Measurement* measurement = context_.links.FindMeasurement(relay);
-  return measurement != nullptr && !measurement->link.is_office &&
-         measurement->link.rtt < kMaxCollocatedRtt;
 }
 
 // Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue. A home that
@@ -105,15 +86,20 @@ Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
           std::min(narrowest, context_.links.FindCapacity(relay).value_or(kAssumedOfficeCapacity));
     }
   }
-  const double utilization = GetPeakInteractiveRate() / (narrowest * kMaxHomeLoad);
+  const double utilization =
+      peak_interactive_rate_.GetRate(context_.GetNow()) / (narrowest * kMaxHomeLoad);
   const double idle_fraction = 1 - std::min(utilization, kMaxUtilization);
   return Scale(narrowest.GetTransferTime(kTypicalMessageSize), 1 / (idle_fraction * idle_fraction));
 }
 
+// A collocated relay reaches the next node over the same path as this node does.
 NodeId RouteCostModel::FindFirstRemoteNode(const Route& route) const {
-  const auto relay =
-      std::ranges::find_if_not(route, [this](NodeId node) { return IsCollocated(node); });
-  return relay == route.end() ? peer_ : *relay;
+  const auto remote = std::ranges::find_if(route, [this](NodeId relay) {
+    const LinkMap::Measurement* measurement = context_.links.FindMeasurement(relay);
+    return measurement == nullptr || measurement->link.is_office ||
+           measurement->link.rtt >= kMaxCollocatedRtt;
+  });
+  return remote == route.end() ? peer_ : *remote;
 }
 
 // Only a rate well below that of both access links is the path's own. The cost rises to a whole
@@ -129,25 +115,19 @@ Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
   const Bandwidth access_rate = std::min(context_.links.GetOwnLoad().downlink.capacity,
                                          report != nullptr ? report->load.uplink.capacity : rate);
   const Bandwidth threshold = std::clamp(access_rate / 2, kMinAccessRate, kMaxNarrowRate);
+  const auto get_weight = [rate](Bandwidth limit) {
+    return std::clamp(2 * (1 - (rate / limit)), 0.0, 1.0);
+  };
+  // A faster link's queue may be that of an access link whose rate has just dropped.
   const Duration queue_delay = std::max(link.inbound_queue_delay - kNormalQueueDelay, Duration());
-  return Scale(rate.GetTransferTime(kTypicalMessageSize) + (kQueueWeight * queue_delay),
-               std::clamp(2 * (1 - (rate / threshold)), 0.0, 1.0));
-}
-
-Bandwidth RouteCostModel::GetPeakInteractiveRate() const {
-  return peak_rate_ * ComputeDecayFactor(context_.GetNow() - peak_time_, kPeakRateMemory);
+  return Scale(rate.GetTransferTime(kTypicalMessageSize), get_weight(threshold)) +
+         Scale(kQueueWeight * queue_delay, get_weight(kMinAccessRate));
 }
 
 bool RouteCostModel::RecordInteractiveBytes(uint64_t byte_count) {
   const Instant now = context_.GetNow();
   interactive_rate_.Add(now, static_cast<double>(byte_count));
-  const Bandwidth rate = interactive_rate_.GetRate(now);
-  if (rate <= GetPeakInteractiveRate()) {
-    return false;
-  }
-  peak_rate_ = rate;
-  peak_time_ = now;
-  return true;
+  return peak_interactive_rate_.Raise(now, interactive_rate_.GetRate(now));
 }
 
 }  // namespace vantage

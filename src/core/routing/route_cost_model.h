@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/rate_meter.h"
+#include "routing/peak_rate.h"
 #include "routing/routing_context.h"
 #include "wire/route.h"
 
@@ -33,9 +34,6 @@ class RouteCostModel {
   NodeId FindFirstRemoteNode(const Route& route) const;
   // The highest penalty of a hop.
   Duration GetPenalty(const Route& route) const;
-  // The hops that hold the route's penalties. A collocated relay reaches the next node over the
-  // same path as this node does, so both have one Hop.
-  RouteHops ListPenaltyHops(const Route& route) const;
 
   // Returns true if a cost has risen.
   bool RecordInteractiveBytes(uint64_t byte_count);
@@ -43,15 +41,11 @@ class RouteCostModel {
  private:
   std::optional<Duration> FindDirectRtt() const;
   Duration ComputeHomeCost(const Route& route) const;
-  bool IsCollocated(NodeId relay) const;
-  Bandwidth GetPeakInteractiveRate() const;
 
   const RoutingContext& context_;
   NodeId peer_;
   RateMeter interactive_rate_;
-  // The highest recent value of `interactive_rate_`, which decays from `peak_time_` on.
-  Bandwidth peak_rate_;
-  Instant peak_time_;
+  PeakRate peak_interactive_rate_;
 };
 
 }  // namespace vantage

@@ -52,9 +52,6 @@ class RouteEnumerator {
     if (const LinkMap::Measurement* direct = links.FindMeasurement(peer);
         direct != nullptr && direct->is_reachable) {
       best_rtt_ = direct->link.rtt;
-      if (options.is_direct_path_impaired) {
-        parallel_rtt_ = Scale(best_rtt_, kMinParallelFraction);
-      }
     }
   }
 
@@ -89,10 +86,7 @@ class RouteEnumerator {
     std::vector<RouteEstimate> home_routes;
     std::vector<RouteEstimate> collocated_routes;
     JoinLinks(first_hops_, last_hops_, [&](const ReportedLink& first, const ReportedLink& last) {
-      const auto [short_rtt, long_rtt] = std::minmax(first.rtt, last.rtt);
-      const bool is_collocated =
-          !first.is_office &&
-          (short_rtt < kMaxCollocatedRtt || (long_rtt > parallel_rtt_ && short_rtt < long_rtt / 2));
+      const bool is_collocated = !first.is_office && IsCollocated(first.rtt, last.rtt);
       std::vector<RouteEstimate>& other_routes = first.is_office ? office_routes : home_routes;
       (is_collocated ? collocated_routes : other_routes)
           .push_back({.route = {first.peer},
@@ -208,6 +202,13 @@ class RouteEnumerator {
     }
   }
 
+  bool IsCollocated(Duration first_rtt, Duration last_rtt) const {
+    const auto [short_rtt, long_rtt] = std::minmax(first_rtt, last_rtt);
+    return short_rtt < kMaxCollocatedRtt ||
+           (options_.impaired_direct_rtt && short_rtt < long_rtt * 2 / 3 &&
+            long_rtt > Scale(*options_.impaired_direct_rtt, kMinParallelFraction));
+  }
+
   bool IsAnswering(NodeId member) const {
     const std::optional<LinkMetrics> link = context_.FindLink(member);
     return link && !link->is_peer_silent;
@@ -267,8 +268,6 @@ class RouteEnumerator {
   std::vector<ReportedLink> first_hops_;
   std::vector<ReportedLink> last_hops_;
   Duration best_rtt_ = Duration::max();
-  // A longer hop probably runs beside the impaired direct path.
-  Duration parallel_rtt_ = Duration::max();
   std::vector<RouteEstimate> routes_;
 };
 

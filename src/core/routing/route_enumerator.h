@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "routing/link_map.h"
@@ -36,8 +37,9 @@ struct EnumerationOptions {
   // Adds a route through every relay that may reach the peer. The LinkMap bounds their number.
   // Also adds the routes of Basis::kFallback.
   bool is_exhaustive = false;
-  // Then a home that is no nearer to one endpoint than the other is counts as collocated with that.
-  bool is_direct_path_impaired = false;
+  // Set while the direct path is impaired, to its round trip from before. A home with a short hop
+  // and one that is about as long as that then counts as collocated.
+  std::optional<Duration> impaired_direct_rtt;
 };
 
 // Returns a bounded number of relayed routes to `peer`, in no particular order: the fastest through

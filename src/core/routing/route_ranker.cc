@@ -49,9 +49,8 @@ const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
                  return context_.hops.GetState(hop).fault == HopFault::kFailure;
                });
       };
-      estimates_ = EnumerateRelayedRoutes(
-          context_.control, context_.links, peer_,
-          {has_failed, is_exhaustive_, costs_.ComputeImpairmentCost({}) > Duration::zero()});
+      estimates_ = EnumerateRelayedRoutes(context_.control, context_.links, peer_,
+                                          {has_failed, is_exhaustive_, FindImpairedDirectRtt()});
     }
     link_map_version_ = context_.links.GetVersion();
     next_enumeration_time_ =
@@ -63,6 +62,29 @@ const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
     RankCandidates();
   }
   return candidates_;
+}
+
+std::optional<Duration> RouteRanker::FindImpairedDirectRtt() {
+  const LinkMap::Measurement* direct = context_.links.FindMeasurement(peer_);
+  if (direct == nullptr || !direct->is_reachable) {
+    return std::nullopt;
+  }
+  min_direct_rtt_ = std::min(min_direct_rtt_, direct->link.rtt);
+  const bool is_impaired = (context_.GetNow() < degradation_expiry_ && degraded_route_.empty()) ||
+                           direct->link.rtt > min_direct_rtt_ + kNormalQueueDelay ||
+                           costs_.ComputeImpairmentCost({}) > Duration::zero();
+  return is_impaired ? std::optional(min_direct_rtt_) : std::nullopt;
+}
+
+void RouteRanker::HandleDegradation(const Route& route) {
+  const Instant now = context_.GetNow();
+  degraded_route_ = route;
+  ExpectChanges();
+  if (now >= std::exchange(degradation_expiry_, now + kMaxEnumerationInterval)) {
+    ++degradation_count_;
+    link_map_version_ = 0;
+    next_enumeration_time_ = kDistantPast;
+  }
 }
 
 std::vector<RouteCandidate> RouteRanker::ListLostRoutes() const {
@@ -141,14 +163,12 @@ RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) const
                            .is_fallback = estimate.basis == RouteEstimate::Basis::kFallback};
   const Instant now = context_.GetNow();
   for (const Hop& hop : ListHops(route)) {
-    if (const HopState& state = context_.hops.GetState(hop); state.fault == HopFault::kFailure) {
+    const HopState& state = context_.hops.GetState(hop);
+    candidate.retry_time = std::max(candidate.retry_time, state.retry_time);
+    candidate.is_suspect |= state.IsBackingOff(now, HopFault::kFailure);
+    if (state.fault == HopFault::kFailure) {
       candidate.failure_time = std::max(candidate.failure_time, state.fault_time);
-      candidate.retry_time = std::max(candidate.retry_time, state.retry_time);
     }
-  }
-  candidate.is_suspect = now < candidate.retry_time;
-  for (const Hop& hop : costs_.ListPenaltyHops(route)) {
-    candidate.retry_time = std::max(candidate.retry_time, context_.hops.GetState(hop).retry_time);
   }
   if (const auto found = measurements_.find(route); found != measurements_.end() &&
                                                     now < found->second.expiry &&
@@ -157,6 +177,7 @@ RouteCandidate RouteRanker::CreateCandidate(const RouteEstimate& estimate) const
     candidate.cost = found->second.cost + costs_.ComputeLoadCost(route);
     candidate.is_estimated = true;
   }
+  candidate.cost += GetSharedCost(candidate.is_collocated);
   return candidate;
 }
 
@@ -167,6 +188,11 @@ RouteHops RouteRanker::ListHops(const Route& route) const {
 bool RouteRanker::HasHomeRelay(const Route& route) const {
   return !std::ranges::all_of(route,
                               [this](NodeId relay) { return context_.control.IsOffice(relay); });
+}
+
+bool RouteRanker::IsCollocated(const Route& route) const {
+  const auto estimate = std::ranges::find(estimates_, route, &RouteEstimate::route);
+  return estimate != estimates_.end() && estimate->is_collocated;
 }
 
 Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss) const {
@@ -206,17 +232,18 @@ Duration RouteRanker::Perturb(const Route& route, Duration cost) const {
 }
 
 // A busy host inflates a measurement, so it overrides the estimate for longer each time it repeats.
-void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, Duration cost) {
+void RouteRanker::RecordMeasurement(const Route& route, Duration rtt, double loss) {
   ranking_expiry_ = kDistantPast;
   if (measurements_.size() >= kMaxMeasurementCount && !measurements_.contains(route)) {
     measurements_.erase(std::ranges::min_element(
         measurements_, {}, [](const auto& entry) { return entry.second.expiry; }));
   }
   Measurement& measurement = measurements_[route];
-  const Duration lifetime =
-      std::clamp(4 * measurement.lifetime, kMinMeasurementLifetime, kMeasurementLifetime);
+  // The HopTable has the backoff of an impaired route.
+  const Duration lifetime = std::clamp(NeedsTest(route) ? Duration() : 4 * measurement.lifetime,
+                                       kMinMeasurementLifetime, kMeasurementLifetime);
   measurement = {context_.GetNow() + context_.control.DrawInterval(lifetime), lifetime, rtt,
-                 cost - costs_.ComputeLoadCost(route)};
+                 costs_.ComputePathCost(route, rtt, loss)};
 }
 
 void RouteRanker::HandleFault() {
@@ -236,14 +263,14 @@ bool RouteRanker::IsClosedToBulk(const Route& route) const {
 }
 
 bool RouteRanker::NeedsTest(const Route& route) const {
-  return std::ranges::any_of(costs_.ListPenaltyHops(route), [this](const Hop& hop) {
+  return std::ranges::any_of(ListHops(route), [this](const Hop& hop) {
     const HopState& state = context_.hops.GetState(hop);
     return state.fault == HopFault::kDelay || state.penalty > Duration::zero();
   });
 }
 
 bool RouteRanker::HasNewPenalty(const Route& route) const {
-  return std::ranges::any_of(costs_.ListPenaltyHops(route), [this](const Hop& hop) {
+  return std::ranges::any_of(ListHops(route), [this](const Hop& hop) {
     return context_.GetNow() < context_.hops.GetState(hop).penalty_time + kNewPenaltyTime;
   });
 }

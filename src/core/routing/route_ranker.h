@@ -46,12 +46,23 @@ class RouteRanker {
   std::vector<RouteCandidate> ListLostRoutes() const;
   // Makes the candidates follow the LinkMap closely again, as they do in a new session.
   void ExpectChanges();
+  // The interactive circuit, on `route`, has an excess delay.
+  void HandleDegradation(const Route& route);
+  // Counts the calls of that after a pause.
+  size_t GetDegradationCount() const { return degradation_count_; }
   // See EnumerationOptions.
   void SetExhaustive(bool is_exhaustive);
   bool HasHomeRelay(const Route& route) const;
+  // See RouteEstimate.
+  bool IsCollocated(const Route& route) const;
 
   // The sum of the RouteCostModel's costs.
   Duration ComputeCost(const Route& route, Duration rtt, double loss) const;
+  // What a collocated route is expected to share of the direct path's impairment. It is only a
+  // part, because the relay may have another provider.
+  Duration GetSharedCost(bool is_collocated) const {
+    return is_collocated ? costs_.ComputeImpairmentCost({}) / 2 : Duration();
+  }
   // Adds up to 2% to `cost`. The amount is fixed per session and route, and makes each of several
   // near-equal routes win with a probability proportional to its spare capacity.
   Duration Perturb(const Route& route, Duration cost) const;
@@ -61,8 +72,7 @@ class RouteRanker {
   const RouteCostModel& GetCostModel() const { return costs_; }
   // See RouteCostModel.
   void RecordInteractiveBytes(uint64_t byte_count);
-  // `cost` is a result of ComputeCost() from the same moment.
-  void RecordMeasurement(const Route& route, Duration rtt, Duration cost);
+  void RecordMeasurement(const Route& route, Duration rtt, double loss);
   // A route has failed or got a penalty, so that it leaves its part of a quota to another.
   void HandleFault();
   // Keeps bulk off `route` for a while.
@@ -85,6 +95,8 @@ class RouteRanker {
     Duration cost{};
   };
 
+  // See EnumerationOptions.
+  std::optional<Duration> FindImpairedDirectRtt();
   void RankCandidates();
   RouteCandidate CreateCandidate(const RouteEstimate& estimate) const;
   // Returns a fixed random key in (0, 1). The route with the highest key is a sample weighted by
@@ -103,6 +115,10 @@ class RouteRanker {
   // Of `candidates_`.
   uint64_t hop_table_version_ = 0;
   bool is_exhaustive_ = false;
+  Duration min_direct_rtt_ = Duration::max();
+  Route degraded_route_;
+  Instant degradation_expiry_ = kDistantPast;
+  size_t degradation_count_ = 0;
   Instant attention_time_;
   Instant next_enumeration_time_ = kDistantPast;
   Instant ranking_expiry_ = kDistantPast;

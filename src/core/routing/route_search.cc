@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -23,6 +24,11 @@ void RouteSearch::Advance() {
       ProbePeerNeighbors(best_rtt);
       QueryOwnNeighbors(best_rtt);
     }
+  }
+  if (const size_t count = ranker_.GetDegradationCount();
+      std::exchange(degradation_count_, count) != count) {
+    round_count_ = 0;
+    next_round_time_ = now;
   }
   if (now < next_round_time_ || !context_.control.neighbors.TryChargeBackgroundWork(peer_) ||
       (context_.IsSharedOffice(peer_) &&

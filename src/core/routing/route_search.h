@@ -14,7 +14,8 @@ class RouteSearch {
   RouteSearch(const RoutingContext& context, NodeId peer, RouteRanker& ranker)
       : context_(context), peer_(peer), ranker_(ranker) {}
 
-  // Call regularly while the session is established and in use. Rounds become rarer with time.
+  // Call regularly while the session is established and in use. Rounds become rarer with time,
+  // until the route degrades.
   void Advance();
 
  private:
@@ -26,6 +27,7 @@ class RouteSearch {
   NodeId peer_;
   RouteRanker& ranker_;
   size_t round_count_ = 0;
+  size_t degradation_count_ = 0;
   Instant next_round_time_ = kDistantPast;
   // Set while the round waits for a report newer than this.
   std::optional<Instant> query_time_;

@@ -10,9 +10,11 @@ constexpr Duration kTrainInterval = 600ms;
 // The estimate is a mean of many trains, so the shortest one lowers the cost by a few percent.
 constexpr double kMaxCostAfterTrain = 0.99;
 // Sparse requests need longer to show what the route does to them.
-constexpr Duration kMinMirrorTime = 1500ms;
+constexpr Duration kMinMirrorTime = 2s;
 constexpr uint64_t kMinMirroredBytes = 40'000;
 constexpr Duration kMaxStateTime = 4s;
+// One probe may wait behind a few copies by chance.
+constexpr int kAveragedProbeCount = 2;
 
 }  // namespace
 
@@ -55,6 +57,7 @@ void RouteTester::Start(const TrackedCircuit& current,
 void RouteTester::SetState(State state, const TrackedCircuit& circuit) {
   state_ = state;
   state_time_ = context_.GetNow();
+  mean_excess_ = {};
   start_bytes_ = circuit.GetInteractiveBytes();
   start_narrow_cost_ = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
   if (state == State::kMeasuringBandwidth) {
@@ -64,10 +67,8 @@ void RouteTester::SetState(State state, const TrackedCircuit& circuit) {
 
 // A probe may wait for one message, which the narrow path's cost includes. Where requests have
 // queued before, each is expected to wait for one other again.
-Duration RouteTester::ComputeCost(const TrackedCircuit& circuit,
-                                  const TrackedCircuit& current) const {
+Duration RouteTester::ComputeCost(const TrackedCircuit& circuit, Duration excess) const {
   const Duration narrow_cost = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
-  const Duration excess = circuit.HasOwnExcess(current) ? circuit.excess_delay : Duration();
   return circuit.cost - circuit.penalty +
          std::max(excess - narrow_cost,
                   circuit.penalty > Duration::zero() ? narrow_cost : Duration());
@@ -80,35 +81,45 @@ bool RouteTester::Advance(const TrackedCircuit& current, Duration limit) {
     return false;
   }
   const Duration age = context_.GetNow() - state_time_;
-  const bool is_better = ComputeCost(*circuit, current) < limit;
-  const Duration narrow_cost = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
+  const Duration excess = circuit->HasOwnExcess(current) ? circuit->excess_delay : Duration();
+  const bool has_answered = circuit->last_probe_reply_time > std::max(state_time_, reply_time_);
+  reply_time_ = circuit->last_probe_reply_time;
   if (circuit->HasFailed(context_.GetNow()) ||
       (state_ == State::kProbing && age >= kMaxStateTime)) {
     Fail(*circuit);
   } else if (state_ == State::kMirroring) {
-    const bool has_enough_bytes =
-        circuit->GetInteractiveBytes() >= start_bytes_ + kMinMirroredBytes;
-    if (!is_better) {
-      Fail(*circuit);
-    } else if (age >= (has_enough_bytes ? kMinMirrorTime : kMaxStateTime) &&
-               !circuit->is_suspected) {
-      circuits_.ClearPenalty(route_);
-      Cancel();
-      return true;
-    }
-  } else if (state_ == State::kProbing
-                 ? circuit->IsWorking() && circuit->last_probe_reply_time > state_time_
-                 : age >= kTrainInterval) {
-    const bool may_widen =
-        narrow_cost > Duration::zero() &&
-        (state_ == State::kProbing || narrow_cost < Scale(start_narrow_cost_, kMaxCostAfterTrain));
-    if (is_better || may_widen) {
-      SetState(is_better ? State::kMirroring : State::kMeasuringBandwidth, *circuit);
+    mean_excess_ += has_answered ? (excess - mean_excess_) / kAveragedProbeCount : Duration();
+    return AdvanceMirror(*circuit, std::max(mean_excess_, std::min(excess, circuit->hidden_delay)),
+                         limit);
+  } else if (state_ == State::kProbing ? has_answered && circuit->IsWorking()
+                                       : age >= kTrainInterval) {
+    const Duration narrow_cost = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
+    if (narrow_cost > Duration::zero() &&
+        (state_ == State::kProbing ||
+         narrow_cost < Scale(start_narrow_cost_, kMaxCostAfterTrain))) {
+      SetState(State::kMeasuringBandwidth, *circuit);
+    } else if (ComputeCost(*circuit, excess) < limit) {
+      SetState(State::kMirroring, *circuit);
     } else {
       Fail(*circuit);
     }
   }
   return false;
+}
+
+bool RouteTester::AdvanceMirror(const TrackedCircuit& circuit, Duration excess, Duration limit) {
+  if (ComputeCost(circuit, excess) >= limit) {
+    Fail(circuit);
+    return false;
+  }
+  const bool has_enough_bytes = circuit.GetInteractiveBytes() >= start_bytes_ + kMinMirroredBytes;
+  if (context_.GetNow() < state_time_ + (has_enough_bytes ? kMinMirrorTime : kMaxStateTime) ||
+      circuit.is_suspected) {
+    return false;
+  }
+  circuits_.ClearPenalty(route_);
+  Cancel();
+  return true;
 }
 
 void RouteTester::Fail(const TrackedCircuit& circuit) {

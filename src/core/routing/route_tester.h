@@ -33,13 +33,14 @@ class RouteTester {
     kIdle,
     // Waits for the answer to a probe.
     kProbing,
-    // Requests trains for as long as they lower the route's cost, if that is too high.
+    // Requests trains for as long as they lower the route's cost.
     kMeasuringBandwidth,
     kMirroring,
   };
 
   void SetState(State state, const TrackedCircuit& circuit);
-  Duration ComputeCost(const TrackedCircuit& circuit, const TrackedCircuit& current) const;
+  Duration ComputeCost(const TrackedCircuit& circuit, Duration excess) const;
+  bool AdvanceMirror(const TrackedCircuit& circuit, Duration excess, Duration limit);
   void Fail(const TrackedCircuit& circuit);
 
   const RoutingContext& context_;
@@ -47,6 +48,9 @@ class RouteTester {
   RouteRanker& ranker_;
   State state_ = State::kIdle;
   Route route_;
+  // Of the latest probe, and the moving average of the excess delays of those in this state.
+  Instant reply_time_ = kDistantPast;
+  Duration mean_excess_{};
   // As of the last SetState().
   Instant state_time_;
   uint64_t start_bytes_ = 0;
