@@ -21,10 +21,14 @@ std::vector<Bytes> ListSeedInputs() {
   const Identity& peer = offices.GetIdentity(1);
   const Invitation invitation = offices.CreateInvitation(2);
   const ClaimName claim = offices.CreateClaim(invitation, "home-1");
-  const Batch batch{1,
-                    peer.certificate,
-                    {CertificateFact{claim.certificate}, InvitationFact{invitation, 1}},
-                    {AddInvitation{invitation}, claim, FinishImport{"office-1"}}};
+  const GroupFact change{
+      Revocation::Sign(offices.GetSigner(), {.name = "home-1", .group_change = {{"leads", 1}}})
+          .value()};
+  const Batch batch{
+      1,
+      peer.certificate,
+      {CertificateFact{claim.certificate}, InvitationFact{invitation, 1}, change},
+      {AddInvitation{invitation}, claim, FinishImport{"office-1"}, ChangeGroup{change}}};
   const Bytes entry =
       LogEntry::Sign(peer, {head, {}, {batch}, {Voter::FromCertificate(peer.certificate)}});
   const Bytes snapshot = EncodeSnapshot(offices.GetLog(0).GetState());

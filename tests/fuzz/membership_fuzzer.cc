@@ -50,6 +50,9 @@ std::vector<Bytes> ListSeedInputs() {
           Credential::Create(member, {}).Encode(),
           CopyBytes(MemberRecord::Sign(member, content)->GetEncoded()),
           Revocation::Sign(intermediate, "home-2", {}).value().Encode(),
+          Revocation::Sign(intermediate, {.name = "home-2", .group_change = {{"leads", 1, true}}})
+              .value()
+              .Encode(),
           StoredItems{.revocations = {Bytes(3)}, .records = {Bytes(2)}}.Encode(),
           CopyBytes(AsBytes("assets.london.vantage")),
           CopyBytes(AsBytes("group:artists"))};
@@ -73,6 +76,10 @@ void RunInput(ByteView input) {
   }
   if (const auto revocation = Revocation::Verify(input, ca_key, cache)) {
     CheckInvariant(revocation->name == "home-2", "only a signed revocation verifies");
+  }
+  if (const auto revocation = Revocation::Decode(input)) {
+    CheckInvariant(Revocation::Decode(revocation->Encode()).value() == *revocation,
+                   "a revocation or a change of a group survives a round trip");
   }
   if (const auto items = StoredItems::Decode(input)) {
     CheckInvariant(StoredItems::Decode(items->Encode()).value() == *items,

@@ -116,6 +116,38 @@ TEST(DirectoryTest, RevocationReachesEveryNodeWithinTenSeconds) {
       simulator.RunUntil([&] { return HasRevocation(GetNode(simulator, "office-4")); }, 10s));
 }
 
+void ExpectGroupChangeEverywhere(int home_count, int office_count, std::string_view timing) {
+  const Scenario scenario = MakeMesh(home_count, office_count, "", timing);
+  Simulator simulator(scenario, {.start_spread = home_count * 10ms});
+  simulator.RunUntil(0s);
+  const Issuer signer = simulator.GetAuthority().CreateIntermediate("office-1");
+  const Revocation change =
+      Revocation::Sign(signer, {.name = "home-7", .group_change = {{"leads", 1, true}}}).value();
+  // Only the log gets it, as if the office failed at the commit.
+  WakeRouter(simulator, "office-1")
+      .GetDirectory()
+      .GetLog()
+      .Submit(ChangeGroup{{change}}, [](const Result<>&) {});
+  const auto has_change = [](const Node& node) {
+    return node.GetMembers().GetRevocations().GetGroups({.name = "home-7"}).size() == 1;
+  };
+  while (CountNodes(simulator, has_change) < scenario.nodes.size() && simulator.GetNow() < 10s) {
+    simulator.RunFor(100ms);
+  }
+  testing::Test::RecordProperty("seconds", fmt::format("{}", ToSeconds(simulator.GetNow())));
+  EXPECT_EQ(CountNodes(simulator, has_change), scenario.nodes.size());
+  EXPECT_TRUE(RunPing(simulator, "home-7", "office-0"));
+}
+
+TEST(DirectoryTest, CommittedGroupChangeReachesEveryNodeWithinTenSeconds) {
+  ExpectGroupChangeEverywhere(30, 7, "settle_s = 10\nduration_s = 20");
+}
+
+// Takes minutes and gigabytes.
+TEST(DirectoryTest, DISABLED_CommittedGroupChangeReachesSixThousandHomesWithinTenSeconds) {
+  ExpectGroupChangeEverywhere(6000, 40, "settle_s = 75\nduration_s = 20");
+}
+
 TEST(DirectoryTest, RevocationOfAnotherCaIsRefused) {
   const Scenario scenario = MakeMesh(2, 2);
   Simulator simulator(scenario);

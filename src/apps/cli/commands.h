@@ -21,5 +21,7 @@ void AddCaCommands(Command ca);
 void AddRevocationCommands(Command ca);
 // join, force-ready, ca invite, ca invitations, ca cancel
 void AddEnrolmentCommands(Command root, Command ca);
+// group add, group remove, group list
+void AddGroupCommands(Command root);
 
 }  // namespace vantage

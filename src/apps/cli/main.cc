@@ -10,5 +10,6 @@ int main(int argument_count, char** arguments) {
     const vantage::Command ca = root.AddSubcommand("ca", "Manage the mesh's membership");
     AddCaCommands(ca);
     AddEnrolmentCommands(root, ca);
+    AddGroupCommands(root);
   });
 }

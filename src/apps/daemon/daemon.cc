@@ -20,6 +20,7 @@
 #include "daemon/enrolment_service.h"
 #include "daemon/event_logger.h"
 #include "daemon/file_state_store.h"
+#include "daemon/group_service.h"
 #include "daemon/membership_commands.h"
 #include "daemon/membership_problems.h"
 #include "daemon/node_sockets.h"
@@ -158,6 +159,7 @@ class Daemon {
               },
               Privilege::kAdministrator);
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
+          groups_.emplace(GetView(), *local_api_);
           membership_logger_.emplace(GetView());
           share_server_ = std::make_unique<transfer::ShareServer>(config_, identity_.ca_key.bytes,
                                                                   identity_.certificate.name);
@@ -427,6 +429,7 @@ class Daemon {
   std::optional<ServiceRegistry> services_;
   std::optional<Gateway> gateway_;
   std::optional<EnrolmentService> enrolment_;
+  std::optional<GroupService> groups_;
   std::optional<MembershipProblemLogger> membership_logger_;
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::unique_ptr<transfer::ShareServer> share_server_;

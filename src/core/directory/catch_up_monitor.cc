@@ -62,10 +62,12 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
                                           : std::clamp<std::chrono::seconds>(
                                                 context_.runtime.GetWallTime() - start_time, 0s,
                                                 std::chrono::years(1))));
-    replica_.GetLog().SetChangeCallback([this] { update_timer_.ArmAfter(Duration::zero()); });
+    replica_.GetLog().AddChangeCallback([this] { update_timer_.ArmAfter(Duration::zero()); });
   }
   context_.members.AddRevocationCallback([this](const Revocation& revocation) {
-    ready_homes_.erase(GetNodeId(revocation.name));
+    if (!revocation.group_change) {
+      ready_homes_.erase(GetNodeId(revocation.name));
+    }
     // The mesh may have one office fewer. The caller may have further revocations to add.
     update_timer_.ArmAfter(Duration::zero());
   });

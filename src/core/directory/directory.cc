@@ -35,6 +35,8 @@ constexpr size_t kDigestAnnouncementCount = 3;
 // valid.
 constexpr size_t kOfficeDigestAnnouncementCount = 12;
 constexpr Duration kDigestAnnouncementInterval = 1500ms;
+// Beyond this many changes of groups at once, neighbours get the digest and fetch the difference.
+constexpr size_t kMaxFloodedChangeCount = 16;
 
 RecordMessage CreateRecordMessage(const MemberRecord& record) {
   return {CopyBytes(record.GetEncoded())};
@@ -73,6 +75,8 @@ void Directory::Start(std::function<void()> startup_callback) {
   replica_.Load();
   if (context_.is_office) {
     log_transport_.Serve(log_);
+    log_.AddChangeCallback([this] { PublishGroupChanges(); });
+    PublishGroupChanges();
   }
   clone_prober_.Start();
   own_record_.Start();
@@ -183,6 +187,26 @@ Result<> Directory::AddRevocation(ByteView encoded) {
                              RevocationMessage{CopyBytes(encoded)});
     }
   });
+}
+
+// Every office does this, because the one that submitted a change may fail once it is committed.
+void Directory::PublishGroupChanges() {
+  const Registry::GroupChangeMap& changes = log_.GetRegistry().GetGroupChanges();
+  const size_t new_count = changes.size() - std::exchange(published_change_count_, changes.size());
+  if (new_count == 0) {
+    return;
+  }
+  for (const auto& [key, fact] : changes) {
+    if (context_.members.GetRevocations().GetEntries().contains(std::get<uint64_t>(key))) {
+      continue;
+    }
+    const Bytes encoded = fact.change.Encode();
+    if (context_.members.AddRevocation(encoded, RevocationSet::Source::kOfficeOrDisk)
+            .value_or(false) &&
+        new_count <= kMaxFloodedChangeCount) {
+      broadcaster_.SendFirst(context_.neighbors.ListNeighbors(), RevocationMessage{encoded});
+    }
+  }
 }
 
 void Directory::DetectPause() {

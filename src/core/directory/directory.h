@@ -75,6 +75,7 @@ class Directory {
  private:
   StatusMessage CreateStatus() const;
   void SendStatus(NodeId peer, bool requests_reply);
+  void PublishGroupChanges();
   void PollStatus();
   void CompareStatus(NodeId peer, const StatusMessage& status);
   void ContactMembers();
@@ -99,6 +100,8 @@ class Directory {
   std::set<NodeId> waiting_peers_;
   std::vector<NodeId> rendezvous_offices_;
   size_t reported_member_count_ = 0;
+  // Of the log's group changes, at the latest PublishGroupChanges().
+  size_t published_change_count_ = 0;
   Instant start_time_ = context_.GetNow();
   // When another office last reported the same public records.
   Instant record_match_time_ = kDistantPast;

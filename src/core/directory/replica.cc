@@ -103,7 +103,7 @@ Result<> Replica::AddStoredItems(const StoredItems& items) {
   Result<> result;
   const auto record_error = [&](const Error& error) { result = tl::unexpected(error); };
   for (const Bytes& revocation : items.revocations) {
-    members.AddRevocation(revocation).or_else(record_error);
+    members.AddRevocation(revocation, RevocationSet::Source::kOfficeOrDisk).or_else(record_error);
   }
   for (const Bytes& encoded : items.records) {
     MemberRecord::Verify(encoded, members.GetCaKey(), members.GetCache())

@@ -99,7 +99,10 @@ void Synchronizer::RequestDifference(Bytes bucket_mask) {
 void Synchronizer::ImportItem(size_t index) {
   const DirectoryItems& items = job_->difference.items;
   if (index < items.revocations.size()) {
-    std::ignore = context_.members.AddRevocation(items.revocations[index]);
+    std::ignore = context_.members.AddRevocation(items.revocations[index],
+                                                 context_.IsOffice(job_->peer)
+                                                     ? RevocationSet::Source::kOfficeOrDisk
+                                                     : RevocationSet::Source::kAnyMember);
   } else {
     std::ignore = context_.members.AddRecord(items.records[index - items.revocations.size()],
                                              context_.runtime.GetWallTime());

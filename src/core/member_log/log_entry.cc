@@ -35,6 +35,9 @@ Result<> VerifyOperation(const Operation& operation, const MemberStore& members)
   if (const auto* addition = std::get_if<AddInvitation>(&operation)) {
     return VerifyFact(InvitationFact{addition->invitation}, members);
   }
+  if (const auto* change = std::get_if<ChangeGroup>(&operation)) {
+    return VerifyFact(change->fact, members);
+  }
   const auto* claim = std::get_if<ClaimName>(&operation);
   return claim != nullptr ? VerifyFact(CertificateFact{claim->certificate}, members) : Result<>();
 }

@@ -30,10 +30,15 @@ struct FinishImport {
   std::string office;
 };
 
+// Adds `fact` unless another change of its member and group has the same or a higher version.
+struct ChangeGroup {
+  GroupFact fact;
+};
+
 // A change that can be refused. Each is idempotent, because it may be applied twice. The index of
 // an alternative is stored: append only. An office neither votes for nor applies an entry with an
 // operation that it does not know.
-using Operation = std::variant<AddInvitation, ClaimName, FinishImport>;
+using Operation = std::variant<AddInvitation, ClaimName, FinishImport, ChangeGroup>;
 
 // What one office submits at once. The facts are applied before the operations.
 struct Batch {

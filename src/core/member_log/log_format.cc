@@ -70,6 +70,23 @@ struct FieldList<InvitationFact> {
 };
 
 template <>
+struct FieldList<GroupFact> {
+  static void Visit(auto& codec, auto& fact) {
+    VisitEncoded(codec, fact.change);
+    if (!fact.change.group_change) {
+      throw protozero::exception();
+    }
+  }
+};
+
+template <>
+struct FieldList<ChangeGroup> {
+  static void Visit(auto& codec, auto& operation) {
+    FieldList<GroupFact>::Visit(codec, operation.fact);
+  }
+};
+
+template <>
 struct FieldList<AddInvitation> {
   static void Visit(auto& codec, auto& operation) { VisitEncoded(codec, operation.invitation); }
 };

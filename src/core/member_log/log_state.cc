@@ -62,6 +62,23 @@ class EntryApplier {
     return {};
   }
 
+  Result<> operator()(const ChangeGroup& operation) {
+    const Revocation& entry = operation.fact.change;
+    const GroupChange& change = *entry.group_change;
+    if (registry_.GetGroupChanges().size() >= RevocationSet::kMaxGroupChangeCount) {
+      return MakeError(ErrorCode::kOverloaded, "too many changes of groups: max_count={}",
+                       RevocationSet::kMaxGroupChangeCount);
+    }
+    if (registry_.IsNew(operation.fact) &&
+        change.version <= registry_.GetGroupVersion(entry.name, change.group)) {
+      return MakeError(ErrorCode::kDenied,
+                       "another command has changed the group {} of {} meanwhile; check it with "
+                       "\"vantage group list\"",
+                       change.group, entry.name);
+    }
+    return AddFact(operation.fact);
+  }
+
  private:
   Result<> CheckInvitation(const std::optional<Invitation>& invitation,
                            const Certificate& certificate) const {

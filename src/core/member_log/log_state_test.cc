@@ -45,6 +45,12 @@ class LogStateTest : public testing::Test {
     certificate.expires_at += 24h;
     return IssueCertificate(issuer, certificate).value();
   }
+  ChangeGroup CreateGroupChange(std::string group, uint32_t version, bool is_addition) const {
+    return {{Revocation::Sign(
+                 offices_.GetSigner(),
+                 {.name = "home-1", .group_change = {{std::move(group), version, is_addition}}})
+                 .value()}};
+  }
   Invitation CreateCancellation() const {
     Invitation cancellation = invitation_;
     cancellation.is_cancelled = true;
@@ -89,7 +95,18 @@ TEST_F(LogStateTest, OneOfTwoClaimsReplacesAnEarlierHolder) {
               HasSubstr("is taken"));
 }
 
+TEST_F(LogStateTest, OneOfTwoChangesOfAGroupGetsAVersion) {
+  EXPECT_EQ(ApplyOperation(CreateGroupChange("leads", 1, true)), "ok");
+  EXPECT_EQ(ApplyOperation(CreateGroupChange("leads", 1, true)), "ok");
+  EXPECT_THAT(ApplyOperation(CreateGroupChange("leads", 1, false)), HasSubstr("meanwhile"));
+  EXPECT_EQ(ApplyOperation(CreateGroupChange("leads", 2, false)), "ok");
+  EXPECT_EQ(ApplyOperation(CreateGroupChange("artists", 1, false)), "ok");
+  EXPECT_EQ(registry_.GetGroupVersion("home-1", "leads"), 2U);
+  EXPECT_EQ(registry_.GetGroupVersion("home-1", "finance"), 0U);
+}
+
 TEST_F(LogStateTest, ASnapshotHoldsTheWholeState) {
+  EXPECT_EQ(ApplyOperation(CreateGroupChange("leads", 1, true)), "ok");
   EXPECT_EQ(ApplyOperation(CreateClaim("home-1")), "ok");
   const LogState decoded = DecodeSnapshot(EncodeSnapshot(state_)).value();
   EXPECT_EQ(decoded.GetHead(), state_.GetHead());

@@ -36,8 +36,8 @@ MemberLog::MemberLog(Runtime& runtime, const Identity& identity, const MemberSto
       expiry_timer_(runtime, [this] { CompleteRequests(); }),
       voter_timer_(runtime, [this] { CheckVoters(); }),
       change_timer_(runtime, [this] {
-        if (change_callback_) {
-          change_callback_();
+        for (const std::function<void()>& callback : change_callbacks_) {
+          callback();
         }
       }) {}
 

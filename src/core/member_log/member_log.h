@@ -52,7 +52,9 @@ class MemberLog {
   // Empty without a log. Omits those that are revoked or finally expired.
   std::vector<Voter> GetVoters() const;
   // `callback` runs soon after each change of GetHead() or IsCurrent().
-  void SetChangeCallback(std::function<void()> callback) { change_callback_ = std::move(callback); }
+  void AddChangeCallback(std::function<void()> callback) {
+    change_callbacks_.push_back(std::move(callback));
+  }
 
   // Adds a verified fact to GetRegistry(), saves it soon, and submits it until it is committed.
   Result<> Record(const Fact& fact);
@@ -96,7 +98,7 @@ class MemberLog {
   LocalLog log_;
   LogPeers peers_;
   Coordinator coordinator_;
-  std::function<void()> change_callback_;
+  std::vector<std::function<void()>> change_callbacks_;
   bool is_active_ = false;
   // ForceCurrent() has run, and waives the imports that are outstanding.
   bool waives_imports_ = false;

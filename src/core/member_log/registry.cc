@@ -19,6 +19,12 @@ std::pair<WallTime, uint64_t> GetExpiryKey(const InvitationFact& fact) {
   return {fact.invitation.terms.expires_at, fact.invitation.id};
 }
 
+Registry::GroupChangeMap::key_type GetKey(const GroupFact& fact) {
+  const Revocation& change = fact.change;
+  return {change.name, change.group_change->group, change.group_change->version,
+          change.GetFingerprint()};
+}
+
 // Several offices may answer one request and a reply may be lost, so only a home's record shows
 // which certificate it holds. A saved record may predate `certificate`, if that renews the
 // record's.
@@ -44,6 +50,10 @@ bool MayBeInUse(const Certificate& certificate, const MemberStore& members) {
 }  // namespace
 
 Result<> VerifyFact(const Fact& fact, const MemberStore& members) {
+  if (const auto* group = std::get_if<GroupFact>(&fact)) {
+    return Revocation::Verify(group->change.Encode(), members.GetCaKey(), members.GetCache())
+        .map([](const Revocation&) {});
+  }
   const auto* certified = std::get_if<CertificateFact>(&fact);
   return certified != nullptr
              ? certified->certificate.VerifyChain(members.GetCaKey(), members.GetCache())
@@ -79,6 +89,20 @@ bool Registry::IsNewFact(const InvitationFact& fact) const {
            GetExpiryKey(fact) > *invitation_expiries_.begin();
   }
   return GetRank(fact) > GetRank(held->second) || fact.min_use_count > held->second.min_use_count;
+}
+
+bool Registry::IsNewFact(const GroupFact& fact) const {
+  return group_changes_.size() < RevocationSet::kMaxGroupChangeCount &&
+         !group_changes_.contains(GetKey(fact));
+}
+
+void Registry::InsertFact(const GroupFact& fact) { group_changes_.emplace(GetKey(fact), fact); }
+
+uint32_t Registry::GetGroupVersion(const std::string& member, const std::string& group) const {
+  const auto end = group_changes_.upper_bound({member, group, UINT32_MAX, UINT64_MAX});
+  return end != group_changes_.lower_bound({member, group, 0, 0})
+             ? std::prev(end)->second.change.group_change->version
+             : 0;
 }
 
 void Registry::InsertFact(const CertificateFact& fact) {
@@ -123,6 +147,12 @@ std::vector<Fact> Registry::ListFacts(const Registry& other) const {
       if (other.IsNewFact(*fact)) {
         facts.emplace_back(*fact);
       }
+    }
+  }
+  for (const auto& [key, fact] : group_changes_) {
+    if (other.group_changes_.size() < RevocationSet::kMaxGroupChangeCount &&
+        !other.group_changes_.contains(key)) {
+      facts.emplace_back(fact);
     }
   }
   return facts;

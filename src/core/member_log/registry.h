@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <variant>
 #include <vector>
@@ -33,15 +34,24 @@ struct InvitationFact {
   bool operator==(const InvitationFact&) const = default;
 };
 
+// A change of a member's groups has been committed.
+struct GroupFact {
+  // Has a `group_change`.
+  Revocation change;
+
+  bool operator==(const GroupFact&) const = default;
+};
+
 // A statement that no later one contradicts, so it needs no position in the log. The index of an
 // alternative is stored: append only.
-using Fact = std::variant<CertificateFact, InvitationFact>;
+using Fact = std::variant<CertificateFact, InvitationFact, GroupFact>;
 
 // Fails with kDenied unless the signatures of `fact` lead to the CA of `members`.
 Result<> VerifyFact(const Fact& fact, const MemberStore& members);
 
-// The invitations, and each signer's latest certificate for every enrolment. Within its limits, the
-// content does not depend on the order of insertion, so any two registries can be merged.
+// The invitations, the changes of groups, and each signer's latest certificate for every enrolment.
+// Within its limits, the content does not depend on the order of insertion, so any two registries
+// can be merged.
 class Registry {
  public:
   static constexpr size_t kMaxCertificateCount = 65'536;
@@ -56,7 +66,9 @@ class Registry {
   // Lists the facts that are new to `other`. Invitations come first.
   std::vector<Fact> ListFacts(const Registry& other) const;
   std::vector<Fact> ListFacts() const { return ListFacts(Registry()); }
-  size_t GetSize() const { return certificate_count_ + invitations_.size(); }
+  size_t GetSize() const {
+    return certificate_count_ + invitations_.size() + group_changes_.size();
+  }
   // Fails with kOverloaded if a further invitation would displace one that is valid at `now`.
   Result<> CheckInvitationCapacity(WallTime now) const;
 
@@ -72,6 +84,13 @@ class Registry {
   // Includes the revoked and the expired ones.
   std::vector<Certificate> ListOffices(bool includes_unused = false) const;
   bool IsUnused(const Certificate& certificate) const;
+
+  // The highest version of the changes of `member` and `group`, or 0.
+  uint32_t GetGroupVersion(const std::string& member, const std::string& group) const;
+  // Keyed by the member, the group, the version and the fingerprint.
+  using GroupChangeMap =
+      std::map<std::tuple<std::string, std::string, uint32_t, uint64_t>, GroupFact>;
+  const GroupChangeMap& GetGroupChanges() const { return group_changes_; }
 
   // Counts the machines that have enrolled with the invitation.
   uint32_t GetUseCount(uint64_t invitation_id) const;
@@ -94,6 +113,8 @@ class Registry {
   const CertificateFact* FindVersion(const Certificate& certificate) const;
   bool IsNewFact(const CertificateFact& fact) const;
   bool IsNewFact(const InvitationFact& fact) const;
+  bool IsNewFact(const GroupFact& fact) const;
+  void InsertFact(const GroupFact& fact);
   void InsertFact(const CertificateFact& fact);
   void InsertFact(const InvitationFact& fact);
 
@@ -104,6 +125,7 @@ class Registry {
   std::set<std::pair<WallTime, uint64_t>> invitation_expiries_;
   // Keyed by the invitation.
   std::map<uint64_t, std::set<Machine>> users_;
+  GroupChangeMap group_changes_;
 };
 
 }  // namespace vantage

@@ -56,7 +56,7 @@ class TestOffices {
     office.is_copy = is_copy;
     office.ClearLoadErrors();
     office.log = std::make_unique<MemberLog>(runtime_, office.identity, members_, office, office);
-    office.log->SetChangeCallback([this, &office] {
+    office.log->AddChangeCallback([this, &office] {
       const LogHead& head = office.log->GetHead();
       has_forked_ |= heads_.try_emplace({head.epoch, head.index}, head).first->second != head;
     });

@@ -12,6 +12,10 @@ void MemberStore::AddRevocationCallback(RevocationCallback callback) {
   revocation_callbacks_.push_back(std::move(callback));
 }
 
+void MemberStore::AddGroupLossCallback(GroupLossCallback callback) {
+  group_loss_callbacks_.push_back(std::move(callback));
+}
+
 Result<MemberRecordPtr> MemberStore::VerifyRecord(ByteView encoded, WallTime now) const {
   return MemberRecord::Verify(encoded, ca_key_, *cache_).and_then([&](MemberRecordPtr record) {
     return CheckCertificate(record->GetCertificate(), now).map([&] { return std::move(record); });
@@ -71,12 +75,16 @@ bool MemberStore::IsOffice(NodeId id) const {
   return found != records_.end() && found->second->IsOffice();
 }
 
-Result<bool> MemberStore::AddRevocation(ByteView encoded) {
+Result<bool> MemberStore::AddRevocation(ByteView encoded, RevocationSet::Source source) {
   const Result<Revocation> revocation = Revocation::Verify(encoded, ca_key_, *cache_);
   if (!revocation) {
     return tl::unexpected(revocation.error());
   }
-  Result<bool> inserted = revocations_.Insert(*revocation);
+  if (revocations_.GetEntries().contains(revocation->GetFingerprint())) {
+    return false;
+  }
+  const std::set<std::string> losses = ListGroupLosses(*revocation);
+  Result<bool> inserted = revocations_.Insert(*revocation, source);
   if (inserted.value_or(false)) {
     // Comparing names first avoids a lookup in the revocation set for every record.
     RemoveRecordsIf([&](const Certificate& certificate) {
@@ -87,8 +95,27 @@ Result<bool> MemberStore::AddRevocation(ByteView encoded) {
     for (const RevocationCallback& callback : revocation_callbacks_) {
       callback(*revocation);
     }
+    for (const GroupLossCallback& callback : group_loss_callbacks_) {
+      callback(losses);
+    }
   }
   return inserted;
+}
+
+std::set<std::string> MemberStore::ListGroupLosses(const Revocation& revocation) const {
+  std::set<std::string> members;
+  if (revocation.group_change && !revocation.group_change->is_addition) {
+    members.insert(revocation.name);
+  } else if (!revocation.intermediate && !revocation.is_retirement &&
+             revocations_.IsSigner(revocation.name)) {
+    for (const auto& [fingerprint, entry] : revocations_.GetEntries()) {
+      if (entry.group_change && entry.group_change->is_addition && entry.intermediate &&
+          entry.intermediate->name == revocation.name) {
+        members.insert(entry.name);
+      }
+    }
+  }
+  return members;
 }
 
 Result<Certificate> MemberStore::AuthenticateCredential(ByteView encoded,

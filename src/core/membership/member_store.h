@@ -3,6 +3,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <memory>
+#include <set>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -29,6 +31,7 @@ class MemberStore {
   using RecordCallback =
       std::function<void(const MemberRecordPtr& previous, const MemberRecordPtr& current)>;
   using RevocationCallback = std::function<void(const Revocation& revocation)>;
+  using GroupLossCallback = std::function<void(const std::set<std::string>& members)>;
 
   MemberStore(const VerifyingKey& ca_key, std::shared_ptr<VerificationCache> cache,
               size_t max_record_count = kDefaultMaxRecordCount)
@@ -39,6 +42,9 @@ class MemberStore {
   void AddRecordCallback(RecordCallback callback);
   // One revocation can affect many members: recheck each live peer with CheckCertificate().
   void AddRevocationCallback(RevocationCallback callback);
+
+  // Gets the names of the members that one change or revocation may have removed from a group.
+  void AddGroupLossCallback(GroupLossCallback callback);
 
   // Checks signatures, expiry and revocation without storing the record.
   Result<MemberRecordPtr> VerifyRecord(ByteView encoded, WallTime now) const;
@@ -59,7 +65,8 @@ class MemberStore {
 
   // Verifies and stores a revocation and removes the records that it revokes. Returns false if it
   // was already stored.
-  Result<bool> AddRevocation(ByteView encoded);
+  Result<bool> AddRevocation(ByteView encoded,
+                             RevocationSet::Source source = RevocationSet::Source::kAnyMember);
   const RevocationSet& GetRevocations() const { return revocations_; }
 
   // Checks the signatures of the payload of Noise message 1 against the handshake's static keys.
@@ -76,6 +83,7 @@ class MemberStore {
   VerificationCache& GetCache() const { return *cache_; }
 
  private:
+  std::set<std::string> ListGroupLosses(const Revocation& revocation) const;
   Result<> CheckRevocation(const Certificate& certificate) const;
   void RemoveRecordsIf(const std::function<bool(const Certificate&)>& predicate);
   void NotifyRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
@@ -87,6 +95,7 @@ class MemberStore {
   RevocationSet revocations_;
   std::vector<RecordCallback> record_callbacks_;
   std::vector<RevocationCallback> revocation_callbacks_;
+  std::vector<GroupLossCallback> group_loss_callbacks_;
 };
 
 }  // namespace vantage

@@ -12,6 +12,17 @@ constexpr std::string_view kRevocationLabel = "vantage revocation";
 // The tag of a revocation's only extension.
 constexpr uint8_t kRetirementTag = 1;
 
+// Takes the position of a SignedFormat, so no earlier release mistakes it for a revocation.
+constexpr uint8_t kGroupChangeFormat = 3;
+
+std::string_view GetLabel(const Revocation& revocation) {
+  return revocation.group_change ? "vantage group change" : kRevocationLabel;
+}
+
+bool IsGroupRemoval(const Revocation& revocation) {
+  return revocation.group_change && !revocation.group_change->is_addition;
+}
+
 Bytes EncodeSignedFields(const Revocation& revocation) {
   Bytes encoded;
   ByteWriter writer(encoded);
@@ -19,11 +30,21 @@ Bytes EncodeSignedFields(const Revocation& revocation) {
   if (revocation.is_retirement) {
     extensions[kRetirementTag] = {};
   }
-  WriteSignedFormat(writer, extensions);
+  if (revocation.group_change) {
+    writer.WriteU8(kGroupChangeFormat);
+  } else {
+    WriteSignedFormat(writer, extensions);
+  }
   writer.WriteText(revocation.name);
   WriteWallTime(writer, revocation.issued_until);
   WriteOptionalIntermediate(writer, revocation.intermediate);
-  WriteExtensions(writer, extensions);
+  if (const std::optional<GroupChange>& change = revocation.group_change) {
+    writer.WriteText(change->group);
+    writer.WriteU32(change->version);
+    writer.WriteU8(change->is_addition ? 1 : 0);
+  } else {
+    WriteExtensions(writer, extensions);
+  }
   return encoded;
 }
 
@@ -34,20 +55,30 @@ Result<Revocation> Revocation::Sign(const Issuer& issuer, Revocation revocation)
     revocation.name = std::move(normalized);
     revocation.issued_until = ClampWallTime(revocation.issued_until);
     revocation.intermediate = issuer.intermediate;
-    revocation.signature = issuer.key.SignMessage(kRevocationLabel, EncodeSignedFields(revocation));
+    revocation.signature =
+        issuer.key.SignMessage(GetLabel(revocation), EncodeSignedFields(revocation));
     return revocation;
   });
 }
 
 Result<Revocation> Revocation::Decode(ByteView encoded) {
   ByteReader reader(encoded);
-  const SignedFormat format = ReadSignedFormat(reader);
+  const bool is_group_change = !encoded.empty() && encoded[0] == kGroupChangeFormat;
+  SignedFormat format = SignedFormat::kPlain;
+  if (is_group_change) {
+    reader.ReadU8();
+  } else {
+    format = ReadSignedFormat(reader);
+  }
   Revocation revocation{.name = ReadName(reader),
                         .issued_until = ReadWallTime(reader),
                         .intermediate = ReadOptionalIntermediate(reader)};
   revocation.unknown_extensions = ReadExtensions(reader, format);
   TakeExtension(reader, revocation.unknown_extensions, kRetirementTag,
                 [&](ByteReader&) { revocation.is_retirement = true; });
+  if (is_group_change) {
+    revocation.group_change = {ReadName(reader), reader.ReadU32(), reader.ReadBoundedU8(1) != 0};
+  }
   revocation.signature = reader.ReadArray<kSignatureSize>();
   if (!reader.IsComplete()) {
     return MakeDecodeError("revocation", encoded);
@@ -59,7 +90,7 @@ Result<Revocation> Revocation::Verify(ByteView encoded, const VerifyingKey& ca_k
                                       VerificationCache& cache) {
   Result<Revocation> revocation = Decode(encoded);
   if (revocation &&
-      !VerifyIssuerSignature(revocation->intermediate, ca_key, kRevocationLabel,
+      !VerifyIssuerSignature(revocation->intermediate, ca_key, GetLabel(*revocation),
                              EncodeSignedFields(*revocation), revocation->signature, cache)) {
     return MakeError(ErrorCode::kDenied, "the revocation of {} was not signed by this mesh's CA",
                      revocation->name);
@@ -75,17 +106,23 @@ Bytes Revocation::Encode() const {
 
 uint64_t Revocation::GetFingerprint() const { return ComputeFingerprint(Encode()); }
 
-Result<bool> RevocationSet::Insert(Revocation revocation) {
+Result<bool> RevocationSet::Insert(Revocation revocation, Source source) {
   const uint64_t fingerprint = revocation.GetFingerprint();
   if (entries_.contains(fingerprint)) {
     return false;
   }
-  if (IsRevoked(revocation.intermediate)) {
+  if (IsRevoked(revocation.intermediate) &&
+      (!IsGroupRemoval(revocation) || source != Source::kOfficeOrDisk)) {
     return MakeError(ErrorCode::kDenied,
                      "the revocation of {} was signed by a revoked intermediate", revocation.name);
   }
   const bool is_delegated = revocation.intermediate.has_value();
-  if ((is_delegated ? delegated_count_ : entries_.size() - delegated_count_) >= kMaxSize) {
+  const size_t root_count = entries_.size() - delegated_count_ - group_changes_.size();
+  if (revocation.group_change && group_changes_.size() >= kMaxGroupChangeCount) {
+    return MakeError(ErrorCode::kOverloaded, "too many changes of groups: max_count={}",
+                     kMaxGroupChangeCount);
+  }
+  if (!revocation.group_change && (is_delegated ? delegated_count_ : root_count) >= kMaxSize) {
     return MakeError(ErrorCode::kOverloaded, "revocation of {} refused: max_revocation_count={}",
                      revocation.name, kMaxSize);
   }
@@ -96,6 +133,32 @@ Result<bool> RevocationSet::Insert(Revocation revocation) {
     RemoveEntriesOfRevokedSigners();
   }
   return true;
+}
+
+std::map<std::string, const Revocation*> RevocationSet::FindGroupChanges(const std::string& name,
+                                                                         WallTime issued_at) const {
+  const auto get_rank = [](const Revocation& entry) {
+    return std::pair(entry.group_change->version, IsGroupRemoval(entry));
+  };
+  std::map<std::string, const Revocation*> changes;
+  for (auto [index, end] = group_changes_.equal_range(name); index != end; ++index) {
+    if (const Revocation& entry = entries_.at(index->second); issued_at <= entry.issued_until) {
+      const Revocation*& latest = changes[entry.group_change->group];
+      latest = latest == nullptr || get_rank(entry) > get_rank(*latest) ? &entry : latest;
+    }
+  }
+  return changes;
+}
+
+std::vector<std::string> RevocationSet::GetGroups(const CertificateClaims& certificate) const {
+  std::vector<std::string> groups = certificate.groups;
+  for (const auto& [group, entry] : FindGroupChanges(certificate.name, certificate.issued_at)) {
+    std::erase(groups, group);
+    if (entry->group_change->is_addition) {
+      groups.insert(std::ranges::lower_bound(groups, group), group);
+    }
+  }
+  return groups;
 }
 
 const Revocation* RevocationSet::FindRevocation(const Certificate& certificate) const {
@@ -144,6 +207,13 @@ const Revocation* RevocationSet::FindRevocation(const FormerSigner& signer, Entr
 
 void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocation) {
   digest_ ^= fingerprint;
+  if (revocation.intermediate) {
+    signers_.insert(revocation.intermediate->name);
+  }
+  if (revocation.group_change) {
+    group_changes_.emplace(revocation.name, fingerprint);
+    return;
+  }
   const auto update_latest = [&](EntryKind kind) {
     if (FindRevocation(revocation.name, revocation.issued_until, kind) == nullptr) {
       latest_entries_[revocation.name].*kind = fingerprint;
@@ -154,7 +224,6 @@ void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocatio
     update_latest(&LatestEntries::by_any_issuer);
   }
   if (revocation.intermediate) {
-    signers_.insert(revocation.intermediate->name);
     ++delegated_count_;
   } else {
     update_latest(revocation.is_retirement ? &LatestEntries::retirement : &LatestEntries::by_root);
@@ -164,7 +233,7 @@ void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocatio
 void RevocationSet::RemoveEntriesOfRevokedSigners() {
   RevocationSet remaining;
   for (const auto& [fingerprint, revocation] : entries_) {
-    if (!IsRevoked(revocation.intermediate)) {
+    if (!IsRevoked(revocation.intermediate) || IsGroupRemoval(revocation)) {
       remaining.IndexEntry(fingerprint, revocation);
       remaining.entries_.emplace(fingerprint, revocation);
     }

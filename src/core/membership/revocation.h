@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -16,6 +17,16 @@
 namespace vantage {
 
 inline constexpr size_t kMaxRevocationSize = 305 + (2 * kMaxExtensionsSize);
+
+// Overrides a certificate for one group.
+struct GroupChange {
+  std::string group;
+  // Of the changes of one name and group, the highest applies. A removal wins a tie.
+  uint32_t version = 0;
+  bool is_addition = false;
+
+  bool operator==(const GroupChange&) const = default;
+};
 
 // Revokes the certificates of `name` whose `issued_at` is not after `issued_until`. If the root
 // signed, it also revokes that name's intermediates, and with them everything that they signed.
@@ -29,6 +40,9 @@ struct Revocation {
   // Empty if the root signed.
   std::optional<IntermediateCertificate> intermediate;
   Signature signature{};
+  // If set, nothing is revoked: this changes the groups of the same certificates. It shares the
+  // revocations' set, so every node must have it before it admits a member.
+  std::optional<GroupChange> group_change;
 
   // Normalizes the fields of `revocation`, and replaces its intermediate and signature.
   static Result<Revocation> Sign(const Issuer& issuer, Revocation revocation);
@@ -51,15 +65,27 @@ struct Revocation {
 
 // Verified revocations. The content does not depend on the order of insertion, so replicas
 // converge. It only grows, except that the root's revocation of an intermediate removes the
-// revocations that this intermediate signed.
+// revocations and the additions to groups that this intermediate signed. Its removals from groups
+// stay, so that revoking an office gives nobody access.
 class RevocationSet {
  public:
   // Bounds the root's revocations, and separately those of all intermediates.
   static constexpr size_t kMaxSize = 32768;
 
-  // Returns false if `revocation` is already present. Fails if its signer is revoked or the set is
-  // full.
-  Result<bool> Insert(Revocation revocation);
+  static constexpr size_t kMaxGroupChangeCount = 16384;
+
+  // Whoever stole a revoked intermediate can still sign removals, so a home cannot introduce one.
+  enum class Source : uint8_t { kAnyMember, kOfficeOrDisk };
+
+  // Returns false if `revocation` is already present. Fails if its signer is revoked, except as
+  // above, or if the set is full.
+  Result<bool> Insert(Revocation revocation, Source source = Source::kAnyMember);
+
+  // The sorted groups of `certificate` after every change.
+  std::vector<std::string> GetGroups(const CertificateClaims& certificate) const;
+  // Keyed by the group: the change that applies to the certificate of `name` from `issued_at`.
+  std::map<std::string, const Revocation*> FindGroupChanges(const std::string& name,
+                                                            WallTime issued_at) const;
 
   bool IsRevoked(const Certificate& certificate) const {
     return FindRevocation(certificate) != nullptr;
@@ -75,6 +101,8 @@ class RevocationSet {
   }
   // True if the intermediate or a former signer of `certificate` is retired.
   bool HasRetiredSigner(const Certificate& certificate) const;
+  // True if an intermediate of `office` has signed an entry.
+  bool IsSigner(const std::string& office) const { return signers_.contains(office); }
   bool HasRevokedName(const std::string& name) const {
     return FindRevocation(name, WallTime(), &LatestEntries::by_any_issuer) != nullptr;
   }
@@ -111,6 +139,9 @@ class RevocationSet {
   std::map<NodeId, std::string> names_;
   // The offices whose intermediates signed an entry.
   std::set<std::string> signers_;
+  // The fingerprints of the group changes, by their member.
+  std::multimap<std::string, uint64_t> group_changes_;
+  // Without the group changes.
   size_t delegated_count_ = 0;
   uint64_t digest_ = 0;
 };

@@ -46,6 +46,8 @@ class Node::Components final : public CircuitHandler {
     // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
     streams.HoldIncomingStreams(true);
     streams.SetRequesterCheck([this](const Certificate& peer) { return CheckRequester(peer); });
+    streams.SetGroupResolver(
+        [this](const Certificate& peer) { return members.GetRevocations().GetGroups(peer); });
     streams.SetDeferralCondition([this](NodeId peer) {
       return router.GetDirectory().GetCatchUpMonitor().IsAwaitingLease(peer);
     });

@@ -94,6 +94,10 @@ void StreamHost::SetRequesterCheck(RequesterCheck check) {
   table_->SetRequesterCheck(std::move(check));
 }
 
+void StreamHost::SetGroupResolver(GroupResolver resolver) {
+  table_->SetGroupResolver(std::move(resolver));
+}
+
 void StreamHost::SetDeferralCondition(std::function<bool(NodeId)> condition) {
   table_->SetDeferralCondition(std::move(condition));
 }
@@ -166,7 +170,8 @@ void StreamHost::RecheckIncomingStreams(const AccessCheck& check) {
     if (requester == nullptr) {
       continue;
     }
-    if (const Result<> status = check(info.service, *requester); !status) {
+    const std::shared_ptr<const Certificate> changed = table_->ApplyGroupChanges(*requester);
+    if (const Result<> status = check(info.service, changed ? *changed : *requester); !status) {
       table_->DiscardAndFail(*stream, status.error());
     }
   }

@@ -47,6 +47,8 @@ class StreamHost {
   // Such a stream is refused with the error of `check`, which runs once the stream is no longer
   // held and again in Accept(). There, only kDenied fails a closed stream that has arrived whole.
   void SetRequesterCheck(RequesterCheck check);
+  // Listeners and an AccessCheck see these groups in the certificate, instead of the signed ones.
+  void SetGroupResolver(GroupResolver resolver);
   // Before that check, a stream waits for up to 2.5 s while `condition` holds for its opener.
   void SetDeferralCondition(std::function<bool(NodeId)> condition);
   // So does one without a listener while `condition` holds for its service. If its opener can then

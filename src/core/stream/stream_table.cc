@@ -78,6 +78,16 @@ const Certificate* StreamTable::FindRequester(const Stream& stream) const {
              : stream.multiplexer->peer_certificate_.get();
 }
 
+std::shared_ptr<const Certificate> StreamTable::ApplyGroupChanges(const Certificate& member) const {
+  std::vector<std::string> groups = resolve_groups_ ? resolve_groups_(member) : member.groups;
+  if (groups == member.groups) {
+    return nullptr;
+  }
+  auto changed = std::make_shared<Certificate>(member);
+  changed->groups = std::move(groups);
+  return changed;
+}
+
 Result<> StreamTable::CheckRequester(const Stream& stream) const {
   return check_requester_ && !stream.IsInternal() ? check_requester_(*requesters_.at(stream.handle))
                                                   : Result<>();
@@ -410,6 +420,12 @@ void StreamTable::DeliverIncoming(Stream& stream, const IncomingStream& incoming
     Abort(stream, listener.error());
   } else if (stream.error) {
     Abort(stream, Error(*stream.error));
+  } else if (std::shared_ptr<const Certificate> changed =
+                 incoming.peer_certificate ? ApplyGroupChanges(*incoming.peer_certificate)
+                                           : nullptr) {
+    IncomingStream current = incoming;
+    current.peer_certificate = std::move(changed);
+    (*listener)->HandleIncomingStream(current);
   } else {
     (*listener)->HandleIncomingStream(incoming);
   }

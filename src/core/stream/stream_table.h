@@ -47,6 +47,9 @@ class StreamTable {
   // Fails if a new stream must be refused because `service` has no listener.
   Result<> CheckListener(std::string_view service) const;
   void SetRequesterCheck(RequesterCheck check) { check_requester_ = std::move(check); }
+  void SetGroupResolver(GroupResolver resolver) { resolve_groups_ = std::move(resolver); }
+  // Returns null if the groups of `member` are those that it was signed with.
+  std::shared_ptr<const Certificate> ApplyGroupChanges(const Certificate& member) const;
   void SetDeferralCondition(std::function<bool(NodeId)> condition) {
     defers_requester_ = std::move(condition);
   }
@@ -146,6 +149,7 @@ class StreamTable {
   bool is_holding_ = false;
   bool is_stopping_ = false;
   RequesterCheck check_requester_;
+  GroupResolver resolve_groups_;
   // The openers of the incoming streams that are not accepted yet, which can outlive their session.
   boost::unordered_flat_map<StreamHandle, std::shared_ptr<const Certificate>> requesters_;
   std::vector<IncomingStream> held_;

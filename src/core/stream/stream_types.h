@@ -126,6 +126,8 @@ struct StreamAccess {
 
 using AccessObserver = std::function<void(const StreamAccess& access)>;
 using RequesterCheck = std::function<Result<>(const Certificate& requester)>;
+// Returns the current groups of a member.
+using GroupResolver = std::function<std::vector<std::string>(const Certificate& member)>;
 using ClosedFailureObserver = std::function<void(const StreamInfo& stream, const Error& error)>;
 
 struct StreamLimits {

@@ -1,0 +1,150 @@
+#include "enrolment/group_editor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kAdoptionInterval = 5s;
+constexpr size_t kMaxAdoptionCount = Batch::kMaxSize;
+
+// True if `certificate` is valid, or may be renewed.
+bool IsMember(const Certificate& certificate, const RevocationSet& revocations, WallTime now) {
+  return !revocations.IsRevoked(certificate) &&
+         certificate.CheckExpiry(certificate.is_renewable ? now - kRenewalGracePeriod : now);
+}
+
+}  // namespace
+
+GroupEditor::GroupEditor(Runtime& runtime, const Identity& identity, const MemberStore& members,
+                         Directory& directory)
+    : runtime_(runtime),
+      identity_(identity),
+      members_(members),
+      directory_(directory),
+      log_(directory.GetLog()),
+      adoption_timer_(runtime, [this] { AdoptRetiredAdditions(); }) {
+  adoption_timer_.ArmCoarselyAfter(kAdoptionInterval);
+}
+
+void GroupEditor::ChangeMembership(std::string member, std::string group, bool is_addition,
+                                   Callback callback) {
+  log_.Submit(std::nullopt, [this, member = std::move(member), group = std::move(group),
+                             is_addition, callback = std::move(callback)](const Result<>& current) {
+    const Result<Revocation> change =
+        current.and_then([this] { return CheckSigner(); }).and_then([&] {
+          return CreateChange(member, group, is_addition);
+        });
+    if (!change) {
+      callback(change);
+      return;
+    }
+    log_.Submit(ChangeGroup{{*change}}, [change, callback](const Result<>& committed) {
+      callback(committed.and_then([&] { return change; }));
+    });
+  });
+}
+
+Result<> GroupEditor::CheckSigner() const {
+  const RevocationSet& revocations = members_.GetRevocations();
+  const std::optional<IntermediateCertificate>& intermediate =
+      identity_.issuer.value().intermediate;
+  if (revocations.IsRetired(intermediate) || revocations.IsRevoked(intermediate)) {
+    return MakeError(ErrorCode::kDenied, "office {} is retired or revoked; use another",
+                     identity_.certificate.name);
+  }
+  return {};
+}
+
+Result<Revocation> GroupEditor::CreateChange(const std::string& member, const std::string& group,
+                                             bool is_addition) const {
+  const RevocationSet& revocations = members_.GetRevocations();
+  std::vector<Certificate> holders = log_.GetRegistry().ListCertificates(member);
+  std::erase_if(holders, [&](const Certificate& holder) {
+    return !IsMember(holder, revocations, runtime_.GetWallTime());
+  });
+  if (holders.empty()) {
+    return MakeError(ErrorCode::kUnknownNode,
+                     "{} is not a member, or was issued outside the mesh and has not run", member);
+  }
+  const Certificate& latest = *std::ranges::max_element(holders, {}, &Certificate::issued_at);
+  const auto changes = revocations.FindGroupChanges(member, latest.issued_at);
+  const auto previous = changes.find(group);
+  if (previous != changes.end()) {
+    const Revocation& entry = *previous->second;
+    if (entry.group_change->is_addition == is_addition &&
+        entry.group_change->version >= log_.GetRegistry().GetGroupVersion(member, group) &&
+        !revocations.IsRetired(entry.intermediate)) {
+      return entry;
+    }
+  } else if (!is_addition && std::ranges::none_of(holders, [&](const Certificate& holder) {
+               return Contains(holder.groups, group);
+             })) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not in the group {}", member, group);
+  }
+  if (is_addition && revocations.GetGroups(latest).size() >= kMaxGroupCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is in too many groups: max_count={}", member,
+                     kMaxGroupCount);
+  }
+  const uint32_t version = previous != changes.end() ? previous->second->group_change->version : 0;
+  return SignSuccessor({.name = member,
+                        .issued_until = latest.issued_at,
+                        .group_change = {{group, version, is_addition}}});
+}
+
+// Raises the version above that of `change` and of the log.
+Result<Revocation> GroupEditor::SignSuccessor(Revocation change) const {
+  uint32_t& version = change.group_change->version;
+  version = std::max(version,
+                     log_.GetRegistry().GetGroupVersion(change.name, change.group_change->group));
+  if (version++ == UINT32_MAX) {
+    return MakeError(ErrorCode::kDenied, "this group of {} has no further version; enrol it again",
+                     change.name);
+  }
+  return Revocation::Sign(identity_.issuer.value(), std::move(change));
+}
+
+// The revocation that follows a retirement ends the additions that the office signed. Only the
+// latest version in the log is adopted, so the log refuses one that races a removal.
+void GroupEditor::AdoptRetiredAdditions() {
+  adoption_timer_.ArmCoarselyAfter(kAdoptionInterval);
+  if (adoption_count_ > 0 || !directory_.IsLogCurrent() || !CheckSigner()) {
+    return;
+  }
+  const Registry& registry = log_.GetRegistry();
+  const RevocationSet& revocations = members_.GetRevocations();
+  for (const auto& [key, fact] : registry.GetGroupChanges()) {
+    const Revocation& entry = fact.change;
+    const GroupChange& change = *entry.group_change;
+    if (!change.is_addition || !revocations.IsRetired(entry.intermediate) ||
+        revocations.IsRevoked(entry.intermediate) || adoption_count_ == kMaxAdoptionCount ||
+        change.version != registry.GetGroupVersion(entry.name, change.group)) {
+      continue;
+    }
+    const auto changes = revocations.FindGroupChanges(entry.name, entry.issued_until);
+    if (!changes.contains(change.group) || *changes.at(change.group) != entry) {
+      continue;
+    }
+    if (const Result<Revocation> successor = SignSuccessor(entry)) {
+      ++adoption_count_;
+      log_.Submit(ChangeGroup{{*successor}}, [this](const Result<>&) { --adoption_count_; });
+    }
+  }
+}
+
+std::map<std::string, std::set<std::string>> ListGroups(const Registry& registry,
+                                                        const RevocationSet& revocations,
+                                                        WallTime now) {
+  std::map<std::string, std::set<std::string>> groups;
+  for (const Certificate& certificate : registry.ListCertificates()) {
+    if (IsMember(certificate, revocations, now)) {
+      for (const std::string& group : revocations.GetGroups(certificate)) {
+        groups[group].insert(certificate.name);
+      }
+    }
+  }
+  return groups;
+}
+
+}  // namespace vantage
