@@ -30,8 +30,4 @@ std::string FoldCase(std::string_view text) {
   return folded;
 }
 
-std::string NormalizeOverlapPath(const std::string& path) {
-  return FoldCase(path.ends_with('/') ? path : path + '/');
-}
-
 }  // namespace vantage::transfer

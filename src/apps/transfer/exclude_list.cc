@@ -38,14 +38,6 @@ ExcludeList::ExcludeList(const std::vector<std::string>& patterns) : patterns_(p
   }
 }
 
-ExcludeList ExcludeList::FromOldPeer(const std::vector<std::string>& patterns) {
-  ExcludeList list;
-  for (const std::string_view pattern : patterns) {
-    list.rules_.push_back(ParseRule(pattern, /*is_from_old_peer=*/true));
-  }
-  return list;
-}
-
 ExcludeList ExcludeList::IgnoreCase() const {
   ExcludeList list(patterns_);
   for (const std::string_view pattern : patterns_) {
@@ -76,20 +68,16 @@ bool ExcludeList::IsBelowExcludedPath(std::string_view path) const {
   return false;
 }
 
-ExcludeList::Rule ExcludeList::ParseRule(std::string_view pattern, bool is_from_old_peer) {
+ExcludeList::Rule ExcludeList::ParseRule(std::string_view pattern) {
   // rsync's optional prefix of an exclude rule.
   pattern.remove_prefix(pattern.starts_with("- ") ? 2 : 0);
-  pattern.remove_suffix(is_from_old_peer && pattern.ends_with("/***") ? 3 : 0);
   Rule rule{.requires_directory = pattern.ends_with('/')};
   pattern.remove_suffix(rule.requires_directory ? 1 : 0);
-  rule.has_leading_separator = !is_from_old_peer && pattern.starts_with("**");
-  rule.has_directory_separator = !is_from_old_peer && pattern.ends_with("***");
+  rule.has_leading_separator = pattern.starts_with("**");
+  rule.has_directory_separator = pattern.ends_with("***");
   rule.is_anchored = pattern.starts_with('/');
   pattern.remove_prefix(rule.is_anchored ? 1 : 0);
-  pattern.remove_prefix(is_from_old_peer && !rule.is_anchored && pattern.starts_with("**/") ? 3
-                                                                                            : 0);
-  const bool has_escapes =
-      is_from_old_peer || pattern.find_first_of("*?[") != std::string_view::npos;
+  const bool has_escapes = pattern.find_first_of("*?[") != std::string_view::npos;
   while (!pattern.empty()) {
     rule.tokens.push_back(ParseToken(pattern, has_escapes));
   }

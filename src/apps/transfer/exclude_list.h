@@ -13,9 +13,6 @@ class ExcludeList {
   ExcludeList() = default;
   explicit ExcludeList(const std::vector<std::string>& patterns);
 
-  // Returns the list that release 0.2.0 makes of `patterns`. It does not support IgnoreCase().
-  static ExcludeList FromOldPeer(const std::vector<std::string>& patterns);
-
   // Returns a list that also matches the paths that differ from a match only in case.
   ExcludeList IgnoreCase() const;
 
@@ -42,7 +39,7 @@ class ExcludeList {
     bool has_directory_separator = false;
   };
 
-  static Rule ParseRule(std::string_view pattern, bool is_from_old_peer = false);
+  static Rule ParseRule(std::string_view pattern);
   // Removes the token from the front of `pattern`.
   static Token ParseToken(std::string_view& pattern, bool has_escapes);
   static bool MatchRule(const Rule& rule, std::string_view path);

@@ -1,7 +1,10 @@
 #include "transfer/manifest.h"
 
-#include <bit>
+#include <algorithm>
+#include <filesystem>
+#include <vector>
 
+#include "base/text.h"
 #include "transfer/case_folding.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
@@ -9,124 +12,203 @@
 namespace vantage::transfer {
 namespace {
 
-Bytes EncodeRecord(const ManifestRecord& record) {
-  Bytes encoded;
-  ByteWriter writer(encoded);
-  writer.WriteBytes(record.stamp.GetBytes());
-  writer.WriteBytes(record.digest);
-  writer.WriteText(record.path);
-  writer.WriteU8(static_cast<uint8_t>(record.state));
-  writer.WriteU8(record.replaces_other_type ? 1 : 0);
-  writer.WriteU8(record.has_old_directory ? 1 : 0);
-  writer.WriteVarint(record.index);
-  writer.WriteBytes(record.entry.Encode());
-  return encoded;
-}
+// A directory's digest covers the digests of pages of this many entries, so that a part of a large
+// directory can be verified alone.
+constexpr size_t kPageEntryCount = 1024;
+// The rows that VisitChildren() holds in memory.
+constexpr size_t kRowBatchSize = 128;
+constexpr std::string_view kVersionLabel = "vantage manifest 1";
 
-Result<ManifestRecord> DecodeRecord(ByteView encoded) {
-  ByteReader reader(encoded);
-  ManifestRecord record;
-  record.stamp = std::bit_cast<FileStamp>(reader.ReadArray<sizeof(FileStamp)>());
-  record.digest = reader.ReadArray<sizeof(Sha256Digest)>();
-  record.path = reader.ReadText();
-  record.state = static_cast<RecordState>(reader.ReadU8());
-  record.replaces_other_type = reader.ReadU8() != 0;
-  record.has_old_directory = reader.ReadU8() != 0;
-  record.index = reader.ReadVarint();
-  ASSIGN_OR_RETURN(record.entry, Entry::Decode(reader.ReadRemaining()));
-  return record;
-}
+bool ContainsNul(std::string_view text) { return text.find('\0') != std::string_view::npos; }
 
 }  // namespace
 
-Manifest::Manifest(bool is_case_insensitive)
-    : is_case_insensitive_(is_case_insensitive),
-      database_(Database::CreateTemporary(
-          "CREATE TABLE records(id INTEGER PRIMARY KEY, key "
-          "UNIQUE, is_directory, state, record); CREATE TABLE collisions(key UNIQUE)")) {}
-
-Result<bool> Manifest::AddRecord(ManifestRecord& record) {
-  record.index = ++record_count_;
-  const int row_count =
-      database_.RunStatement("INSERT OR IGNORE INTO records VALUES(?, ?, ?, ?, ?)", record.index,
-                             GetKey(record.path), record.entry.type == EntryType::kDirectory,
-                             static_cast<int>(record.state), EncodeRecord(record));
-  if (row_count == 0) {
-    database_.RunStatement("INSERT OR IGNORE INTO collisions VALUES(?)", GetKey(record.path));
+Result<Entry> Entry::Decode(std::string path, ByteView payload) {
+  ByteReader reader(payload);
+  Entry entry{.path = std::move(path),
+              .type = static_cast<EntryType>(
+                  reader.ReadBoundedU8(static_cast<uint8_t>(EntryType::kUnavailable))),
+              .mode = reader.ReadU16(),
+              .time_s = static_cast<int64_t>(reader.ReadU64()),
+              .time_ns = reader.ReadU32()};
+  if (entry.type == EntryType::kFile) {
+    entry.size = reader.ReadVarint();
+    entry.digest = reader.ReadArray<sizeof(Sha256Digest)>();
+  } else if (entry.type != EntryType::kDirectory) {
+    entry.text = reader.ReadText();
   }
-  return database_.GetStatus().map([&] { return row_count != 0; });
+  if (!reader.IsValid() || entry.text.size() > 2 * kMaxPathSize || entry.mode > 0777 ||
+      entry.time_ns >= 1'000'000'000) {
+    return MakeProtocolError("malformed entry");
+  }
+  return entry;
 }
 
-Result<bool> Manifest::HasCollision(std::string_view path) {
-  bool has_collision = false;
-  for (std::string key = GetKey(path); !key.empty() && !has_collision; key = GetParentPath(key)) {
-    has_collision = database_.RunQuery("SELECT 1 FROM collisions WHERE key = ?", key).ReadRow();
+Bytes Entry::Encode() const {
+  Bytes payload;
+  payload.reserve(64);
+  ByteWriter writer(payload);
+  writer.WriteU8(static_cast<uint8_t>(type));
+  writer.WriteU16(mode);
+  writer.WriteU64(time_s);
+  writer.WriteU32(time_ns);
+  if (type == EntryType::kFile) {
+    writer.WriteVarint(size);
+    writer.WriteBytes(digest);
+  } else if (type != EntryType::kDirectory) {
+    writer.WriteText(text);
   }
-  return database_.GetStatus().map([&] { return has_collision; });
+  return payload;
 }
 
-Result<> Manifest::UpdateRecord(const ManifestRecord& record) {
-  database_.RunStatement("UPDATE records SET state = ?, record = ? WHERE id = ?",
-                         static_cast<int>(record.state), EncodeRecord(record), record.index);
+// The root is the only row with an empty name.
+Manifest::Manifest()
+    : database_(Database::CreateTemporary(
+          "CREATE TABLE entries(parent, name, entry, PRIMARY KEY(parent, name)) WITHOUT ROWID")) {}
+
+Result<> Manifest::PutEntry(const Entry& entry) {
+  database_.RunStatement("REPLACE INTO entries VALUES(?, ?, ?)", GetParentPath(entry.path),
+                         GetFileName(entry.path), entry.Encode());
   return database_.GetStatus();
 }
 
-Result<std::optional<ManifestRecord>> Manifest::FindRecord(std::string_view path) {
-  std::optional<ManifestRecord> found;
-  RETURN_IF_ERROR(
-      VisitRows(database_.RunQuery("SELECT record FROM records WHERE key = ?", GetKey(path)),
-                [&](ManifestRecord& record) {
-                  found = std::move(record);
-                  return Result<>();
-                }));
-  return found;
-}
-
-Result<> Manifest::VisitPendingRecords(const Visitor& visit) {
-  return VisitRecords(RecordState::kPending, visit);
-}
-
-Result<> Manifest::VisitFailedRecords(const Visitor& visit) {
-  return VisitRecords(RecordState::kFailed, visit);
-}
-
-Result<> Manifest::VisitUnchangedRecords(size_t max_count, const Visitor& visit) {
-  return VisitRows(database_.RunQuery("SELECT record FROM records WHERE state = ? LIMIT ?",
-                                      static_cast<int>(RecordState::kUnchanged), max_count),
-                   visit);
-}
-
-Result<> Manifest::VisitRecords(RecordState state, const Visitor& visit) {
-  return VisitRows(database_.RunQuery("SELECT record FROM records WHERE state = ? ORDER BY id",
-                                      static_cast<int>(state)),
-                   visit);
-}
-
-Result<> Manifest::VisitDirectories(const Visitor& visit) {
-  return VisitRows(
-      database_.RunQuery(
-          "SELECT record FROM records WHERE is_directory AND state = ? ORDER BY id DESC",
-          static_cast<int>(RecordState::kPublished)),
-      visit);
-}
-
-Result<uint64_t> Manifest::CountTransferredRecords() {
-  Database::Cursor row = database_.RunQuery("SELECT count(*) FROM records WHERE state != ?",
-                                            static_cast<int>(RecordState::kFailed));
-  const uint64_t count = row.ReadRow() ? row.GetInteger(0) : 0;
-  return database_.GetStatus().map([&] { return count; });
-}
-
-std::string Manifest::GetKey(std::string_view path) const {
-  return is_case_insensitive_ ? FoldCase(path) : std::string(path);
-}
-
-Result<> Manifest::VisitRows(Database::Cursor rows, const Visitor& visit) {
-  while (rows.ReadRow()) {
-    ASSIGN_OR_RETURN(ManifestRecord record, DecodeRecord(rows.GetBlob(0)));
-    RETURN_IF_ERROR(visit(record));
+Result<std::optional<Entry>> Manifest::FindEntry(std::string_view path) const {
+  Database::Cursor row =
+      database_.RunQuery("SELECT entry FROM entries WHERE parent = ? AND name = ?",
+                         GetParentPath(path), GetFileName(path));
+  if (!row.ReadRow()) {
+    return database_.GetStatus().map([] { return std::optional<Entry>(); });
   }
-  return database_.GetStatus();
+  return Entry::Decode(std::string(path), row.GetBlob(0));
+}
+
+Result<> Manifest::VisitChildren(std::string_view path, const Visitor& visit) const {
+  for (std::string last_name;;) {
+    std::vector<Entry> children;
+    for (Database::Cursor row = database_.RunQuery(
+             "SELECT name, entry FROM entries WHERE parent = ? AND name > ? ORDER BY name", path,
+             last_name);
+         children.size() < kRowBatchSize && row.ReadRow();) {
+      last_name = row.GetText(0);
+      ASSIGN_OR_RETURN(children.emplace_back(),
+                       Entry::Decode(JoinPath(path, last_name), row.GetBlob(1)));
+    }
+    RETURN_IF_ERROR(database_.GetStatus());
+    for (const Entry& child : children) {
+      RETURN_IF_ERROR(visit(child));
+    }
+    if (children.size() < kRowBatchSize) {
+      return {};
+    }
+  }
+}
+
+Result<> Manifest::VisitEntries(const Visitor& visit) const {
+  ASSIGN_OR_RETURN(const std::optional<Entry> root, FindEntry(""));
+  return root ? VisitSubtree(*root, visit) : Result<>();
+}
+
+Result<> Manifest::VisitSubtree(const Entry& entry, const Visitor& visit) const {
+  RETURN_IF_ERROR(visit(entry));
+  if (entry.type != EntryType::kDirectory) {
+    return {};
+  }
+  return VisitChildren(entry.path, [&](const Entry& child) { return VisitSubtree(child, visit); });
+}
+
+Result<Version> Manifest::ComputeVersion() const {
+  ASSIGN_OR_RETURN(const std::optional<Entry> root, FindEntry(""));
+  CheckInvariant(root && root->IsTransferred(), "a manifest has a root");
+  ASSIGN_OR_RETURN(const Bytes content, EncodeContent(*root));
+  return ComputeSha256({AsBytes(kVersionLabel), content});
+}
+
+Result<Bytes> Manifest::EncodeContent(const Entry& entry) const {
+  Sha256Digest digest = entry.digest;
+  if (entry.type == EntryType::kDirectory) {
+    ASSIGN_OR_RETURN(digest, ComputeDirectoryDigest(entry.path));
+  } else if (entry.type == EntryType::kSymlink) {
+    digest = ComputeSha256(AsBytes(entry.text));
+  }
+  Bytes content(sizeof(uint8_t) + sizeof(uint64_t) + sizeof(digest));
+  ByteWriter writer{MutableByteView(content)};
+  writer.WriteU8(static_cast<uint8_t>(entry.type));
+  writer.WriteU64(entry.size);
+  writer.WriteBytes(digest);
+  return content;
+}
+
+Result<Sha256Digest> Manifest::ComputeDirectoryDigest(std::string_view path) const {
+  Sha256Hasher directory_hasher;
+  Sha256Hasher page_hasher;
+  uint64_t entry_count = 0;
+  RETURN_IF_ERROR(VisitChildren(path, [&](const Entry& child) -> Result<> {
+    if (!child.IsTransferred()) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const Bytes content, EncodeContent(child));
+    const std::string name = GetFileName(child.path);
+    page_hasher.Update(std::array{static_cast<uint8_t>(name.size())});
+    page_hasher.Update(AsBytes(name));
+    page_hasher.Update(content);
+    if (++entry_count % kPageEntryCount == 0) {
+      directory_hasher.Update(page_hasher.Finish());
+    }
+    return {};
+  }));
+  if (entry_count % kPageEntryCount != 0) {
+    directory_hasher.Update(page_hasher.Finish());
+  }
+  return directory_hasher.Finish();
+}
+
+bool IsReservedName(std::string_view name) {
+  return name.starts_with('.') && FoldCase(name).starts_with(kReservedPrefix);
+}
+
+bool IsValidName(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxNameSize && name != "." && name != ".." &&
+         name.find('/') == std::string_view::npos && !ContainsNul(name) && !IsReservedName(name);
+}
+
+// ".." after a name could follow another symlink upwards, so it is legal only at the start, where
+// it passes through real directories.
+Result<> CheckSymlinkTarget(std::string_view path, std::string_view target) {
+  auto remaining_depth = std::ranges::count(path, '/');
+  bool is_contained = !target.empty() && target.size() <= kMaxPathSize && !ContainsNul(target) &&
+                      !target.starts_with('/');
+  for (const std::filesystem::path& component : std::filesystem::path(target)) {
+    if (component == "..") {
+      is_contained &= --remaining_depth >= 0;
+    } else if (component != ".") {
+      is_contained &= !IsReservedName(component.native());
+      remaining_depth = 0;
+    }
+  }
+  if (!is_contained) {
+    return MakeError(ErrorCode::kDenied, "symlink {} can leave the transferred tree: target={}",
+                     QuoteText(path), QuoteText(target));
+  }
+  return {};
+}
+
+std::string JoinPath(std::string_view directory, std::string_view name) {
+  const bool needs_separator = !directory.empty() && !name.empty() && !directory.ends_with('/');
+  return std::string(directory).append(needs_separator ? "/" : "").append(name);
+}
+
+std::string GetParentPath(std::string_view path) {
+  const size_t separator = path.rfind('/');
+  return std::string(
+      path.substr(0, separator == std::string_view::npos ? 0 : std::max<size_t>(separator, 1)));
+}
+
+std::string GetFileName(std::string_view path) {
+  return std::string(path.substr(path.rfind('/') + 1));
+}
+
+tl::unexpected<Error> MakeProtocolError(std::string_view problem) {
+  return MakeError(ErrorCode::kIo, "the peer violated the transfer protocol: {}", problem);
 }
 
 }  // namespace vantage::transfer

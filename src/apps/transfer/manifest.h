@@ -1,71 +1,107 @@
 #pragma once
 
+// The upper levels of the Merkle manifest: the entries of a file or tree, and its version.
+
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 
+#include "base/error.h"
+#include "crypto/hash.h"
 #include "transfer/database.h"
-#include "transfer/file_system.h"
 
 namespace vantage::transfer {
 
-enum class RecordState : uint8_t {
-  // Not yet under its final name.
-  kPending,
-  // A file whose content the destination already had.
-  kUnchanged,
-  kPublished,
-  // Not transferred. Whatever the destination has at this path is left alone.
-  kFailed,
+// Names with this prefix belong to transfers. They are never listed, sent or accepted.
+inline constexpr std::string_view kReservedPrefix = ".vantage-partial-";
+inline constexpr size_t kMaxNameSize = 255;
+// Below PATH_MAX, because the kernel resolves each path whole.
+inline constexpr size_t kMaxPathSize = 4000;
+inline constexpr size_t kMaxDirectoryDepth = 128;
+
+// The digest of the names, types, content and symlink targets of a file or tree. It covers neither
+// the root's own name nor any mode, time or owner, which not every file system can store.
+using Version = Sha256Digest;
+
+enum class EntryType : uint8_t {
+  kFile = 0,
+  kDirectory = 1,
+  kSymlink = 2,
+  // The remaining types are entries of the source that are not transferred, and are no part of the
+  // version. Whatever the destination has at or below their paths stays.
+  // A device, socket, FIFO or symlink that can leave the tree. No copy has such an entry.
+  kUnsupported = 3,
+  // For example after a read error, or past a limit.
+  kUnavailable = 4,
 };
 
-struct ManifestRecord {
-  // Relative to the directory that receives the transfer.
+struct Entry {
+  // Relative to the root, for which it is empty, with "/" between the names.
   std::string path;
-  Entry entry;
-  RecordState state = RecordState::kPending;
-  // The destination has an entry of another type at `path`, which is to be deleted.
-  bool replaces_other_type = false;
-  // The entry is a directory that the destination already has.
-  bool has_old_directory = false;
-  // A file's digest, and the stamp of the local copy when it was found to have that digest.
+  EntryType type = EntryType::kFile;
+  // Permission bits only.
+  uint16_t mode = 0;
+  // The modification time, as in POSIX.
+  int64_t time_s = 0;
+  uint32_t time_ns = 0;
+  // These two are zero except for a kFile. See content.h.
+  uint64_t size = 0;
   Sha256Digest digest{};
-  FileStamp stamp;
-  // The position in the sender's order. Set by Manifest::AddRecord().
-  int64_t index = 0;
+  // The target of a kSymlink, or the error message of an entry that is not transferred.
+  std::string text;
+
+  bool IsTransferred() const { return type <= EntryType::kSymlink; }
+
+  // The encoding omits `path`.
+  static Result<Entry> Decode(std::string path, ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Entry&) const = default;
 };
 
-// The receiver's copy of the source's entries, in constant memory.
+// The entries of a file or tree, in constant memory. For one thread at a time. A visitor may call
+// any method, and may replace the entry that it was given.
 class Manifest {
  public:
-  using Visitor = std::function<Result<>(ManifestRecord& record)>;
+  using Visitor = std::function<Result<>(const Entry& entry)>;
 
-  explicit Manifest(bool is_case_insensitive);
+  Manifest();
 
-  // Returns false, and adds nothing, if a record has a path that the destination treats as equal.
-  Result<bool> AddRecord(ManifestRecord& record);
-  // True if AddRecord() has refused `path` or a directory above it.
-  Result<bool> HasCollision(std::string_view path);
-  Result<> UpdateRecord(const ManifestRecord& record);
-  Result<std::optional<ManifestRecord>> FindRecord(std::string_view path);
+  // Adds `entry`, or replaces the one with its path. Entries may come in any order.
+  Result<> PutEntry(const Entry& entry);
+  Result<std::optional<Entry>> FindEntry(std::string_view path) const;
+  // Visits the children of the directory at `path`, sorted by the bytes of their names.
+  Result<> VisitChildren(std::string_view path, const Visitor& visit) const;
+  // Visits the root and then every other entry, depth first in the order of VisitChildren().
+  Result<> VisitEntries(const Visitor& visit) const;
 
-  // Visits the kPending records, parents first. `visit` may update its record.
-  Result<> VisitPendingRecords(const Visitor& visit);
-  Result<> VisitFailedRecords(const Visitor& visit);
-  Result<> VisitUnchangedRecords(size_t max_count, const Visitor& visit);
-  // Visits the published directories, children first.
-  Result<> VisitDirectories(const Visitor& visit);
-  // Counts the records that have not failed.
-  Result<uint64_t> CountTransferredRecords();
+  // Requires a root that is transferred.
+  Result<Version> ComputeVersion() const;
 
  private:
-  std::string GetKey(std::string_view path) const;
-  Result<> VisitRecords(RecordState state, const Visitor& visit);
-  Result<> VisitRows(Database::Cursor rows, const Visitor& visit);
+  Result<> VisitSubtree(const Entry& entry, const Visitor& visit) const;
+  // Returns what `entry` contributes to the digest of its parent, without its name.
+  Result<Bytes> EncodeContent(const Entry& entry) const;
+  Result<Sha256Digest> ComputeDirectoryDigest(std::string_view path) const;
 
-  const bool is_case_insensitive_;
-  Database database_;
-  int64_t record_count_ = 0;
+  mutable Database database_;
 };
+
+// True if `name` starts with kReservedPrefix on a file system that ignores case.
+bool IsReservedName(std::string_view name);
+// True for one path component other than ".", ".." and a reserved name.
+bool IsValidName(std::string_view name);
+// Fails unless a symlink at `path` in a tree stays in that tree, whatever its other symlinks are.
+Result<> CheckSymlinkTarget(std::string_view path, std::string_view target);
+
+// Appends `name` to `directory`. Either may be empty.
+std::string JoinPath(std::string_view directory, std::string_view name);
+// The parts of `path` before and after its last separator.
+std::string GetParentPath(std::string_view path);
+std::string GetFileName(std::string_view path);
+
+tl::unexpected<Error> MakeProtocolError(std::string_view problem);
 
 }  // namespace vantage::transfer

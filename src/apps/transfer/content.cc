@@ -1,0 +1,93 @@
+#include "transfer/content.h"
+
+#include <numeric>
+
+#include "transfer/chunker.h"
+#include "transfer/manifest.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr size_t kMaxSegmentSize = kMaxSegmentChunkCount * kMaxChunkSize;
+
+uint64_t SumSizes(const std::vector<Chunk>& parts) {
+  return std::transform_reduce(parts.begin(), parts.end(), uint64_t{0}, std::plus(),
+                               [](const Chunk& part) { return uint64_t{part.size}; });
+}
+
+Bytes EncodeParts(const std::vector<Chunk>& parts) {
+  Bytes payload(parts.size() * (sizeof(uint32_t) + sizeof(Sha256Digest)));
+  ByteWriter writer{MutableByteView(payload)};
+  for (const Chunk& part : parts) {
+    writer.WriteU32(part.size);
+    writer.WriteBytes(part.digest);
+  }
+  return payload;
+}
+
+// Returns no part unless `payload` is a list of parts of 1 to `max_size` bytes.
+std::vector<Chunk> DecodeParts(ByteView payload, size_t max_size) {
+  std::vector<Chunk> parts;
+  for (ByteReader reader(payload); !reader.IsEmpty();) {
+    parts.push_back({reader.ReadU32(), reader.ReadArray<sizeof(Sha256Digest)>()});
+    if (!reader.IsValid() || parts.back().size == 0 || parts.back().size > max_size) {
+      return {};
+    }
+  }
+  return parts;
+}
+
+}  // namespace
+
+Chunk Chunk::FromContent(ByteView content) {
+  return {static_cast<uint32_t>(content.size()), ComputeSha256(content)};
+}
+
+uint64_t Segment::GetSize() const { return SumSizes(chunks); }
+
+Result<Segment> Segment::Decode(ByteView payload) {
+  Segment segment{DecodeParts(payload, kMaxChunkSize)};
+  if (segment.chunks.empty() || segment.chunks.size() > kMaxSegmentChunkCount) {
+    return MakeProtocolError("malformed segment");
+  }
+  return segment;
+}
+
+Bytes Segment::Encode() const { return EncodeParts(chunks); }
+
+void FileNode::AddSegment(const Segment& segment) {
+  segments.push_back({static_cast<uint32_t>(segment.GetSize()), ComputeSha256(segment.Encode())});
+}
+
+uint64_t FileNode::GetSize() const { return SumSizes(segments); }
+
+Result<FileNode> FileNode::Decode(ByteView payload) {
+  FileNode node{DecodeParts(payload, kMaxSegmentSize)};
+  if (node.segments.empty()) {
+    return MakeProtocolError("malformed file node");
+  }
+  return node;
+}
+
+Bytes FileNode::Encode() const { return EncodeParts(segments); }
+
+size_t FindChunkBoundary(ByteView content) { return FindContentBoundary(content, kMinChunkSize); }
+
+Sha256Digest ComputeFileDigest(ByteView content) {
+  if (IsSmallFile(content.size())) {
+    return ComputeSha256(content);
+  }
+  FileNode node;
+  while (!content.empty()) {
+    Segment segment;
+    while (!content.empty() && segment.chunks.size() < kMaxSegmentChunkCount) {
+      segment.chunks.push_back(Chunk::FromContent(content.first(FindChunkBoundary(content))));
+      content = content.subspan(segment.chunks.back().size);
+    }
+    node.AddSegment(segment);
+  }
+  return ComputeSha256(node.Encode());
+}
+
+}  // namespace vantage::transfer

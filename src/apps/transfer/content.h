@@ -1,0 +1,67 @@
+#pragma once
+
+// The lower levels of the Merkle manifest: chunks, segments and files. docs/transfer-protocol.md
+// specifies their encodings, on which every version depends.
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "crypto/hash.h"
+
+namespace vantage::transfer {
+
+// Only the last chunk of a file may be smaller than kMinChunkSize.
+inline constexpr size_t kMinChunkSize = size_t{32} << 10;
+inline constexpr size_t kMaxChunkSize = size_t{256} << 10;
+inline constexpr size_t kMaxSegmentChunkCount = 64;
+
+struct Chunk {
+  uint32_t size = 0;
+  Sha256Digest digest{};
+
+  static Chunk FromContent(ByteView content);
+
+  bool operator==(const Chunk&) const = default;
+};
+
+// Consecutive chunks of one file: kMaxSegmentChunkCount of them, or fewer at the file's end.
+struct Segment {
+  std::vector<Chunk> chunks;
+
+  uint64_t GetSize() const;
+
+  static Result<Segment> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Segment&) const = default;
+};
+
+// True if a file of `file_size` bytes has at most one chunk whatever its content. Its digest is
+// then the SHA-256 digest of its content, and its segment is neither stored nor sent.
+constexpr bool IsSmallFile(uint64_t file_size) { return file_size <= kMinChunkSize; }
+
+// The inner node of a file. It identifies each segment, so that one from any source can be
+// verified alone. It takes 36 bytes for about 4 MiB of content.
+struct FileNode {
+  // The file bytes that one segment covers, and the digest of its encoding.
+  std::vector<Chunk> segments;
+
+  void AddSegment(const Segment& segment);
+  uint64_t GetSize() const;
+
+  static Result<FileNode> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const FileNode&) const = default;
+};
+
+// Returns the size of the first chunk of `content`, which must hold kMaxChunkSize bytes unless the
+// file ends there.
+size_t FindChunkBoundary(ByteView content);
+
+// Returns the digest of a file with this content.
+Sha256Digest ComputeFileDigest(ByteView content);
+
+}  // namespace vantage::transfer
