@@ -37,6 +37,7 @@ add_subdirectory(src/core/node)
 
 # The operating system: event loop, sockets and files.
 add_subdirectory(src/platform/io)
+add_subdirectory(src/platform/file_system)
 add_subdirectory(src/platform/identity)
 
 # The daemon, its clients and the command line.

@@ -31,6 +31,8 @@ std::string_view GetErrorName(ErrorCode code) {
       return "invalid_argument";
     case ErrorCode::kIo:
       return "io_error";
+    case ErrorCode::kConflict:
+      return "conflict";
   }
   return "unknown_error";
 }

@@ -25,11 +25,28 @@ enum class ErrorCode : uint8_t {
   kOutcomeUnknown = 10,
   kInvalidArgument = 11,
   kIo = 12,
+  // Only the transfer protocol carries the codes after kLastErrorCode.
+  kConflict = 13,
 };
 inline constexpr ErrorCode kLastErrorCode = ErrorCode::kIo;
 
 // Returns the stable user-visible name, such as "unknown_service".
 std::string_view GetErrorName(ErrorCode code);
+
+// Why a file operation failed, where a caller may handle that. It is never sent to a peer.
+enum class FileError : uint8_t {
+  kOther,
+  // Also if a component of the path is no directory, or is a symlink that may not be followed.
+  kNotFound,
+  // Also if a directory is not empty.
+  kExists,
+  kNoPermission,
+  // The disk is full, or a quota is exceeded.
+  kNoSpace,
+  // A rename between mounts, subvolumes or quota projects.
+  kCrossVolume,
+  kUnsupported,
+};
 
 struct Error {
   ErrorCode code = ErrorCode::kInvalidArgument;
@@ -37,6 +54,7 @@ struct Error {
   // Stream errors only. False proves that the peer's application saw none of the stream's data, so
   // a retry is safe.
   bool peer_may_have_data = false;
+  FileError file_error = FileError::kOther;
 
   // Returns "<name>: <message>".
   std::string ToString() const;

@@ -1,0 +1,45 @@
+#pragma once
+
+// What the commits to a share have displaced. Paths are relative to `share`, the share's root.
+
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "file_system/file_system.h"
+#include "transfer/manifest.h"
+
+namespace vantage::transfer {
+
+struct HistoryEntry {
+  std::string id;
+  std::string member;
+  FileSystem::Time time;
+  Version version{};
+  // The commit's destination, without symlinks.
+  std::string path;
+  // False if the commit was interrupted.
+  bool is_complete = true;
+};
+
+// Returns the retained commits at or below `path`, and those above it that displaced something
+// there, newest first.
+Result<std::vector<HistoryEntry>> ListHistory(FileSystem& file_system, const Directory& share,
+                                              const std::string& path, Duration retention);
+
+// An ordinary file or tree. `path` in `root` has no symlink and no reserved name.
+struct RetainedEntry {
+  DirectoryPointer root;
+  std::string path;
+};
+
+// Returns what the commit `id` replaced or deleted at or below `path`.
+Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory& share,
+                                        const std::string& path, Duration retention,
+                                        const std::string& id);
+
+// Deletes the expired commits and abandoned transactions. Lists every directory of the share, so
+// call it rarely: each commit also deletes the expired commits of its file system.
+Result<> SweepShare(FileSystem& file_system, const Directory& share, Duration retention);
+
+}  // namespace vantage::transfer

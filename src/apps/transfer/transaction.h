@@ -1,0 +1,142 @@
+#pragma once
+
+// A change of one destination, which takes effect at most once. docs/transfer-protocol.md specifies
+// its stored format and its commit protocol.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "file_system/file_system.h"
+#include "transfer/exclude_list.h"
+#include "transfer/manifest.h"
+
+namespace vantage::transfer {
+
+enum class Precondition : uint8_t {
+  // Each entry in the scope is as observed, or already has its new content.
+  kUnchanged,
+  kAbsent,
+  // The destination has TransactionOptions::expected_version until the commit.
+  kVersion,
+  kNone,
+};
+
+// Returns the digest of the file at `path` in `root`, which is a directory of the destination or
+// holds staged files. A transaction may ask for one file several times.
+using FileHasher =
+    std::function<Result<Sha256Digest>(const Directory& root, const std::string& path)>;
+
+struct TransactionOptions {
+  FileSystem& file_system;
+  // The share's root, or the working directory of a download.
+  DirectoryPointer base;
+  // The source goes inside `path` if that is empty or ends with "/", "." or "..", and so does a
+  // file if `path` is a directory. Otherwise the source becomes `path`.
+  std::string path;
+  std::string source_name;
+  bool is_tree = false;
+  ExcludeList excludes;
+  bool deletes_extra_entries = false;
+  Precondition precondition = Precondition::kUnchanged;
+  Version expected_version{};
+  // Set for an upload, which can be resumed and whose share retains what it displaces.
+  std::optional<Duration> retention;
+  std::string member;
+  // Identifies the source's node and path. A commit deletes the partial data of an equal origin.
+  std::string origin;
+  FileHasher hash_file;
+};
+
+// The first items of a list of any length.
+struct TruncatedList {
+  static constexpr size_t kMaxItemCount = 100;
+
+  void AddItem(std::string item);
+
+  uint64_t total_count = 0;
+  std::vector<std::string> items;
+
+  bool operator==(const TruncatedList&) const = default;
+};
+
+struct Summary {
+  uint64_t unchanged_file_count = 0;
+  // The entries that the source lacks. Those of directories end with "/".
+  TruncatedList extra_paths;
+  // One message for each entry that was not transferred.
+  TruncatedList failures;
+  // Entries that an earlier, unfinished commit changed. They leave the tree incomplete.
+  TruncatedList unfinished_paths;
+
+  static Result<Summary> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Summary&) const = default;
+};
+
+// Call Begin() or Resume(), Register(), Plan(), stage the missing files, and call Commit(). After
+// an error other than kConflict, the same object may continue with Plan(). For one thread at a
+// time.
+//
+// Errors: kConflict if the precondition fails; kOutcomeUnknown if an earlier attempt may have taken
+// effect; kOverloaded if a later attempt may succeed. After any error the destination is unchanged,
+// or its changed directories are marked as incomplete.
+class Transaction {
+ public:
+  // Observes the destination, and writes nothing.
+  static Result<std::unique_ptr<Transaction>> Begin(TransactionOptions options);
+  // Continues the upload that Register() has named `id`, with equal options. Fails with kOverloaded
+  // while another object has it open, and with kOutcomeUnknown if it no longer exists.
+  static Result<std::unique_ptr<Transaction>> Resume(TransactionOptions options,
+                                                     const std::string& id);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  // Keeps partial data, and the ability to resume an upload.
+  virtual ~Transaction() = default;
+
+  // Creates the missing parents and the transaction's directory. Then waits while an earlier,
+  // overlapping transaction makes progress, and observes its result. `on_wait` runs every 50 ms of
+  // that, and its error ends the wait. An upload may be resumed once this has succeeded.
+  virtual Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait) = 0;
+  // Makes kUnchanged require that each entry is absent or has its new content. Call it before
+  // Plan() if the observation came too long after the command's start.
+  virtual void DiscardObservation() = 0;
+  virtual const std::string& GetId() const = 0;
+  // The path in `base` that the source becomes.
+  virtual const std::string& GetTargetPath() const = 0;
+  // Set once the transaction has committed, also by an earlier attempt.
+  virtual const std::optional<Summary>& GetResult() const = 0;
+
+  // Compares the destination with `manifest`, which must outlive Commit(). Hashes every old file
+  // that the commit keeps, replaces or deletes, and calls `visit_missing_file` for each file that
+  // has to be staged. Without Register(), it is a dry run.
+  virtual Result<Summary> Plan(const Manifest& manifest,
+                               const Manifest::Visitor& visit_missing_file) = 0;
+
+  // Returns a file that no other transfer writes. It can have the unverified content that an
+  // interrupted transfer staged for that path.
+  virtual Result<FilePointer> OpenStagedFile(const Entry& entry) = 0;
+  // Call it when `file` has the size and the digest of `entry`. For a file that cannot be
+  // received, make its entry in the manifest kUnavailable instead.
+  virtual Result<> FinishStagedFile(const Entry& entry, const File& file) = 0;
+  // Call it while data arrives, so that later transactions keep waiting. It is cheap.
+  virtual void ReportProgress() = 0;
+  // Call it after FileError::kNoSpace. Deletes unneeded partial data, or else the oldest retained
+  // data. Returns false if that cannot help.
+  virtual bool FreeSpace() = 0;
+
+  // Returns nothing, and changes nothing, if the destination has changed in a way that the
+  // precondition allows and that requires further files. Continue with Plan() then.
+  virtual Result<std::optional<Summary>> Commit() = 0;
+  // Call it if the transaction will not be resumed. Keeps only partial data.
+  virtual void Abort() = 0;
+
+ protected:
+  Transaction() = default;
+};
+
+}  // namespace vantage::transfer

@@ -1,0 +1,1 @@
+vantage_add_library(file_system DEPENDS vantage_io)

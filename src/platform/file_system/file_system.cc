@@ -1,0 +1,11 @@
+#include "file_system/file_system.h"
+
+namespace vantage {
+
+std::string FileHandle::GetDisplayPath(std::string_view path) const {
+  const bool needs_separator =
+      !display_path_.empty() && !path.empty() && !display_path_.ends_with('/');
+  return fmt::format("{}{}{}", display_path_, needs_separator ? "/" : "", path);
+}
+
+}  // namespace vantage

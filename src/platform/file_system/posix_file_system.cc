@@ -1,0 +1,526 @@
+#include "file_system/posix_file_system.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <linux/btrfs.h>
+#include <linux/capability.h>
+#include <linux/magic.h>
+#include <linux/openat2.h>
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "base/text.h"
+#include "base/units.h"
+#include "file_system/activity.h"
+
+namespace vantage {
+namespace {
+
+// The kernel gives up on a confined ".." if any rename happened meanwhile.
+constexpr int kImmediateOpenAttemptCount = 64;
+// An open also fails while the holder of a lease is asked to release it, by default for up to 45 s.
+constexpr Duration kOpenRetryDelay = 10ms;
+constexpr int kMaxOpenAttemptCount = 50s / kOpenRetryDelay;
+// STATX_MNT_ID_UNIQUE. Linux before 6.8 returns an ID that a later mount may reuse.
+constexpr unsigned kUniqueMountIdMask = 0x4000;
+
+FileError ToFileError(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+    case ENOTDIR:
+    case ELOOP:
+    case ESTALE:
+      return FileError::kNotFound;
+    case EEXIST:
+    case ENOTEMPTY:
+      return FileError::kExists;
+    case EACCES:
+    case EPERM:
+    case EROFS:
+      return FileError::kNoPermission;
+    case ENOSPC:
+    case EDQUOT:
+      return FileError::kNoSpace;
+    case EXDEV:
+      return FileError::kCrossVolume;
+    case EOPNOTSUPP:
+    case ENOSYS:
+      return FileError::kUnsupported;
+    default:
+      return FileError::kOther;
+  }
+}
+
+// Returns `cannot <operation> "<path>": <description of errno>`.
+tl::unexpected<Error> MakeFileError(std::string_view operation, const FileHandle& handle,
+                                    std::string_view name = {}) {
+  const int error_number = errno;
+  tl::unexpected<Error> error = MakeSystemError(
+      fmt::format("cannot {} {}", operation, QuoteText(handle.GetDisplayPath(name))), error_number);
+  error.value().file_error = ToFileError(error_number);
+  return error;
+}
+
+Result<> CheckCall(bool has_succeeded, std::string_view operation, const FileHandle& handle,
+                   std::string_view name = {}) {
+  if (!has_succeeded) {
+    return MakeFileError(operation, handle, name);
+  }
+  ReportActivity();
+  return {};
+}
+
+Result<FileStatus> ReadStatus(const FileHandle& handle, int descriptor, const std::string& name) {
+  struct statx status{};
+  const int result = statx(descriptor, name.c_str(), AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW,
+                           STATX_BASIC_STATS | STATX_MNT_ID | kUniqueMountIdMask, &status);
+  return CheckCall(result == 0, "inspect", handle, name).map([&] {
+    FileType type = S_ISREG(status.stx_mode) ? FileType::kFile : FileType::kSpecial;
+    type = S_ISDIR(status.stx_mode) ? FileType::kDirectory : type;
+    return FileStatus{.type = S_ISLNK(status.stx_mode) ? FileType::kSymlink : type,
+                      .mode = static_cast<uint16_t>(status.stx_mode & ALLPERMS),
+                      .size = status.stx_size,
+                      .modification_time = {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec},
+                      .change_time = {status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec},
+                      .device = makedev(status.stx_dev_major, status.stx_dev_minor),
+                      .inode = status.stx_ino,
+                      .mount_id = status.stx_mnt_id,
+                      .link_count = status.stx_nlink,
+                      .owner_id = status.stx_uid};
+  });
+}
+
+// Sets the access time too, because libfuse 2 ignores a call that omits it.
+std::array<timespec, 2> ToTimes(FileTime time) {
+  return {timespec{.tv_nsec = UTIME_NOW}, timespec{time.seconds, time.nanoseconds}};
+}
+
+bool IsAttributeUnsupported() { return errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS; }
+
+// Any chmod() clears the bit, unless this process is in the file's group or has CAP_FSETID.
+bool WouldClearSetgid(const struct stat& status) {
+  if ((status.st_mode & S_ISGID) == 0 || status.st_gid == getegid() ||
+      group_member(status.st_gid) != 0) {
+    return false;
+  }
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  syscall(SYS_capget, &header, capabilities.data());
+  return (capabilities[CAP_TO_INDEX(CAP_FSETID)].effective & CAP_TO_MASK(CAP_FSETID)) == 0;
+}
+
+// False if the sync of a file can omit earlier renames above it: on Btrfs, and on ext2 to ext4
+// without a journal or with fast commits, which e2fsck 1.47 replays incompletely.
+bool HasOrderedJournal(int descriptor) {
+  struct statfs file_system;
+  struct stat status;
+  if (fstatfs(descriptor, &file_system) != 0 || fstat(descriptor, &status) != 0) {
+    return false;
+  }
+  if (file_system.f_type != EXT4_SUPER_MAGIC) {
+    return static_cast<uint32_t>(file_system.f_type) != BTRFS_SUPER_MAGIC;
+  }
+  std::error_code error;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev)), error);
+  std::string journal_thread_id;
+  std::ifstream("/sys/fs/ext4" / device.filename() / "journal_task") >> journal_thread_id;
+  // The file starts with "fc stats:" and the count.
+  std::string word;
+  uint64_t fast_commit_count = 0;
+  std::ifstream("/proc/fs/ext4" / device.filename() / "fc_info") >> word >> word >>
+      fast_commit_count;
+  return !journal_thread_id.empty() && journal_thread_id != "<none>" && fast_commit_count == 0;
+}
+
+template <typename Interface>
+class PosixHandle : public Interface {
+ public:
+  PosixHandle(Descriptor descriptor, std::string display_path)
+      : Interface(std::move(display_path)), descriptor_(std::move(descriptor)) {}
+
+  int GetDescriptor() const { return descriptor_.Get(); }
+
+  Result<FileStatus> GetStatus() const override { return ReadStatus(*this, GetDescriptor(), ""); }
+
+  // 9p reports the type of its server's file system, but has no block device and no Btrfs ioctl.
+  VolumeTraits GetVolumeTraits() const override {
+    constexpr std::array<uint32_t, 3> kNativeTypes = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,
+                                                      F2FS_SUPER_MAGIC};
+    constexpr std::array<uint32_t, 6> kRemoteTypes = {FUSE_SUPER_MAGIC, NFS_SUPER_MAGIC,
+                                                      CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC,
+                                                      CEPH_SUPER_MAGIC, V9FS_MAGIC};
+    struct statfs file_system;
+    struct stat status;
+    if (fstatfs(GetDescriptor(), &file_system) != 0 || fstat(GetDescriptor(), &status) != 0) {
+      return {.is_remote = true};
+    }
+    const auto type = static_cast<uint32_t>(file_system.f_type);
+    btrfs_ioctl_fs_info_args information{};
+    return {
+        .is_native = type == BTRFS_SUPER_MAGIC
+                         ? ioctl(GetDescriptor(), BTRFS_IOC_FS_INFO, &information) == 0
+                         : std::ranges::count(kNativeTypes, type) != 0 && major(status.st_dev) != 0,
+        .is_remote = std::ranges::count(kRemoteTypes, type) != 0};
+  }
+
+  Result<std::string> ResolvePath() const override {
+    std::error_code error;
+    std::string path =
+        std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", GetDescriptor()), error);
+    errno = error.value();
+    return CheckCall(!error, "resolve", *this).map([&] { return std::move(path); });
+  }
+
+  // Makes no call for an attribute that has its value, which preserves the change time.
+  Result<> SetAttributes(uint16_t mask, uint16_t mode,
+                         std::optional<FileTime> time) const override {
+    struct stat status;
+    if (fstat(GetDescriptor(), &status) != 0) {
+      return MakeFileError("inspect", *this);
+    }
+    const FileTime old_time{status.st_mtim.tv_sec, static_cast<uint32_t>(status.st_mtim.tv_nsec)};
+    if (time && *time != old_time && futimens(GetDescriptor(), ToTimes(*time).data()) != 0 &&
+        !IsAttributeUnsupported()) {
+      return MakeFileError("set the time of", *this);
+    }
+    const mode_t toggled_bits = (status.st_mode ^ mode) & mask;
+    if (toggled_bits == 0 || (S_ISDIR(status.st_mode) && (status.st_mode & S_IRWXU) == S_IRWXU &&
+                              WouldClearSetgid(status))) {
+      return {};
+    }
+    return CheckCall(fchmod(GetDescriptor(), (status.st_mode & ALLPERMS) ^ toggled_bits) == 0 ||
+                         IsAttributeUnsupported(),
+                     "set the mode of", *this);
+  }
+
+  Result<> Sync(SyncScope scope) const override {
+    bool is_synced = scope == SyncScope::kVolume || fsync(GetDescriptor()) == 0;
+    if (is_synced && (scope == SyncScope::kVolume ||
+                      (scope == SyncScope::kPath && !HasOrderedJournal(GetDescriptor())))) {
+      is_synced = syncfs(GetDescriptor()) == 0;
+    }
+    return CheckCall(is_synced, "sync", *this);
+  }
+
+ private:
+  const Descriptor descriptor_;
+};
+
+class PosixFile final : public PosixHandle<File> {
+ public:
+  using PosixHandle::PosixHandle;
+
+  Result<size_t> Read(uint64_t offset, MutableByteView buffer) const override {
+    size_t total_size = 0;
+    for (ssize_t size = 1; size > 0 && total_size < buffer.size(); total_size += size) {
+      size = pread(GetDescriptor(), &buffer[total_size], buffer.size() - total_size,
+                   static_cast<off_t>(offset + total_size));
+      if (size < 0) {
+        return MakeFileError("read", *this);
+      }
+    }
+    ReportActivity();
+    return total_size;
+  }
+
+  Result<> Write(uint64_t offset, ByteView bytes) const override {
+    while (!bytes.empty()) {
+      const ssize_t size =
+          pwrite(GetDescriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      if (size < 0) {
+        return MakeFileError("write", *this);
+      }
+      offset += size;
+      bytes = bytes.subspan(size);
+    }
+    ReportActivity();
+    return {};
+  }
+
+  Result<> Truncate(uint64_t size) const override {
+    return CheckCall(ftruncate(GetDescriptor(), static_cast<off_t>(size)) == 0, "truncate", *this);
+  }
+
+  void StartWriteback() const override {
+    sync_file_range(GetDescriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+
+  // SEEK_DATA takes the inode's lock, so it waits for a running write(). Writeback write-protects
+  // each dirty mapped page, so the next store to it faults.
+  Result<> FlushWrites(bool evicts_cache) const override {
+    lseek(GetDescriptor(), 0, SEEK_DATA);
+    if (sync_file_range(GetDescriptor(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) {
+      return MakeFileError("sync", *this);
+    }
+    errno = evicts_cache ? posix_fadvise(GetDescriptor(), 0, 0, POSIX_FADV_DONTNEED) : 0;
+    return CheckCall(errno == 0, "evict the cached pages of", *this);
+  }
+
+  // The kernel grants a read lease only without writers, and only to the file's owner or to root. A
+  // writer that arrives during the lease raises a signal. SIGURG, unlike SIGIO, is ignored.
+  WriterPresence DetectWriters() const override {
+    if (fcntl(GetDescriptor(), F_SETSIG, SIGURG) == 0 &&
+        fcntl(GetDescriptor(), F_SETLEASE, F_RDLCK) == 0 &&
+        fcntl(GetDescriptor(), F_SETLEASE, F_UNLCK) == 0) {
+      return WriterPresence::kAbsent;
+    }
+    return errno == EAGAIN ? WriterPresence::kPresent : WriterPresence::kUnknown;
+  }
+};
+
+class PosixDirectory final : public PosixHandle<Directory> {
+ public:
+  PosixDirectory(Descriptor descriptor, std::string display_path, Confinement confinement)
+      : PosixHandle(std::move(descriptor), std::move(display_path)), confinement_(confinement) {}
+
+  Result<DirectoryPointer> OpenDirectory(const std::string& path) const override {
+    return Open(path, O_RDONLY | O_DIRECTORY).map([&](Descriptor descriptor) {
+      return AdoptDirectory(std::move(descriptor), GetDisplayPath(path),
+                            Confinement::kBeneathWithoutSymlinks);
+    });
+  }
+
+  // A parent that this user may only search can still lead to its children and its own parent.
+  Result<DirectoryPointer> OpenParent() const override {
+    Descriptor parent(openat(GetDescriptor(), "..", O_RDONLY | O_CLOEXEC));
+    if (!parent.IsOpen() && errno == EACCES) {
+      parent = Descriptor(openat(GetDescriptor(), "../.", O_PATH | O_CLOEXEC));
+    }
+    return CheckCall(parent.IsOpen(), "open", *this, "..").map([&] {
+      return AdoptDirectory(std::move(parent), GetDisplayPath(".."),
+                            Confinement::kBeneathWithoutSymlinks);
+    });
+  }
+
+  Result<FilePointer> OpenFile(const std::string& path, OpenMode mode) const override {
+    constexpr std::array kFlags = {O_RDONLY, O_RDONLY, O_RDWR, O_RDWR | O_CREAT | O_EXCL};
+    Result<Descriptor> file = Open(path, kFlags[static_cast<size_t>(mode)]);
+    if (mode == OpenMode::kReadOwn && HasFileError(file, FileError::kNoPermission)) {
+      const auto set_mode = [&](mode_t bits) {
+        return fchmodat(GetDescriptor(), path.c_str(), bits, AT_SYMLINK_NOFOLLOW) == 0;
+      };
+      if (const Result<FileStatus> status = GetChildStatus(path);
+          status && status->type == FileType::kFile && (status->mode & S_IRUSR) == 0 &&
+          set_mode(status->mode | S_IRUSR)) {
+        file = Open(path, O_RDONLY);
+        if (!set_mode(status->mode)) {
+          return MakeFileError("set the mode of", *this, path);
+        }
+      }
+    }
+    return std::move(file).map([&](Descriptor descriptor) -> FilePointer {
+      return std::make_shared<PosixFile>(std::move(descriptor), GetDisplayPath(path));
+    });
+  }
+
+  Result<std::vector<DirectoryEntry>> ListChildren() const override {
+    // Another user's directory may be readable but not searchable.
+    Descriptor descriptor(open(fmt::format("/proc/self/fd/{}", GetDescriptor()).c_str(),
+                               O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    const std::unique_ptr<DIR, int (*)(DIR*)> stream(
+        descriptor.IsOpen() ? fdopendir(descriptor.Get()) : nullptr, closedir);
+    if (!stream) {
+      return MakeFileError("list", *this);
+    }
+    descriptor.Release();
+    std::vector<DirectoryEntry> children;
+    for (errno = 0; const dirent* child = readdir(stream.get()); errno = 0) {
+      if (const std::string name = child->d_name; name != "." && name != "..") {
+        children.push_back(
+            {name, child->d_type == DT_UNKNOWN
+                       ? GetChildStatus(name).value_or(FileStatus{}).type == FileType::kDirectory
+                       : child->d_type == DT_DIR});
+      }
+      ReportActivity();
+    }
+    return CheckCall(errno == 0, "list", *this).map([&] {
+      std::ranges::sort(children, {}, &DirectoryEntry::name);
+      return std::move(children);
+    });
+  }
+
+  Result<FileStatus> GetChildStatus(const std::string& name) const override {
+    return ReadStatus(*this, GetDescriptor(), name);
+  }
+
+  Result<std::string> ReadSymlink(const std::string& name) const override {
+    std::string target(PATH_MAX, '\0');
+    const ssize_t size = readlinkat(GetDescriptor(), name.c_str(), target.data(), target.size());
+    return CheckCall(size >= 0, "read symlink", *this, name).map([&] {
+      return target.substr(0, size);
+    });
+  }
+
+  // A later chmod() would clear an inherited setgid bit if this user is not in the directory's
+  // group, so the thread gets a umask of its own. A default ACL can still narrow the mode.
+  Result<> CreateDirectory(const std::string& name, std::optional<uint16_t> mode) const override {
+    thread_local const bool kHasOwnUmask = unshare(CLONE_FS) == 0;
+    const bool clears_umask = mode && kHasOwnUmask;
+    const mode_t previous_umask = clears_umask ? umask(0) : 0;
+    const bool is_created = mkdirat(GetDescriptor(), name.c_str(), mode.value_or(0777)) == 0;
+    if (clears_umask) {
+      umask(previous_umask);
+    }
+    return CheckCall(is_created, "create", *this, name);
+  }
+
+  Result<> CreateSymlink(const std::string& name, const std::string& target,
+                         FileTime time) const override {
+    const auto create = [&](const std::string& text) {
+      return symlinkat(text.c_str(), GetDescriptor(), name.c_str()) == 0;
+    };
+    const auto set_time = [&] {
+      return utimensat(GetDescriptor(), name.c_str(), ToTimes(time).data(), AT_SYMLINK_NOFOLLOW) ==
+             0;
+    };
+    // SFTP would set the time of the target instead, which a symlink to itself exposes.
+    bool supports_time = true;
+    if (GetVolumeTraits().is_remote && create(name)) {
+      supports_time = set_time();
+      unlinkat(GetDescriptor(), name.c_str(), 0);
+    }
+    return CheckCall(create(target) && (!supports_time || set_time()), "create symlink", *this,
+                     name);
+  }
+
+  Result<> Rename(const std::string& name, const Directory& new_parent, const std::string& new_name,
+                  RenameMode mode) const override {
+    constexpr std::array<unsigned, 3> kFlags = {0, RENAME_NOREPLACE, RENAME_EXCHANGE};
+    const auto rename = [&](unsigned flags) {
+      return renameat2(GetDescriptor(), name.c_str(),
+                       static_cast<const PosixDirectory&>(new_parent).GetDescriptor(),
+                       new_name.c_str(), flags) == 0;
+    };
+    bool is_renamed = rename(kFlags[static_cast<size_t>(mode)]);
+    // The kernel reports an existing target before it asks the file system about the flag.
+    if (!is_renamed && errno == EINVAL && mode == RenameMode::kNoReplace) {
+      is_renamed = rename(0);
+    } else if (!is_renamed && errno == EINVAL && mode == RenameMode::kExchange) {
+      errno = EOPNOTSUPP;
+    }
+    return CheckCall(is_renamed, "rename", *this, name);
+  }
+
+  Result<> Remove(const std::string& name, bool is_directory) const override {
+    return CheckCall(unlinkat(GetDescriptor(), name.c_str(), is_directory ? AT_REMOVEDIR : 0) == 0,
+                     "delete", *this, name);
+  }
+
+  std::string DescribeInheritance() const override {
+    struct stat status{};
+    fstat(GetDescriptor(), &status);
+    std::array<char, 4096> acl{};
+    const ssize_t size =
+        fgetxattr(GetDescriptor(), "system.posix_acl_default", acl.data(), acl.size());
+    return fmt::format("{} {}", (status.st_mode & S_ISGID) != 0 ? status.st_gid : getegid(),
+                       std::string_view(acl.data(), std::max<ssize_t>(size, 0)));
+  }
+
+  Result<uint64_t> GetAvailableSize() const override {
+    struct statfs status{};
+    return CheckCall(fstatfs(GetDescriptor(), &status) == 0, "inspect", *this).map([&] {
+      return static_cast<uint64_t>(status.f_bavail * status.f_bsize);
+    });
+  }
+
+  Result<bool> TryLock() const override {
+    if (flock(GetDescriptor(), LOCK_EX | LOCK_NB) == 0) {
+      return true;
+    }
+    return errno == EWOULDBLOCK ? Result<bool>(false) : MakeFileError("lock", *this);
+  }
+
+ private:
+  Result<Descriptor> Open(const std::string& path, int flags) const {
+    constexpr std::array<uint64_t, 3> kResolveFlags = {0, RESOLVE_BENEATH | RESOLVE_NO_MAGICLINKS,
+                                                       RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
+    // O_NONBLOCK keeps the open of a FIFO from blocking.
+    const open_how how{.flags = static_cast<uint64_t>(flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK),
+                       .mode = (flags & O_CREAT) != 0 ? 0600U : 0U,
+                       .resolve = kResolveFlags[static_cast<size_t>(confinement_)]};
+    for (int attempt_count = 1;; ++attempt_count) {
+      Descriptor descriptor(static_cast<int>(syscall(
+          SYS_openat2, GetDescriptor(), path.empty() ? "." : path.c_str(), &how, sizeof(how))));
+      if (descriptor.IsOpen()) {
+        ReportActivity();
+        return descriptor;
+      }
+      if (errno == EXDEV) {
+        return MakeError(ErrorCode::kDenied, "path {} leaves {}", QuoteText(path),
+                         QuoteText(GetDisplayPath()));
+      }
+      if (errno != EAGAIN || attempt_count == kMaxOpenAttemptCount) {
+        return MakeFileError("open", *this, path);
+      }
+      if (attempt_count >= kImmediateOpenAttemptCount) {
+        std::this_thread::sleep_for(kOpenRetryDelay);
+      }
+    }
+  }
+
+  const Confinement confinement_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<DirectoryPointer> OpenRoot(const std::string& path, std::string display_path,
+                                    Confinement confinement) override {
+    Descriptor descriptor(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor.IsOpen()) {
+      return MakeFileError("open", PosixDirectory({}, std::move(display_path), confinement));
+    }
+    return AdoptDirectory(std::move(descriptor), std::move(display_path), confinement);
+  }
+
+  uint32_t GetUserId() const override { return geteuid(); }
+
+  std::string GetBootId() const override {
+    static const std::string kBootId = [] {
+      std::string boot_id;
+      std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+      return boot_id;
+    }();
+    return kBootId;
+  }
+
+  Time GetTime() override { return std::chrono::system_clock::now(); }
+  void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
+
+  uint64_t DrawRandom() override {
+    std::random_device device;
+    return std::uniform_int_distribution<uint64_t>()(device);
+  }
+};
+
+}  // namespace
+
+FileSystem& GetPosixFileSystem() {
+  static PosixFileSystem file_system;
+  return file_system;
+}
+
+DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
+                                Confinement confinement) {
+  return std::make_shared<PosixDirectory>(std::move(descriptor), std::move(display_path),
+                                          confinement);
+}
+
+}  // namespace vantage

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+#include "file_system/file_system.h"
+#include "io/descriptor.h"
+
+namespace vantage {
+
+// The file system of this Linux process.
+FileSystem& GetPosixFileSystem();
+
+// As FileSystem::OpenRoot(), for a directory that the caller has opened.
+DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
+                                Confinement confinement);
+
+}  // namespace vantage
