@@ -6,6 +6,16 @@ import pytest
 from fault_injection.commands.checker import check_history
 from fault_injection.commands.history import Kind, Operation
 
+
+def make_put(start_time, end_time, files, error="", **fields):
+    return Operation(Kind.PUT, start_time, end_time, not error, target="tree", files=files,
+                     error=error, **fields)
+
+
+def make_get(start_time, end_time, files, kind=Kind.GET_TREE, **fields):
+    return Operation(kind, start_time, end_time, target="tree", files=files, **fields)
+
+
 CORRECT_HISTORY = {
     "first build": Operation(Kind.WRITE_SOURCE, 0, 1, target="latest", content="a"),
     "second build": Operation(Kind.WRITE_SOURCE, 4, 5, target="latest", content="b"),
@@ -14,12 +24,21 @@ CORRECT_HISTORY = {
     "late get": Operation(Kind.GET, 6, 7, target="latest", content="b"),
     "failed get": Operation(Kind.GET, 6, 7, False, target="latest", content="mixture"),
 
-    "slow put": Operation(Kind.PUT, 0, 9, target="upload", content="a"),
-    "slow put on disk": Operation(Kind.READ_SHARE, 1, 2, target="upload", content="a"),
-    "fast put": Operation(Kind.PUT, 3, 4, target="upload", content="b"),
-    "get after both": Operation(Kind.GET, 10, 11, target="upload", content="b"),
-    "failed put": Operation(Kind.PUT, 5, 6, False, target="upload", content="c"),
-    "failed put on disk": Operation(Kind.READ_SHARE, 12, 13, target="upload", content="c"),
+    "create": make_put(0, 1, {"a/x": "1", "b/x": "1"}, required_files={}),
+    "second create": make_put(0, 2, {"a/x": "2"}, "conflict", required_files={}),
+    "first read": make_get(2, 3, {"a/x": "1", "b/x": "1"}, version="v1"),
+    "slow put": make_put(3, 9, {"a/x": "3", "b/x": "3"}),
+    "read of slow put": make_get(4, 5, {"a/x": "3", "b/x": "3"}, version="v3"),
+    "fast put": make_put(6, 7, {"a/y": "4"}, path="a", deletes=True, required_files={"a/x": "3"}),
+    "killed put": make_put(6, 7, {"b/x": "5"}, "killed", path="b"),
+    "lost put": make_put(6, 7, {"b/x": "6"}, "outcome_unknown", path="b"),
+    "read of a": make_get(8, 9, {"a/y": "4"}, path="a"),
+    "read of b": make_get(10, 11, {"b/x": "3"}, path="b"),
+    "last read": make_get(12, 13, {"a/y": "4", "b/x": "5"}),
+    "before slow put": make_get(14, 15, {"a/x": "1", "b/x": "1"}, kind=Kind.GET_BEFORE),
+    "before fast put": make_get(14, 15, {"a/x": "3"}, kind=Kind.GET_BEFORE),
+    "before killed put": make_get(14, 15, {"b/x": "3"}, kind=Kind.GET_BEFORE),
+    "full disk": Operation(Kind.FILL_DISK, 16, 17),
 
     "issue": Operation(Kind.ISSUE, 0, 0, member="farm"),
     "invite": Operation(Kind.INVITE, 0, 1, token="t", use_count=2),
@@ -42,12 +61,29 @@ def test_correct_history_passes():
     assert check_history(list(CORRECT_HISTORY.values())) == []
 
 
+def test_full_disk_excuses_the_loss_of_retained_data():
+    history = CORRECT_HISTORY | {"full disk": Operation(Kind.FILL_DISK, 10, 11)}
+    del history["before slow put"]
+    assert check_history(list(history.values())) == []
+
+
 @pytest.mark.parametrize("name, changes, expected_property", [
     ("failed get", {"succeeded": True}, "one_version"),
     ("early get", {"content": "b", "end_time": 3.5}, "one_version"),
     ("late get", {"content": "a"}, "current_version"),
-    ("get after both", {"content": "a"}, "put_order"),
-    ("failed put", {"succeeded": True}, "put_order"),
+    ("before fast put", {"files": {"a/x": "3", "a/y": "damaged"}}, "one_version"),
+    ("killed put", {"error": "conflict"}, "failed_put_effect"),
+    ("before fast put", {"succeeded": False}, "retention"),
+    ("before slow put", {"files": {"a/x": "1"}}, "retention"),
+    ("read of slow put", {"version": "v1"}, "version_digest"),
+    pytest.param("read of slow put", {"files": {"a/x": "3", "b/x": "1"}}, "linearizability",
+                 id="mixture"),
+    pytest.param("read of b", {"files": {"b/x": "1"}}, "linearizability", id="stale read"),
+    pytest.param("last read", {"files": {"a/x": "3", "a/y": "4", "b/x": "5"}}, "linearizability",
+                 id="put applied twice"),
+    pytest.param("fast put", {"required_files": {"a/x": "1"}}, "linearizability",
+                 id="ignored --if-version"),
+    pytest.param("slow put", {"required_files": {}}, "linearizability", id="ignored --if-absent"),
     ("refused access", {"succeeded": True}, "revoked_access"),
     ("unconfirmed revoke", {"succeeded": True}, "revoked_access"),
     ("second join", {"start_time": 8, "end_time": 9}, "revoked_token"),

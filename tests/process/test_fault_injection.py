@@ -26,9 +26,11 @@ def test_history_is_correct_under_faults(tmp_path: Path) -> None:
 @requires_emulator
 def test_transfers_and_membership_are_correct_under_faults(tmp_path: Path) -> None:
     # One round of each kind.
-    operations = command_campaign.run_campaign(tmp_path, round_count=7, seed=1, binary=VANTAGE)
+    operations = command_campaign.run_campaign(tmp_path, round_count=8, seed=1, binary=VANTAGE)
 
     assert check_history(operations) == []
     success_counts = Counter(operation.kind for operation in operations if operation.succeeded)
-    assert min(success_counts[kind] for kind in (Kind.GET, Kind.PUT, Kind.READ_SHARE)) > 20
+    assert min(success_counts[kind]
+               for kind in (Kind.GET, Kind.PUT, Kind.GET_TREE, Kind.GET_BEFORE)) > 20
+    assert any(operation.error == "conflict" for operation in operations)
     assert min(success_counts[kind] for kind in (Kind.JOIN, Kind.REVOKE, Kind.ACCESS)) > 3

@@ -1,5 +1,6 @@
 """One run: start the mesh and the workloads, inject faults, and require a recovery."""
 
+import contextlib
 import functools
 import random
 import time
@@ -14,7 +15,8 @@ from fault_injection.commands.fault_rounds import FaultRounds
 from fault_injection.commands.history import Kind, Operation
 from fault_injection.commands.membership_workload import MembershipWorkload
 from fault_injection.commands.studio import Studio
-from fault_injection.commands.transfer_workload import LAYOUTS, PUT_PATHS, TransferWorkload
+from fault_injection.commands.transaction_workload import TransactionWorkload
+from fault_injection.commands.transfer_workload import LAYOUTS, TransferWorkload
 
 # One iteration of a user's loop.
 Step = Callable[[random.Random], object]
@@ -28,9 +30,9 @@ def repeat_step(studio: Studio, step: Step, generator: random.Random) -> None:
 
 
 def record_recovery(studio: Studio, transfers: TransferWorkload, edited_tree: EditedTreeWorkload,
-                    membership: MembershipWorkload) -> None:
+                    transactions: TransactionWorkload, membership: MembershipWorkload) -> None:
     """Without faults or other users, every kind of command must succeed."""
-    operations = [transfers.put_path(studio.homes[0], path) for path in PUT_PATHS]
+    operations = [transactions.finish_last_tree()]
     operations += [transfers.get_path(home, path) for home in studio.homes for path in LAYOUTS]
     operations.append(edited_tree.get_tree(random.Random(0)))
     failures = [operation.message for operation in operations if not operation.succeeded]
@@ -45,16 +47,18 @@ def record_recovery(studio: Studio, transfers: TransferWorkload, edited_tree: Ed
 
 def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> list[Operation]:
     """Return the history. `seed` selects the faults and commands, but not their interleaving."""
-    with EmulatedNetwork(Scenario(Path(__file__).with_name("topology.toml")), directory) as network:
+    scenario = Scenario(Path(__file__).with_name("topology.toml"))
+    with contextlib.ExitStack() as stack, EmulatedNetwork(scenario, directory) as network:
         studio = Studio(network, binary)
         transfers, membership = TransferWorkload(studio), MembershipWorkload(studio)
-        edited_tree = EditedTreeWorkload(studio)
+        edited_tree, transactions = EditedTreeWorkload(studio), TransactionWorkload(studio, stack)
         studio.mesh.start()
-        rounds = FaultRounds(studio, transfers, membership, seed)
+        rounds = FaultRounds(studio, transactions, membership, seed)
         steps: list[Step] = [
-            transfers.change_sources, transfers.read_share,
-            edited_tree.edit_tree, edited_tree.get_tree,
+            transfers.change_sources, edited_tree.edit_tree, edited_tree.get_tree,
             *(functools.partial(transfers.run_random_transfer, home) for home in studio.homes),
+            *(functools.partial(transactions.run_random_transfer, home, user)
+              for home in studio.homes for user in range(2)),
             *(functools.partial(membership.run_member_lifecycle, host)
               for host in studio.member_hosts),
             *(functools.partial(step, host) for host in studio.revoked_member_hosts
@@ -68,5 +72,5 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
                 studio.stop_event.set()
             for user in users:
                 user.result()
-        record_recovery(studio, transfers, edited_tree, membership)
-        return studio.history.operations
+        record_recovery(studio, transfers, edited_tree, transactions, membership)
+    return studio.history.operations

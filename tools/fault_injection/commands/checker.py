@@ -3,29 +3,22 @@
 It knows nothing of the faults. A command that failed may have taken effect, at any later time.
 """
 
-import dataclasses
 import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from fault_injection.commands.history import Kind, Operation
-
-WRITE_KINDS = (Kind.WRITE_SOURCE, Kind.PUT)
-READ_KINDS = (Kind.READ_SHARE, Kind.GET)
-
-
-@dataclasses.dataclass
-class Violation:
-    property_name: str
-    operations: list[Operation]
+from fault_injection.commands.history import Kind, Operation, Violation
+from fault_injection.commands.transaction_checker import check_tree
 
 
 def check_history(operations: list[Operation]) -> list[Violation]:
     violations = [*check_revocations(operations), *check_tokens(operations),
                   *check_names(operations)]
-    for target_operations in group_operations(operations, "target").values():
-        violations += check_target(target_operations)
+    full_disks = select_successes(operations, Kind.FILL_DISK)
+    for group in group_operations(operations, "target").values():
+        violations += (check_tree(group, full_disks) if group[0].kind in (Kind.PUT, Kind.GET_TREE)
+                       else check_target(group))
     return violations + [Violation("recovery", [operation]) for operation in operations
                          if operation.kind == Kind.RECOVER and not operation.succeeded]
 
@@ -51,19 +44,17 @@ def check_target(operations: list[Operation]) -> Iterator[Violation]:
     extremes = []
     for group in group_operations(operations, "content").values():
         write_time = min((operation.start_time for operation in group
-                          if operation.kind in WRITE_KINDS), default=math.inf)
-        for read in select_successes(group, *READ_KINDS):
+                          if operation.kind == Kind.WRITE_SOURCE), default=math.inf)
+        for read in select_successes(group, Kind.GET):
             if read.end_time < write_time:
                 yield Violation("one_version", [read])
-        successes = select_successes(group, *WRITE_KINDS, *READ_KINDS)
+        successes = select_successes(group, Kind.WRITE_SOURCE, Kind.GET)
         if successes and write_time < math.inf:
             extremes.append((min(successes, key=lambda operation: operation.end_time),
                              max(successes, key=lambda operation: operation.start_time)))
-    has_puts = any(operation.kind == Kind.PUT for operation in operations)
     for (first, last), (other_first, other_last) in itertools.combinations(extremes, 2):
         if first.end_time < other_last.start_time and other_first.end_time < last.start_time:
-            yield Violation("put_order" if has_puts else "current_version",
-                            [first, other_last, other_first, last])
+            yield Violation("current_version", [first, other_last, other_first, last])
 
 
 def check_revocations(operations: list[Operation]) -> Iterator[Violation]:

@@ -12,15 +12,15 @@ from bench.programs import BenchError
 from fault_injection.commands.history import Kind, Operation
 from fault_injection.commands.membership_workload import MembershipWorkload
 from fault_injection.commands.studio import FILE_OFFICE, OFFICES, SIGNING_OFFICES, Studio
-from fault_injection.commands.transfer_workload import TransferWorkload
+from fault_injection.commands.transaction_workload import TransactionWorkload
 from fault_injection.node_faults import NodeFaults
 
 OUTAGES = ["kill", "pause", "cut", "cut_inbound", "cut_outbound"]
 
 
 class FaultRounds:
-    def __init__(self, studio: Studio, transfers: TransferWorkload, membership: MembershipWorkload,
-                 seed: int) -> None:
+    def __init__(self, studio: Studio, transfers: TransactionWorkload,
+                 membership: MembershipWorkload, seed: int) -> None:
         self._studio = studio
         self._transfers = transfers
         self._membership = membership
@@ -35,7 +35,7 @@ class FaultRounds:
         for _ in range(round_count):
             rounds = rounds or [
                 self._fail_nodes, self._partition_office, self._restart_offices,
-                self._lose_put_reply, lambda: self._replace_disk("kill_old_disk"),
+                self._lose_put_reply, self._fill_disk, lambda: self._replace_disk("kill_old_disk"),
                 lambda: self._replace_disk("kill_empty_disk"),
                 lambda: self._replace_disk("kill_damaged_disk")]
             time.sleep(self._random.uniform(3, 6))
@@ -76,6 +76,10 @@ class FaultRounds:
             self._faults.apply_fault(FILE_OFFICE, self._random.choice(
                 ["kill", "kill", "kill_old_disk", "kill_empty_disk"]))()
             time.sleep(self._random.uniform(0, 3))
+
+    def _fill_disk(self) -> None:
+        self._repairs.enter_context(self._transfers.fill_disk())
+        time.sleep(self._random.uniform(1, 3))
 
     def _replace_disk(self, fault: str) -> None:
         """A node restarts with a bad disk, mostly while those that could correct it are down."""

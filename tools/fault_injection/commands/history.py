@@ -9,11 +9,15 @@ from pathlib import Path
 
 
 class Kind(enum.StrEnum):
-    # A program on the office changes or reads a share's content directly.
+    # A program on the office changes a share's content directly, and a member gets it.
     WRITE_SOURCE = enum.auto()
-    READ_SHARE = enum.auto()
     GET = enum.auto()
+    # Members write and read a tree, and read what a commit has displaced there.
     PUT = enum.auto()
+    GET_TREE = enum.auto()
+    GET_BEFORE = enum.auto()
+    # Another program fills the disk of those trees.
+    FILL_DISK = enum.auto()
     INVITE = enum.auto()
     # The CA issues a certificate before the mesh starts.
     ISSUE = enum.auto()
@@ -39,12 +43,28 @@ class Operation:
     target: str = ""
     # The digest of what was written, or of what was on disk afterwards.
     content: str = ""
+    # The part of the tree `target` that was transferred, and its files' digests by their paths.
+    path: str = ""
+    files: dict[str, str] = dataclasses.field(default_factory=dict)
+    deletes: bool = False
+    # The option of a put, and the files at `path` that it requires.
+    precondition: str = ""
+    required_files: dict[str, str] | None = None
+    # What a transfer reported: its version, or the name of its error.
+    version: str = ""
+    error: str = ""
     member: str = ""
     # Distinguishes the holders of one member name.
     identity: str = ""
     token: str = ""
     use_count: int = 0
     message: str = ""
+
+
+@dataclasses.dataclass
+class Violation:
+    property_name: str
+    operations: list[Operation]
 
 
 class History:

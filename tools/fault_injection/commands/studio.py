@@ -1,6 +1,8 @@
 """The mesh under test, and the commands that users run on it."""
 
+import contextlib
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -17,6 +19,15 @@ SIGNING_OFFICES = OFFICES[:2]
 FILE_OFFICE = OFFICES[0]
 # Longer than any fault and the recovery from it.
 COMMAND_TIMEOUT_S = 90
+
+
+def suspend_process(process: subprocess.Popen[str], delay_s: float, duration_s: float) -> None:
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(delay_s)
+        return
+    process.send_signal(signal.SIGSTOP)
+    time.sleep(duration_s)
+    process.send_signal(signal.SIGCONT)
 
 
 class Studio:
@@ -37,21 +48,27 @@ class Studio:
         self.stop_event = threading.Event()
 
     def run_command(self, operation: Operation, *arguments: str | Path,
-                    config_file: Path | None = None, timeout_s: float = COMMAND_TIMEOUT_S) -> str:
+                    config_file: Path | None = None, timeout_s: float = COMMAND_TIMEOUT_S,
+                    suspension: tuple[float, float] | None = None) -> str:
         """Run `vantage ARGUMENTS` on `operation.node`, store the outcome, and return stdout.
 
-        The command is killed after `timeout_s`.
+        The command is killed after `timeout_s`. `suspension` is the delay and the duration of a
+        SIGSTOP, in seconds.
         """
         command = [self.binary, *arguments, "--config",
                    config_file or self.mesh.get_config_file(operation.node)]
         cache_directory = self.network.get_node_directory(operation.node) / "cache"
-        try:
-            result = subprocess.run(self.network.wrap_command(operation.node, command),
-                                    capture_output=True, text=True, timeout=timeout_s,
-                                    env=os.environ | {"XDG_CACHE_HOME": str(cache_directory)})
-        except subprocess.TimeoutExpired:
-            result = subprocess.CompletedProcess(command, 1, "", f"killed: timeout_s={timeout_s}")
+        with subprocess.Popen(self.network.wrap_command(operation.node, command), text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                              env=os.environ | {"XDG_CACHE_HOME": str(cache_directory)}) as process:
+            if suspension:
+                suspend_process(process, *suspension)
+            try:
+                stdout, stderr = process.communicate(timeout=timeout_s)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                stdout, stderr = "", f"killed: timeout_s={timeout_s}"
+            operation.succeeded = process.returncode == 0
         operation.end_time = time.monotonic()
-        operation.succeeded = result.returncode == 0
-        operation.message = result.stderr.strip()
-        return result.stdout.strip()
+        operation.message = stderr.strip()
+        return stdout.strip()

@@ -1,4 +1,4 @@
-"""Concurrent `get` and `put` of content that keeps changing.
+"""`get` of content that a program on the office keeps changing.
 
 All versions have the same file names and sizes, share most of their bytes, and have one of only
 four modification times.
@@ -8,7 +8,6 @@ import hashlib
 import itertools
 import mmap
 import os
-import queue
 import random
 import shutil
 from collections import deque
@@ -19,9 +18,7 @@ from fault_injection.commands.studio import COMMAND_TIMEOUT_S, FILE_OFFICE, Stud
 
 # Per path in the share, the size of each file. A path that is a lone file has the one entry "".
 TREE = {f"part-{index % 3}/file-{index}": 500 * index**2 + 100 for index in range(16)}
-LAYOUTS = {"latest": TREE, "rewritten": {"": 1_500_000}, "uploaded-tree": TREE,
-           "uploaded-file": {"": 200_000}, "uploaded-note": {"": 1000}}
-PUT_PATHS = [path for path in LAYOUTS if path.startswith("uploaded")]
+LAYOUTS = {"latest": TREE, "rewritten": {"": 1_500_000}}
 MODIFICATION_TIMES = range(1_700_000_000, 1_700_000_004)
 # They span more than COMMAND_TIMEOUT_S, so no build is deleted while it is being read.
 RETAINED_BUILD_COUNT = 200
@@ -34,12 +31,16 @@ def generate_content(size: int, version: int) -> bytes:
     return marker + random.Random(size).randbytes(size - 2 * len(marker)) + marker
 
 
+def write_file(path: Path, content: bytes, modification_time: int) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(content)
+    os.utime(path, (modification_time, modification_time))
+
+
 def write_version(root: Path, layout: dict[str, int], version: int) -> None:
     modification_time = random.Random(version).choice(MODIFICATION_TIMES)
     for name, size in layout.items():
-        (root / name).parent.mkdir(parents=True, exist_ok=True)
-        (root / name).write_bytes(generate_content(size, version))
-        os.utime(root / name, (modification_time, modification_time))
+        write_file(root / name, generate_content(size, version), modification_time)
 
 
 def compute_digest(contents: list[bytes]) -> str:
@@ -60,17 +61,12 @@ class TransferWorkload:
         self._share = studio.network.get_node_directory(FILE_OFFICE) / "builds"
         self._versions = itertools.count()
         self._builds: deque[Path] = deque()
-        # By digest, every put so far.
-        self._puts: dict[str, Operation] = {}
-        self._observed_digests: dict[str, str] = {}
-        self._unacknowledged_puts: queue.Queue[Operation] = queue.Queue()
         studio.mesh.add_table(FILE_OFFICE, "[[share]]", name="builds", path=str(self._share),
-                              allow=["*"], allow_write=["*"])
+                              allow=["*"])
         self._publish_build()
-        for path in ["rewritten", *PUT_PATHS]:
-            operation, version = self._start_write(Kind.WRITE_SOURCE, FILE_OFFICE, path)
-            write_version(self._share / path, LAYOUTS[path], version)
-            studio.history.record_operation(operation)
+        operation, version = self._start_write("rewritten")
+        write_version(self._share / "rewritten", LAYOUTS["rewritten"], version)
+        studio.history.record_operation(operation)
         with (self._share / "rewritten").open("r+b") as file:
             self._mapping = mmap.mmap(file.fileno(), 0)
 
@@ -78,16 +74,14 @@ class TransferWorkload:
         """Repoint `latest`, and change `rewritten` through mmap, which updates no timestamp."""
         self._studio.stop_event.wait(generator.uniform(0.5, 3))
         self._publish_build()
-        operation, version = self._start_write(Kind.WRITE_SOURCE, FILE_OFFICE, "rewritten")
+        operation, version = self._start_write("rewritten")
         self._mapping[:] = generate_content(len(self._mapping), version)
         self._studio.history.record_operation(operation)
 
     def run_random_transfer(self, node: str, generator: random.Random) -> None:
         path = generator.choice(list(LAYOUTS))
         is_killed = generator.random() < COMMAND_KILL_PROBABILITY
-        is_put = path in PUT_PATHS and generator.random() < 0.6
-        transfer = self.put_path if is_put else self.get_path
-        transfer(node, path, generator.uniform(0.05, 0.5) if is_killed else COMMAND_TIMEOUT_S)
+        self.get_path(node, path, generator.uniform(0.05, 0.5) if is_killed else COMMAND_TIMEOUT_S)
         self._studio.stop_event.wait(generator.uniform(0.02, 0.2))
 
     def get_path(self, node: str, path: str, timeout_s: float = COMMAND_TIMEOUT_S) -> Operation:
@@ -100,44 +94,8 @@ class TransferWorkload:
         self._studio.history.record_operation(operation)
         return operation
 
-    def put_path(self, node: str, path: str, timeout_s: float = COMMAND_TIMEOUT_S) -> Operation:
-        source = self._studio.network.get_node_directory(node) / "uploads" / path
-        operation, version = self._start_write(Kind.PUT, node, path)
-        write_version(source, LAYOUTS[path], version)
-        self._puts[operation.content] = operation
-        self._studio.run_command(operation, "put", "--quiet", source, operation.target,
-                                 timeout_s=timeout_s)
-        self._studio.history.record_operation(operation)
-        return operation
-
-    def read_share(self, _: random.Random) -> None:
-        """Record each uploaded version that appears on the office's disk.
-
-        A tree's files are replaced one by one, so a direct reader may see a mixture.
-        """
-        for path in PUT_PATHS:
-            operation = Operation(Kind.READ_SHARE, node=FILE_OFFICE, target=self._get_target(path))
-            operation.content = read_digest(self._share / path, LAYOUTS[path])
-            put = self._puts.get(operation.content)
-            if put and self._observed_digests.get(path) != operation.content:
-                self._observed_digests[path] = operation.content
-                self._unacknowledged_puts.put(put)
-                self._studio.history.record_operation(operation)
-        self._studio.stop_event.wait(0.01)
-
-    def wait_for_unacknowledged_put(self) -> str | None:
-        """Return a node whose put is on the office's disk, but has not returned yet."""
-        for _ in range(self._unacknowledged_puts.qsize() + 20):
-            try:
-                put = self._unacknowledged_puts.get(timeout=10)
-            except queue.Empty:
-                break
-            if not put.end_time:
-                return put.node
-        return None
-
     def _publish_build(self) -> None:
-        operation, version = self._start_write(Kind.WRITE_SOURCE, FILE_OFFICE, "latest")
+        operation, version = self._start_write("latest")
         self._builds.append(self._share / f"build-{version}")
         write_version(self._builds[-1], TREE, version)
         (self._share / "next").symlink_to(self._builds[-1].name)
@@ -146,11 +104,12 @@ class TransferWorkload:
         if len(self._builds) > RETAINED_BUILD_COUNT:
             shutil.rmtree(self._builds.popleft())
 
-    def _start_write(self, kind: Kind, node: str, path: str) -> tuple[Operation, int]:
+    def _start_write(self, path: str) -> tuple[Operation, int]:
         version = next(self._versions)
         digest = compute_digest([generate_content(size, version)
                                  for size in LAYOUTS[path].values()])
-        return Operation(kind, node=node, target=self._get_target(path), content=digest), version
+        return Operation(Kind.WRITE_SOURCE, node=FILE_OFFICE, target=self._get_target(path),
+                         content=digest), version
 
     @staticmethod
     def _get_target(path: str) -> str:
