@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import pytest
-from bench.mesh import delete_generation_files
 from cluster import Address, Cluster, Node
 from servers import Handler, SshServer, TcpServer, run_server_process
 from shares import WITHOUT_CAPABILITIES, Transfer, add_share
@@ -70,12 +69,6 @@ def ssh_server(cluster: Cluster) -> Iterator[SshServer]:
         yield server
 
 
-@pytest.fixture(autouse=True, scope="session")
-def clean_shared_memory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
-    yield
-    delete_generation_files(tmp_path_factory.getbasetemp())
-
-
 @pytest.fixture(autouse=True)
 def isolate_user_cache(monkeypatch: pytest.MonkeyPatch,
                        tmp_path_factory: pytest.TempPathFactory) -> None:
@@ -94,6 +87,16 @@ def share(cluster: Cluster, office: Node, home: Node, tmp_path: Path) -> Path:
 @pytest.fixture(params=["get", "put"])
 def transfer(request: pytest.FixtureRequest, home: Node, share: Path, tmp_path: Path) -> Transfer:
     return Transfer(request.param, home, share, tmp_path / "local")
+
+
+@pytest.fixture
+def download(home: Node, share: Path, tmp_path: Path) -> Transfer:
+    return Transfer("get", home, share, tmp_path / "download")
+
+
+@pytest.fixture
+def upload(home: Node, share: Path, tmp_path: Path) -> Transfer:
+    return Transfer("put", home, share, tmp_path / "upload")
 
 
 @pytest.fixture(params=["get", "put"])

@@ -28,6 +28,11 @@ def mount_directory(command, directory):
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
+def mount_tmpfs(directory, size):
+    return mount_directory(["mount", "-t", "tmpfs", "-o", f"size={size},mode=755", "tmpfs"],
+                           directory)
+
+
 def mount_image(image):
     # Only an explicit sync commits the journal, and a rename does not imply one.
     return mount_directory(["mount", "-o", "loop,commit=600,noauto_da_alloc", image],
@@ -110,8 +115,7 @@ class ThinVolume:
 
 @contextlib.contextmanager
 def create_thin_volume(parent_directory):
-    with mount_directory(["mount", "-t", "tmpfs", "-o", "size=130M", "tmpfs"],
-                         parent_directory / "pool") as pool:
+    with mount_tmpfs(parent_directory / "pool", "130M") as pool:
         volume = ThinVolume(pool, parent_directory / "volume")
         with mount_directory(volume.mount_command, volume.directory):
             yield volume

@@ -8,20 +8,21 @@ import math
 import os
 import random
 import select
-import signal
 import socket
-import sqlite3
 import stat
 import subprocess
+import tempfile
 import threading
+from pathlib import Path
 
 import pytest
 from cluster import TIMEOUT, VANTAGE, format_toml, wait_until
 
-STAGING_PATTERN = ".vantage-partial-*"
-TREE_STAGING_NAME = ".vantage-partial-" + hashlib.sha256().hexdigest()[:32]
+RESERVED_PREFIX = ".vantage-partial-"
 # Exceeds the buffers between a sender and a paused receiver.
 LARGE_SIZE = 24_000_000
+# After this long without progress, a transfer no longer delays others.
+PROGRESS_TIMEOUT_S = 10
 # The hash cache ignores a file that changed within the last 20 ms.
 CACHEABLE_AGE_S = 0.05
 WITHOUT_CAPABILITIES = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
@@ -29,12 +30,17 @@ WITHOUT_CAPABILITIES = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 e
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="chown and mount need root")
 
 
-def add_share(office, path):
+def add_share(office, path, **keys):
     """Offers `path` as the share "builds", which the group "artists" may read and write."""
     path.mkdir(exist_ok=True)
     office.config["share"] = [{"name": "builds", "path": str(path), "allow": ["group:artists"],
-                               "allow_write": ["group:artists"]}]
+                               "allow_write": ["group:artists"], **keys}]
     return path
+
+
+def update_share(office, **keys):
+    office.config["share"][0] |= keys
+    office.reload()
 
 
 def write_random_file(path, size):
@@ -76,20 +82,33 @@ def overwrite_bytes(path, offset, content):
         file.write(content)
 
 
-def wait_for_unlock(directory):
-    """Returns once the receiver has noticed that its transfer into `directory` was interrupted."""
-    [staging_directory] = directory.glob(STAGING_PATTERN)
-    subprocess.run(["flock", staging_directory, "true"], check=True, timeout=TIMEOUT)
+def is_reserved(path):
+    return any(name.startswith(RESERVED_PREFIX) for name in path.parts)
 
 
-def crash_before_receipt(office, command):
-    """Finishes the paused put `command`, and leaves the state of a crash before its receipt."""
-    command.drop_replies()
-    office.wait_for_log("result=ok")
-    office.stop(signal.SIGKILL)
-    cache = sqlite3.connect(*office.state_directory.glob("transfer-cache/*.sqlite"))
-    cache.executescript("DELETE FROM cache WHERE position = (SELECT max(position) FROM cache)")
-    cache.close()
+def is_public(file, root):
+    """Returns whether a user who can search `root` and owns nothing in it can read `file`."""
+    return bool(file.stat().st_mode & stat.S_IROTH) and all(
+        (root / parent).stat().st_mode & stat.S_IXOTH for parent in file.relative_to(root).parents)
+
+
+def list_files(root):
+    """Returns the regular files below `root`, including those with reserved names."""
+    return [Path(directory, name) for directory, _, names in os.walk(root) for name in names
+            if os.path.isfile(Path(directory, name))]
+
+
+def list_paths(root):
+    """Returns the relative paths below `root`, except the reserved ones."""
+    return sorted(str(path.relative_to(root)) for path in root.rglob("*") if not is_reserved(path))
+
+
+def read_texts(root):
+    """The inverse of write_texts(). A file of over 100 bytes is represented by its digest."""
+    contents = {str(path.relative_to(root)): path.read_bytes()
+                for path in list_files(root) if not is_reserved(path)}
+    return {path: content.decode("latin-1") if len(content) <= 100
+            else hashlib.sha256(content).hexdigest() for path, content in contents.items()}
 
 
 def describe_tree(root):
@@ -131,6 +150,16 @@ class Transfer:
         """Returns the error message."""
         return self._run_command(paths, ["--quiet", *options], 1).stderr
 
+    def list_commits(self, path="game"):
+        result = self._home.run("history", "--json", f"london:builds/{path}")
+        return json.loads(result.stdout)["commits"]
+
+    def get_before(self, commit_id, path="game"):
+        """Returns a new copy of what that commit displaced at `path` in the share."""
+        copy = Path(tempfile.mkdtemp(dir=self._home.cluster.directory), "before")
+        self._home.run("get", "--before", commit_id, f"london:builds/{path}", copy)
+        return copy
+
     def _run_command(self, paths, options, expected_code):
         operation, *arguments = self.get_arguments(*paths)
         return self._home.run(operation, *options, *arguments, expected_code=expected_code,
@@ -140,23 +169,24 @@ class Transfer:
         """Returns a file of at least `min_size` bytes that a paused transfer has written."""
         def find_file():
             with contextlib.suppress(FileNotFoundError):
-                return next((path for path in self.destination_directory.rglob("*")
-                             if path.stat().st_size >= min_size), None)
+                return next((path for path in list_files(self.destination_directory)
+                             if is_reserved(path) and path.stat().st_size >= min_size), None)
         return wait_until(find_file, f"the receiver has written {min_size} bytes")
 
     def assert_copied(self):
         assert describe_tree(self.destination) == describe_tree(self.source)
-        assert not list(self.destination_directory.glob(STAGING_PATTERN))
+        # A share's root has the directory of its retained data.
+        reserved_paths = list(self.destination_directory.glob(f"{RESERVED_PREFIX}*"))
+        assert len(reserved_paths) <= (self.operation == "put"), reserved_paths
 
     @contextlib.contextmanager
     def start_waiting(self, *paths, options=()):
-        """Yields a process that has reported a lock. It must exit with 0 when the block ends."""
+        """Yields a process that waits for another. It must exit with 0 when the block ends."""
         with subprocess.Popen([*self._wrapper, VANTAGE, *self.get_arguments(*paths), *options,
                                "--config", self._home.config_path], text=True,
                               stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as process:
             try:
-                assert any("will resume: overloaded: another transfer is writing" in line
-                           for line in process.stderr)
+                assert any("another transfer is writing" in line for line in process.stderr)
                 yield process
                 if process.returncode is None:
                     stderr = process.communicate(timeout=TIMEOUT)[1]
@@ -171,6 +201,13 @@ class Transfer:
                 self._home, [*self.get_arguments(*paths), "--json", *options],
                 self._wrapper)) as command:
             command.advance(byte_count)
+            yield command
+
+    @contextlib.contextmanager
+    def start_staging(self, *options, paths=()):
+        """Yields a paused command that has observed its destination, and staged some data."""
+        with self.start_paused(1_000_000, "--quiet", *options, paths=paths) as command:
+            self.wait_for_partial_file()
             yield command
 
 
@@ -195,10 +232,6 @@ class ThrottledCommand:
         self._listener = socket.create_server(self._get_address(socket_path.name),
                                               family=socket.AF_UNIX)
         socket_path.chmod(0o660)
-        # A download derives the path of the daemon's ticket file from that of its socket.
-        ticket_path = socket_path.with_suffix(".sock.download-order")
-        ticket_path.unlink(missing_ok=True)
-        ticket_path.symlink_to("vantage.sock.download-order")
         threading.Thread(target=self._accept_connections, daemon=True).start()
         config_path = node.config_path.with_name(f"{name}.toml")
         config_path.write_text(format_toml(node.config | {"socket": str(socket_path)}))
@@ -231,6 +264,12 @@ class ThrottledCommand:
         output = self.process.communicate(timeout=TIMEOUT)
         assert self.process.returncode == expected_code, output
         return output
+
+    def assert_conflict(self, directory):
+        """Finishes the command, which must fail and leave `directory` unchanged."""
+        expected = list_paths(directory), read_texts(directory)
+        assert "conflict: " in self.finish(expected_code=1)[1]
+        assert (list_paths(directory), read_texts(directory)) == expected
 
     def close(self):
         with self.process, self._listener:

@@ -1,20 +1,17 @@
 """`vantage get` and `vantage put`: results, interruptions and refusals."""
 
-import hashlib
 import os
 import pty
 import re
 import signal
 import stat
-import struct
 import subprocess
 
 import pytest
-import vantage
-from cluster import TIMEOUT, VANTAGE, wait_until
+from cluster import TIMEOUT, VANTAGE
 from emulation import make_node, make_path, make_scenario, requires_emulator
-from shares import (LARGE_SIZE, STAGING_PATTERN, Transfer, describe_tree, overwrite_bytes,
-                    wait_for_unlock, write_random_file)
+from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, describe_tree, is_public, list_paths,
+                    overwrite_bytes, read_texts, update_share, write_random_file, write_texts)
 
 from bench.mesh import Mesh
 from bench.network import EmulatedNetwork
@@ -33,7 +30,7 @@ def write_varied_tree(root):
     (root / "level-1/deep").chmod(0o555)
 
 
-@pytest.mark.parametrize("size", [0, 65_536, 65_537])
+@pytest.mark.parametrize("size", [0, 65_537])
 def test_file_is_copied_once(transfer, size):
     write_random_file(transfer.source, size).chmod(0o640)
     assert transfer.run()["transferred_bytes"] == size
@@ -52,29 +49,6 @@ def test_tree_is_copied_and_a_rerun_sends_only_changes(transfer):
     (transfer.source / "level-0/deep/file-0").chmod(0o600)
     summary = transfer.run()
     assert (summary["unchanged_file_count"], summary["transferred_bytes"]) == (9, 11)
-    transfer.assert_copied()
-
-
-def test_read_only_tree_is_updated_without_privileges(home, share, tmp_path):
-    wrapper = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
-    asset = write_random_file(share / "game/directory/asset", 10)
-    for path in (asset.parent, share / "game"):
-        path.chmod(0o555)
-    for size in (11, 12):
-        write_random_file(asset, size)
-        subprocess.run([*wrapper, VANTAGE, "get", "london:builds/game", tmp_path / "game",
-                        "--config", home.config_path], check=True, timeout=TIMEOUT)
-        assert describe_tree(tmp_path / "game") == describe_tree(share / "game")
-
-
-def test_second_transfer_to_a_destination_waits_for_the_first(transfer, home):
-    write_random_file(transfer.source, LARGE_SIZE)
-    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
-        wait_until(lambda: list(transfer.destination_directory.glob(f"{STAGING_PATTERN}/*")),
-                   "the first transfer has started")
-        second = home.run(*transfer.get_arguments(), "--retry-timeout=1", expected_code=1)
-        assert "will resume: overloaded: another transfer is writing" in second.stderr
-        command.finish()
     transfer.assert_copied()
 
 
@@ -117,7 +91,7 @@ def test_transfer_resumes_by_itself_after_a_daemon_was_killed(transfer, stopped_
     transfer.assert_copied()
 
 
-@pytest.mark.parametrize("byte_count", [0, 1, 100, 100_000])
+@pytest.mark.parametrize("byte_count", [0, 100, 100_000])
 def test_transfer_exits_with_1_if_its_daemon_stays_down(transfer, home, byte_count):
     write_random_file(transfer.source, LARGE_SIZE)
     with transfer.start_paused(byte_count, "--retry-timeout", "0") as command:
@@ -129,7 +103,6 @@ def test_corrupt_part_of_a_partial_file_is_sent_again(transfer):
     write_random_file(transfer.source, LARGE_SIZE)
     with transfer.start_paused(LARGE_SIZE // 2, "--quiet"):
         partial_file = transfer.wait_for_partial_file(LARGE_SIZE // 3)
-    wait_for_unlock(transfer.destination_directory)
     overwrite_bytes(partial_file, 0, b"corrupt!")
     assert transfer.run()["transferred_bytes"] < LARGE_SIZE * 0.75
     transfer.assert_copied()
@@ -138,7 +111,7 @@ def test_corrupt_part_of_a_partial_file_is_sent_again(transfer):
 def test_source_that_changes_midway_is_an_error(transfer):
     write_random_file(transfer.source, LARGE_SIZE * 2)
     with transfer.start_paused(1_000_000, "--quiet") as command:
-        overwrite_bytes(transfer.source, 0, b"changed")
+        overwrite_bytes(transfer.source, LARGE_SIZE * 2 - 7, b"changed")
         assert "changed during the transfer" in command.finish(expected_code=1)[1]
     assert not transfer.destination.exists()
     transfer.run()
@@ -157,15 +130,6 @@ def test_path_cannot_leave_the_share(home, share, tmp_path, path):
         assert re.search("denied: .* leaves", home.run(*arguments, expected_code=1).stderr)
     assert not (tmp_path / "copy").exists()
     assert describe_tree(secret.parent) == outside
-
-
-def test_denied_put_takes_no_turn(home, share, tmp_path):
-    upload = Transfer("put", home, share, tmp_path / "local")
-    write_random_file(upload.source / "asset", LARGE_SIZE)
-    with upload.start_paused(1_000_000, "--quiet"):
-        upload.wait_for_partial_file()
-        assert "denied" in upload.run_failing("game", "../share", options=["--retry-timeout=0"])
-        upload.run("game", "other", options=["--retry-timeout=0"])
 
 
 def test_symlink_within_the_share_is_a_valid_source(home, share, tmp_path):
@@ -214,64 +178,18 @@ def test_existing_destination_directory_keeps_its_permissions(transfer, mode):
 
 def test_private_tree_is_private_while_it_is_received_and_after_a_resume(transfer):
     write_random_file(transfer.source / "asset", LARGE_SIZE).parent.chmod(0o700)
-    with transfer.start_paused(LARGE_SIZE // 2, "--quiet"):
-        wait_until(lambda: list(transfer.destination.glob(STAGING_PATTERN)), "data is staged")
-        assert stat.S_IMODE(transfer.destination.stat().st_mode) == 0o700
+    with transfer.start_staging():
+        assert not is_public(transfer.wait_for_partial_file(), transfer.destination_directory)
     transfer.run()
     transfer.assert_copied()
 
 
-def encode_entry(entry_type, name=b"", size=0, content=b""):
-    return 4, (bytes([entry_type, len(name)]) + name + struct.pack(">HqI", 0o755, 0, 0)
-               + bytes([size, len(content)]) + content)
-
-
-def encode_tree_header():
-    root = encode_entry(1)[1]
-    return 3, bytes([len(root)]) + root + bytes(49)
-
-
-def encode_segment(content):
-    return 5, b"\x01" + len(content).to_bytes(3) + hashlib.sha256(content).digest()
-
-
-@pytest.mark.parametrize("messages, expected_error", [
-    ([encode_entry(0, b"../escaped")], "illegal entry"),
-    ([encode_entry(1, b"..")], "illegal entry"),
-    ([encode_entry(3, b"link", content=b"..")], "can leave"),
-    ([encode_entry(0, b"file", 2), (6, b"ab")], "unexpected chunk"),
-    ([encode_entry(0, b"file", 2), encode_segment(b"abc")], "chunk_size=3"),
-    ([encode_entry(0, b"file", 2), encode_segment(b"a")], "chunk_size=1"),
-    ([encode_entry(0, b"file", 2), encode_segment(b"xy"), (6, b"ab")], "wrong SHA-256 digest"),
-    ([encode_entry(0, b"file", 2), encode_segment(b"ab"), encode_entry(2), (8, b"")],
-     "unexpected message"),
-    ([encode_entry(0, b"file", 2), (200, b"optional"), encode_segment(b"ab")],
-     "ended before the transfer")])
-def test_invalid_messages_from_a_sender_create_no_file(cluster, office, home, tmp_path, messages,
-                                                       expected_error):
-    cluster.start()
-    with vantage.Client(office.socket_path) as client:
-        listener = client.listen("vantage-share", ["*"])
-        with subprocess.Popen([VANTAGE, "get", "london:builds/game", tmp_path / "local/game",
-                               "--config", home.config_path], stderr=subprocess.PIPE) as process:
-            stream = listener.accept(TIMEOUT)
-            for message_type, payload in [encode_tree_header(), *messages]:
-                stream.write(bytes([message_type, len(payload)]) + payload)
-            stream.shutdown_write()
-            assert expected_error in process.communicate(timeout=TIMEOUT)[1].decode()
-    assert process.returncode == 1
-    assert [path.name for path in (tmp_path / "local").rglob("*")
-            if ".vantage-partial" not in str(path)] == ["game"]
-
-
 def test_access_lists_apply_after_a_reload(office, home, share, tmp_path):
     asset = write_random_file(share / "asset", 10)
-    office.config["share"][0]["allow_write"] = []
-    office.reload()
+    update_share(office, allow_write=[])
     home.run("get", "london:builds/asset", tmp_path / "copy")
     assert "denied" in home.run("put", asset, "london:builds/new", expected_code=1).stderr
-    office.config["share"][0]["allow"] = ["group:finance"]
-    office.reload()
+    update_share(office, allow=["group:finance"])
     assert "denied" in home.run("get", "london:builds/asset", tmp_path, expected_code=1).stderr
     assert os.listdir(share) == ["asset"]
 
@@ -283,14 +201,6 @@ def test_wrong_names_fail_without_a_retry(home, share, tmp_path):
             ("nowhere:builds/file", 1, "unknown_node"), ("london", 2, "NODE:SHARE/PATH")]:
         assert message in home.run("get", source, tmp_path / "copy", expected_code=code).stderr
     assert not (tmp_path / "copy").exists()
-
-
-def test_retry_timeout_ends_an_interrupted_transfer(transfer, home):
-    write_random_file(transfer.source, LARGE_SIZE)
-    with transfer.start_paused(LARGE_SIZE // 2, "--retry-timeout=1") as command:
-        home.stop(signal.SIGKILL)
-        command.finish(expected_code=1)
-    assert not transfer.destination.exists()
 
 
 @requires_emulator
@@ -320,10 +230,37 @@ def test_get_shows_its_progress_and_resumes_after_an_outage(tmp_path):
 
 def test_reload_ends_a_transfer_that_it_no_longer_allows(transfer, office):
     write_random_file(transfer.source, 2 * LARGE_SIZE)
-    with transfer.start_paused(1_000_000, "--quiet") as command:
-        transfer.wait_for_partial_file()
-        office.config["share"][0]["allow" if transfer.operation == "get" else "allow_write"] = [
-            "group:finance"]
-        office.reload()
+    with transfer.start_staging() as command:
+        key = "allow" if transfer.operation == "get" else "allow_write"
+        update_share(office, **{key: ["group:finance"]})
         assert "denied" in command.finish(expected_code=1)[1]
     assert not transfer.destination.exists()
+
+
+def test_absolute_paths_need_no_access_to_the_working_directory(home, share, tmp_path):
+    write_texts(share, {"asset": "asset"})
+    (tmp_path / "private").mkdir()
+    home.run("get", "london:builds/asset", tmp_path / "copy", cwd=tmp_path / "private",
+             wrapper=[*WITHOUT_CAPABILITIES, "sh", "-c", 'chmod 0 . && exec "$@"', "sh"])
+    assert (tmp_path / "copy").read_text() == "asset"
+
+
+def test_download_into_a_deleted_directory_fails_without_waiting(home, share, tmp_path):
+    write_texts(share, {"note": "note"})
+    directory = tmp_path / "deleted"
+    directory.mkdir()
+    stderr = home.run("get", "--retry-timeout=0", "london:builds/note", ".", expected_code=1,
+                      wrapper=["sh", "-c", 'cd "$0" && rmdir "$0" && exec "$@"', directory]).stderr
+    assert "No such file or directory" in stderr
+
+
+def test_dry_run_reports_the_changes_and_makes_none(transfer):
+    write_texts(transfer.source, {"same": "same", "changed": "new", "data/new": "new"})
+    old_texts = {"same": "same", "changed": "old", "extra": "old"}
+    write_texts(transfer.destination, old_texts)
+    summary = transfer.run(options=["--dry-run", "--delete"])
+    assert (summary["unchanged_file_count"], summary["extra_paths"]) == (1, ["extra"])
+    transfer.run("game", "new/game", options=["--dry-run"])
+    assert read_texts(transfer.destination) == old_texts
+    assert list_paths(transfer.destination_directory) == [
+        "game", "game/changed", "game/extra", "game/same"]

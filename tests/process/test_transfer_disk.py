@@ -5,7 +5,8 @@ import subprocess
 
 import pytest
 from disks import create_ext4_disk, fill_disk, mount_after_power_loss, requires_loop_devices
-from shares import describe_tree, write_random_file, write_texts
+from shares import (Transfer, add_share, describe_tree, read_texts, update_share, write_random_file,
+                    write_texts)
 
 pytestmark = requires_loop_devices
 
@@ -48,19 +49,15 @@ def test_skipped_file_survives_power_loss(transfer, disk):
         assert describe_tree(recovered / "game") == describe_tree(transfer.source)
 
 
-def test_power_loss_midway_leaves_only_complete_files(transfer, disk):
-    for index in range(400):
-        write_random_file(transfer.source / str(index), 50_000)
-    with transfer.start_paused(100_000, "--quiet") as command:
-        while len(list(transfer.destination.glob("[0-9]*"))) < 2:
-            command.advance(100_000)
-        # Makes the renames durable without the data of any other file, as a busy disk can.
-        subprocess.run(["sync", transfer.destination], check=True)
-        with mount_after_power_loss(disk) as recovered:
-            files = list(recovered.glob("game/[0-9]*"))
-            assert files
-            for file in files:
-                assert describe_tree(file) == describe_tree(transfer.source / file.name)
+def test_retained_data_survives_power_loss(cluster, office, home, disk, tmp_path):
+    upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
+    cluster.start()
+    for text in ("old", "new"):
+        write_texts(upload.source, {"asset": text, f"data/{text}": text})
+        commit_id = upload.run(options=["--delete"])["commit_id"]
+    with mount_after_power_loss(disk) as recovered:
+        update_share(office, path=str(recovered))
+        assert read_texts(upload.get_before(commit_id)) == {"asset": "old", "data/old": "old"}
 
 
 def test_rerun_deletes_the_partial_data_that_fills_the_disk(transfer):

@@ -11,11 +11,12 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE, wait_until
-from disks import mount_directory, requires_loop_devices
-from shares import (CACHEABLE_AGE_S, Transfer, add_share, describe_tree, requires_root,
-                    write_random_file, write_texts)
+from disks import mount_directory, mount_tmpfs, requires_loop_devices
+from shares import (CACHEABLE_AGE_S, Transfer, add_share, describe_tree, read_texts,
+                    requires_root, write_random_file, write_texts)
 
 
 def assert_share_is_denied(home, path, tmp_path):
@@ -147,7 +148,7 @@ def test_directory_that_keeps_moving_is_never_omitted(home, share, tmp_path):
     for path in [*(f"{state}/{index}" for state in "ab" for index in range(100)), "a/moving"]:
         (download.source / path).mkdir(parents=True)
     with keep_renaming(download.source / "a/moving", download.source / "b/moving"):
-        deadline = time.monotonic() + 8
+        deadline = time.monotonic() + 4
         while time.monotonic() < deadline:
             result = home.run(*download.get_arguments(), "--delete", expected_code=None)
             assert result.returncode == 1 or len(list(download.destination.glob("*/moving"))) == 1
@@ -182,3 +183,38 @@ def test_transfer_that_its_own_daemon_refused_waits_for_its_restart(transfer, ho
             assert process.wait(TIMEOUT) == 0
         finally:
             process.kill()
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("share_path, is_restarted", [("", False), ("builds", True)])
+def test_share_whose_disk_is_unmounted_is_not_served(cluster, office, home, tmp_path, share_path,
+                                                     is_restarted):
+    share = tmp_path / "mount point" / share_path
+    share.mkdir(parents=True)
+    download, upload = (Transfer(name, home, share, tmp_path / name) for name in ("get", "put"))
+    write_texts(upload.source, {"frame": "frame"})
+    with mount_tmpfs(tmp_path / "disk", "8M") as disk:
+        write_texts(disk / share_path, {"asset": "asset"})
+        with mount_directory(["mount", "--bind", disk], tmp_path / "mount point"):
+            add_share(office, share)
+            cluster.start()
+            download.run("", "game")
+        if is_restarted:
+            office.stop(signal.SIGKILL)
+            office.start()
+        assert "is not mounted" in download.run_failing("", "game", options=["--delete"])
+        assert "is not mounted" in upload.run_failing()
+        assert read_texts(download.destination_directory).keys() >= {"game/asset"}
+        assert os.listdir(share) == []
+        with mount_directory(["mount", "--bind", disk], tmp_path / "mount point"):
+            upload.run()
+            upload.assert_copied()
+
+
+def test_listing_fails_if_its_server_stalls(cluster, office, home):
+    cluster.start()
+    with vantage.Client(office.socket_path) as client, ThreadPoolExecutor() as executor:
+        listener = client.listen("vantage-share", ["*"])
+        listing = executor.submit(home.run, "ls", "london:builds", expected_code=1)
+        with contextlib.closing(listener.accept(TIMEOUT)):
+            assert "no progress for 30 s" in listing.result().stderr

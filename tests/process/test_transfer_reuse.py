@@ -7,8 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from known_bugs import check_promise, mark_known_bug
-from shares import CACHEABLE_AGE_S, LARGE_SIZE, Transfer, write_build, write_random_file
+from shares import CACHEABLE_AGE_S, LARGE_SIZE, update_share, write_build, write_random_file
 
 
 def overwrite_sparsely(content):
@@ -45,10 +44,9 @@ def test_renamed_and_swapped_files_are_not_sent(transfer):
     transfer.assert_copied()
 
 
-@pytest.mark.parametrize("header_size", [600_000, 6_000_000])
-def test_renamed_files_with_a_common_header_are_not_sent(transfer, header_size):
+def test_renamed_files_with_a_common_header_are_not_sent(transfer):
     generator = random.Random(1)
-    header = generator.randbytes(header_size)
+    header = generator.randbytes(6_000_000)
     for index in range(3):
         content = header + generator.randbytes(1_000_000 + index)
         for path in (transfer.source / f"new-{index}", transfer.destination / f"old-{index}"):
@@ -57,7 +55,6 @@ def test_renamed_files_with_a_common_header_are_not_sent(transfer, header_size):
     transfer.assert_copied()
 
 
-@mark_known_bug("the search ends 32 files after the first common chunk")
 def test_renamed_file_among_many_with_its_size_and_header_is_not_sent(transfer):
     generator = random.Random(1)
     header = generator.randbytes(300_000)
@@ -65,13 +62,11 @@ def test_renamed_file_among_many_with_its_size_and_header_is_not_sent(transfer):
         content = header + generator.randbytes(100_000)
         write_random_file(transfer.destination / f"{index:02}", 0).write_bytes(content)
     write_random_file(transfer.source / "renamed", 0).write_bytes(content)
-    check_promise(transfer.run()["transferred_bytes"] == 0, "the file was sent again")
+    assert transfer.run()["transferred_bytes"] == 0
 
 
-def test_member_that_may_only_write_gets_no_hashes_or_names(home, office, share, tmp_path):
-    office.config["share"][0]["allow"] = ["group:finance"]
-    office.reload()
-    upload = Transfer("put", home, share, tmp_path / "local")
+def test_member_that_may_only_write_gets_no_hashes_or_names(office, upload):
+    update_share(office, allow=["group:finance"])
     write_random_file(upload.destination / "secret-name", 10)
     content = write_random_file(upload.destination / "asset", 30_000).read_bytes()
     write_random_file(upload.source / "asset", 0).write_bytes(content + b"x")
@@ -79,12 +74,10 @@ def test_member_that_may_only_write_gets_no_hashes_or_names(home, office, share,
     assert (summary["transferred_bytes"], summary["extra_paths"]) == (30_001, [])
 
 
-def test_office_does_not_read_unchanged_files_again_even_after_a_restart(home, office, share,
-                                                                         tmp_path):
+def test_office_does_not_read_unchanged_files_again_even_after_a_restart(office, share, download):
     file_system = subprocess.check_output(["stat", "-f", "-c%T", share], text=True).strip()
     if file_system not in ("ext2/ext3", "xfs", "btrfs", "f2fs"):
         pytest.skip(f"hashes are not cached on {file_system}")
-    download = Transfer("get", home, share, tmp_path / "local")
     write_build(download.source)
     time.sleep(CACHEABLE_AGE_S)
     download.run()

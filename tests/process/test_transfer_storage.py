@@ -1,5 +1,6 @@
 """Transfers trust the disk, not the page cache, and survive full, failing and stalled disks."""
 
+import contextlib
 import mmap
 import os
 import shutil
@@ -11,10 +12,9 @@ from pathlib import Path
 import pytest
 from cluster import wait_until
 from disks import (create_disk, create_ext4_disk, create_thin_volume, fill_disk,
-                   mount_after_power_loss, mount_directory, requires_loop_devices)
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, WITHOUT_CAPABILITIES,
-                    add_share, describe_tree, overwrite_bytes, wait_for_unlock, write_random_file,
-                    write_texts)
+                   mount_after_power_loss, mount_directory, mount_tmpfs, requires_loop_devices)
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share,
+                    describe_tree, overwrite_bytes, read_texts, write_random_file, write_texts)
 
 pytestmark = requires_loop_devices
 
@@ -40,7 +40,6 @@ def test_partial_data_that_missed_the_disk_is_sent_again(volume, start_transfer_
         with volume.fail_writes(transfer.wait_for_partial_file()):
             command.advance(2_500_000)
             transfer.wait_for_partial_file(2_500_000)
-    wait_for_unlock(transfer.destination)
     transfer.run()
     office.stop(signal.SIGKILL)
     volume.remount()
@@ -261,24 +260,21 @@ def test_transfer_repairs_a_damaged_block_despite_cached_hashes(start_transfer_t
         transfer.assert_copied()
 
 
-@pytest.mark.parametrize("is_new", [True, False])
-def test_power_loss_leaves_only_a_new_tree_marked(start_transfer_to, tmp_path, is_new):
-    with create_disk(tmp_path, "btrfs", "256M") as disk:
+@pytest.mark.parametrize("command", [["btrfs", "subvolume", "create"], ["mkdir"]],
+                         ids=["subvolume", "mount"])
+def test_tree_with_a_nested_subvolume_or_mount_is_updated(start_transfer_to, tmp_path, command):
+    with create_disk(tmp_path, "btrfs", "128M") as disk, contextlib.ExitStack() as stack:
         transfer = start_transfer_to(disk)
-        write_random_file(transfer.source / "asset", LARGE_SIZE)
-        tree = disk / "builds/new/game"
-        log = write_texts(disk / "logs" if is_new else tree, {"log": ""}) / "log"
-        write_texts(disk, {"builds/note": ""})
-        subprocess.run(["sync", "--file-system", disk], check=True)
-        log = write_texts(log.parent, {"log-2": ""}) / "log-2"
-        subprocess.run(["sync", log, log.parent], check=True)
-        with transfer.start_paused(1_000_000, "--quiet", paths=["game", "builds/new/game"]):
-            transfer.wait_for_partial_file()
-            log.write_text("line")
-            subprocess.run(["sync", log], check=True)
-            shutil.copy(disk.with_suffix(".image"), tmp_path / "recovered.image")
-        wait_for_unlock(tree)
-    with mount_directory(["mount", "-o", "loop", tmp_path / "recovered.image"], disk):
-        staging = tree / TREE_STAGING_NAME
-        is_whole = tree.exists() and (not staging.exists() or (staging / "intact").exists())
-        assert is_whole != is_new
+        transfer.destination.mkdir()
+        subprocess.run([*command, transfer.destination / "content"], check=True)
+        if command == ["mkdir"]:
+            stack.enter_context(mount_tmpfs(transfer.destination / "content", "8M"))
+        old_texts = {"content/level": "1", "content/old/map": "1"}
+        write_texts(transfer.destination, old_texts | {"engine": "1"})
+        new_texts = {"engine": "2", "content/level": "2", "content/new/map": "2"}
+        write_texts(transfer.source, new_texts)
+        summary = transfer.run(options=["--delete"])
+        assert read_texts(transfer.destination) == new_texts
+        if transfer.operation == "put":
+            before = transfer.get_before(summary["commit_id"])
+            assert read_texts(before) == old_texts | {"engine": "1"}

@@ -7,16 +7,11 @@ import struct
 import subprocess
 
 import pytest
-from shares import (TREE_STAGING_NAME, WITHOUT_CAPABILITIES, add_share, describe_tree,
-                    requires_root, write_random_file, write_texts)
+from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, add_share, describe_tree, list_paths,
+                    read_texts, requires_root, update_share, write_random_file, write_texts)
 
 OTHER_USER = 12345
 OTHER_GROUP = 23456
-INCOMPLETE_MARKER = [TREE_STAGING_NAME + suffix for suffix in ("", "/changes", "/committed")]
-
-
-def list_paths(root):
-    return sorted(str(path.relative_to(root)) for path in root.rglob("*"))
 
 
 def write_files(root, *paths):
@@ -76,8 +71,7 @@ def test_failed_entries_are_listed_and_the_rest_arrives(unprivileged_transfer):
     assert all(name in message for name in ("lost+found", "unreadable", "absolute"))
     # What the source could not read is not deleted.
     assert list_paths(transfer.destination) == [
-        *INCOMPLETE_MARKER, "asset", "data", "data/asset", "lost+found", "lost+found/old",
-        "unreadable"]
+        "asset", "data", "data/asset", "lost+found", "lost+found/old", "unreadable"]
 
 
 def test_entry_of_another_type_is_replaced_only_with_delete(transfer):
@@ -86,7 +80,7 @@ def test_entry_of_another_type_is_replaced_only_with_delete(transfer):
     message = transfer.run_failing()
     assert 'was-file" is a file' in message and 'was-directory" is a directory' in message
     assert list_paths(transfer.destination) == [
-        *INCOMPLETE_MARKER, "asset", "was-directory", "was-directory/child", "was-file"]
+        "asset", "was-directory", "was-directory/child", "was-file"]
     transfer.run(options=["--delete"])
     transfer.assert_copied()
 
@@ -99,7 +93,7 @@ def test_excluded_directory_is_not_replaced_by_a_file_or_symlink(transfer):
         options=["--delete", "--exclude", "saves/", "--exclude", "/cache/***"])
     assert 'saves" is an excluded directory' in message and "2 entries failed" in message
     assert list_paths(transfer.destination) == [
-        *INCOMPLETE_MARKER, "asset", "cache", "cache/shader", "saves", "saves/slot"]
+        "asset", "cache", "cache/shader", "saves", "saves/slot"]
 
 
 def test_deleting_a_symlink_keeps_the_files_of_its_directory(transfer, tmp_path):
@@ -202,8 +196,7 @@ def test_ls_lists_a_directory_or_a_file(home, office, share):
         fields = home.run("ls", f"london:builds/{path}").stdout.split()
         assert fields[:3] + fields[5:] == ["-rw-r--r--", "10", "B", "asset"]
     assert "leaves" in home.run("ls", "london:builds/..", expected_code=1).stderr
-    office.config["share"][0]["allow"] = ["group:finance"]
-    office.reload()
+    update_share(office, allow=["group:finance"])
     assert "denied" in home.run("ls", "london:builds", expected_code=1).stderr
 
 
@@ -272,3 +265,109 @@ def test_include_rule_is_a_usage_error(transfer, home):
     result = home.run(*transfer.get_arguments(), "--exclude=+ asset", expected_code=2)
     assert "include rule" in result.stderr
     assert transfer.run(options=["--exclude=- + asset"])["file_count"] == 0
+
+
+def test_unchanged_read_only_directory_never_becomes_writable(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    write_texts(transfer.source, dict.fromkeys(["same/a", "written/a", "deleted/a"], "old"))
+    for directory in transfer.source.iterdir():
+        directory.chmod(0o555)
+    transfer.run()
+    change_time = (transfer.destination / "same").stat().st_ctime_ns
+    write_texts(transfer.source, {"written/a": "new"})
+    (transfer.source / "deleted").chmod(0o755)
+    (transfer.source / "deleted/a").unlink()
+    transfer.run(options=["--delete"])
+    transfer.assert_copied()
+    assert (transfer.destination / "same").stat().st_ctime_ns == change_time
+
+
+def test_read_only_root_keeps_its_mode_during_an_update(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    write_texts(transfer.destination, {"asset": "old"}).chmod(0o555)
+    write_random_file(transfer.source / "asset", LARGE_SIZE).parent.chmod(0o555)
+    with transfer.start_staging() as command:
+        assert transfer.destination.stat().st_mode & 0o777 == 0o555
+        command.finish()
+    transfer.assert_copied()
+
+
+@pytest.mark.parametrize("create", [os.mkfifo, lambda path: path.symlink_to("/")])
+def test_entry_that_no_transfer_carries_leaves_the_tree_whole(upload, download, create):
+    create(write_texts(upload.source, {"asset": "asset"}) / "special")
+    assert "1 entry failed" in upload.run_failing()
+    download.run()
+    assert os.listdir(download.destination) == ["asset"]
+
+
+@requires_root
+def test_lone_file_needs_no_read_permission_for_its_owner(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    os.chown(write_random_file(transfer.source, 100), 1500, 1500)
+    transfer.source.chmod(0o044)
+    for _ in range(2):
+        transfer.run()
+        transfer.assert_copied()
+
+
+def test_transfer_to_a_linked_copy_does_not_write_the_originals_file(transfer):
+    write_texts(transfer.destination, {"asset": "old"})
+    write_random_file(transfer.source / "asset", LARGE_SIZE)
+    write_texts(transfer.source_directory, {"beta/asset": "beta"})
+    with transfer.start_staging() as command:
+        subprocess.check_call(["cp", "-al", "game", "beta"], cwd=transfer.destination_directory)
+        command.finish()
+    transfer.run("beta", "beta")
+    transfer.assert_copied()
+
+
+def test_upload_with_a_failed_entry_leaves_no_readable_mixture(upload, download):
+    write_texts(upload.destination, {"data/asset": "old", "data/engine": "old", "docs/a": "old"})
+    (write_texts(upload.source, {"data/asset": "new"}) / "data/engine").mkdir()
+    assert "1 entry failed" in upload.run_failing()
+    for path in ("game", "game/data"):
+        assert "is incomplete" in download.run_failing(path)
+    assert download.run("game/docs", "docs")["file_count"] == 1
+    write_texts(upload.source_directory, {"other/data/note": "note"})
+    upload.run("other", "game")
+    assert "is incomplete" in download.run_failing()
+    upload.run(options=["--exclude", "engine"])
+    download.run()
+    assert read_texts(download.destination)["data/asset"] == "new"
+
+
+def test_read_only_tree_is_created_updated_and_deleted(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    asset = write_random_file(transfer.source / "data/deep/asset", 10)
+    for directory in asset.parents[:3]:
+        directory.chmod(0o555)
+    for size in (11, 12):
+        write_random_file(asset, size)
+        transfer.run()
+        transfer.assert_copied()
+    (transfer.source_directory / "empty").mkdir(0o555)
+    transfer.run("empty", options=["--delete"])
+    assert os.listdir(transfer.destination) == []
+
+
+@requires_root
+def test_transfer_into_a_sticky_directory_of_another_user(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    write_texts(transfer.destination, {"theirs": "theirs"}).chmod(0o1777)
+    for path in (transfer.destination, transfer.destination / "theirs"):
+        os.chown(path, OTHER_USER, OTHER_GROUP)
+    for text in ("first", "second"):
+        write_texts(transfer.source, {"file": text, "data/asset": text})
+        transfer.run("game/file", "game/")
+        transfer.run()
+    assert sorted(os.listdir(transfer.destination)) == ["data", "file", "theirs"]
+    assert read_texts(transfer.destination)["data/asset"] == "second"
+
+
+def test_delete_removes_the_partial_data_of_a_lone_file(transfer):
+    write_random_file(transfer.source / "asset", LARGE_SIZE)
+    with transfer.start_staging(paths=["game/asset", "game/"]):
+        pass
+    (transfer.source / "asset").unlink()
+    transfer.run(options=["--delete"])
+    transfer.assert_copied()

@@ -1,34 +1,18 @@
-"""Exit code 0 means one version of the source, and an upload takes effect at most once."""
+"""Exit code 0 means one version of the source, which `version` identifies."""
 
 import contextlib
 import json
 import mmap
 import os
+import re
 import shutil
 import signal
 import time
 
 import pytest
-from cluster import wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, TREE_STAGING_NAME, Transfer, crash_before_receipt,
-                    describe_tree, overwrite_bytes, wait_for_unlock, write_build, write_random_file,
-                    write_texts)
-
-
-@pytest.fixture
-def download(home, share, tmp_path):
-    return Transfer("get", home, share, tmp_path / "download")
-
-
-@pytest.fixture
-def upload(home, share, tmp_path):
-    return Transfer("put", home, share, tmp_path / "upload")
-
-
-@pytest.fixture
-def other_upload(home, share, tmp_path):
-    return Transfer("put", home, share, tmp_path / "other-upload")
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, describe_tree, list_files, list_paths,
+                    overwrite_bytes, read_texts, write_build, write_random_file, write_texts)
 
 
 @pytest.fixture(params=["ext4", "tmpfs"])
@@ -118,35 +102,29 @@ def test_retry_fails_if_the_tree_was_replaced(download, office, share):
         assert "changed during the transfer" in command.finish(expected_code=1)[1]
 
 
-@pytest.mark.parametrize("change", ["rewrite", "add", "delete"])
-def test_tree_that_changes_behind_the_sender_is_an_error_and_the_old_copy_stays(transfer, change):
-    # The sender follows the directory's own order.
-    first_file = transfer.source / os.listdir(write_build(transfer.source))[0]
-    old_files = describe_tree(write_build(transfer.destination))[2]
-    with transfer.start_paused(LARGE_SIZE // 4, "--quiet") as command:
-        if change == "delete":
-            first_file.unlink()
-        else:
-            write_random_file(first_file if change == "rewrite" else transfer.source / "new", 10)
+@pytest.mark.parametrize("change", ["rewrite", "delete"])
+def test_change_of_unsent_data_is_an_error_and_the_old_copy_stays(transfer, change):
+    write_build(transfer.source)
+    old_texts = read_texts(write_build(transfer.destination))
+    with transfer.start_staging() as command:
+        for path in list_files(transfer.source):
+            if change == "delete":
+                path.unlink()
+            else:
+                overwrite_bytes(path, 0, b"changed")
         assert "changed during the transfer" in command.finish(expected_code=1)[1]
-    assert {name: describe_tree(transfer.destination / name) for name in old_files} == old_files
+    assert read_texts(transfer.destination) == old_texts
 
 
-def test_new_tree_cannot_be_read_until_its_upload_has_finished(upload, download, home, tmp_path):
-    write_build(upload.source / "data")
-    with upload.start_paused(1_000_000, "--quiet") as command:
-        while not list(upload.destination.glob("data/*")):
-            command.advance(200_000)
-        for path in ("game", "game/data"):
-            result = home.run(*download.get_arguments(path), "--retry-timeout=0", expected_code=1)
-            assert "another transfer is writing" in result.stderr
-    wait_for_unlock(upload.destination)
-    for path in ("game", "game/data", ""):
-        assert "is incomplete" in download.run_failing(path, "parent")
-    assert os.listdir(download.destination_directory / "parent") == [TREE_STAGING_NAME]
-    upload.run()
-    download.run()
-    assert describe_tree(download.destination) == describe_tree(upload.source)
+def test_change_that_leaves_the_listed_data_alone_does_not_fail_a_transfer(transfer):
+    asset = write_random_file(transfer.source / "asset", LARGE_SIZE)
+    os.link(asset, transfer.source_directory / "link")
+    expected_texts = read_texts(transfer.source)
+    with transfer.start_staging() as command:
+        (transfer.source_directory / "link").unlink()
+        write_texts(transfer.source, {"log": "new"})
+        command.finish()
+    assert read_texts(transfer.destination) == expected_texts
 
 
 def test_old_tree_is_read_whole_while_an_upload_replaces_it(upload, download):
@@ -158,63 +136,6 @@ def test_old_tree_is_read_whole_while_an_upload_replaces_it(upload, download):
         assert describe_tree(download.destination)[2] == old_files
         command.finish()
     upload.assert_copied()
-
-
-@pytest.mark.parametrize("is_tree", [False, True])
-@pytest.mark.parametrize("keeps_receipts", [True, False])
-def test_upload_whose_reply_was_lost_is_not_applied_again(upload, other_upload, office, is_tree,
-                                                          keeps_receipts):
-    for transfer in (upload, other_upload):
-        write_random_file(transfer.source / "asset" if is_tree else transfer.source, 100_000)
-    with upload.start_paused(20_000, "--quiet") as command:
-        command.drop_replies()
-        wait_until(lambda: "result=ok" in office.read_log(), "the first upload has taken effect")
-        other_upload.run()
-        office.stop(signal.SIGKILL)
-        if not keeps_receipts:
-            shutil.rmtree(office.state_directory / "transfer-cache")
-        office.start()
-        command.disconnect()
-        stderr = command.finish(expected_code=0 if keeps_receipts else 1)[1]
-    assert keeps_receipts or "has already taken effect" in stderr
-    other_upload.assert_copied()
-
-
-@pytest.mark.parametrize("first_path, second_path", [
-    ("game", "game"), ("game/0", "game/0"), ("game", "game/0"), ("game/0", "game")])
-def test_interrupted_upload_does_not_undo_a_later_one(upload, other_upload, office, first_path,
-                                                      second_path):
-    write_random_file(upload.source / "0", LARGE_SIZE)
-    later_file = write_random_file(other_upload.source / "0", 10)
-    with upload.start_paused(LARGE_SIZE // 3, "--quiet", paths=[first_path] * 2) as command:
-        upload.wait_for_partial_file()
-        office.stop(signal.SIGKILL)
-        office.start()
-        other_upload.run(second_path, second_path)
-        assert "another transfer has written" in command.finish(expected_code=1)[1]
-    assert describe_tree(upload.destination / "0") == describe_tree(later_file)
-
-
-def test_upload_waits_for_a_running_upload_to_its_subdirectory(upload, other_upload):
-    write_build(upload.source / "data")
-    write_build(other_upload.source / "data")
-    with upload.start_paused(LARGE_SIZE // 8, "--quiet", paths=["game/data"] * 2) as command:
-        upload.wait_for_partial_file()
-        message = other_upload.run_failing(options=["--retry-timeout=0"])
-        assert "another transfer is writing" in message
-        command.finish()
-    other_upload.run()
-    other_upload.assert_copied()
-
-
-def test_upload_completes_a_subdirectory_whose_own_upload_was_interrupted(upload, download):
-    write_build(upload.source / "data")
-    with upload.start_paused(LARGE_SIZE // 8, "--quiet", paths=["game/data"] * 2):
-        upload.wait_for_partial_file()
-    wait_for_unlock(upload.destination / "data")
-    upload.run()
-    download.run()
-    assert describe_tree(download.destination) == describe_tree(upload.source)
 
 
 @pytest.mark.parametrize("damage", [lambda path: os.truncate(path, 1000), os.unlink,
@@ -232,13 +153,12 @@ def test_damage_to_the_partial_file_is_an_error(transfer, damage):
 
 @pytest.mark.parametrize("damage", [os.unlink, lambda path: overwrite_bytes(path, 0, b"damaged")],
                          ids=["delete", "overwrite"])
-def test_damage_to_a_published_file_before_the_end_is_an_error(transfer, damage):
+def test_damage_to_a_completely_staged_file_is_an_error(transfer, damage):
     write_build(transfer.source)
-    with transfer.start_paused(1_000_000, "--quiet") as command:
-        while not (published_files := list(transfer.destination.glob("[0-9]*"))):
-            command.advance(200_000)
-        damage(published_files[0])
-        assert "changed during the transfer" in command.finish(expected_code=1)[1]
+    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
+        damage(transfer.wait_for_partial_file(LARGE_SIZE // 30))
+        command.finish(expected_code=1)
+    assert read_texts(transfer.destination) == {}
     transfer.run()
     transfer.assert_copied()
 
@@ -270,26 +190,54 @@ def test_comparison_of_unchanged_data_restarts_the_retry_timeout(transfer):
         assert json.loads(command.finish()[0])["transferred_bytes"] == 0
 
 
-@pytest.mark.parametrize("state", [
-    "before_receipt", "before_attributes", "lost_cache", "after_later_put", "after_later_mode"])
-def test_tree_continues_after_a_crash_at_the_end_of_its_commit(upload, other_upload, office, state):
-    write_random_file(upload.source / "asset", 100_000)
-    if state == "after_later_mode":
-        shutil.copytree(upload.source, other_upload.source)
-        upload.source.chmod(0o555)
-    else:
-        os.utime(write_texts(other_upload.source, {"asset": "later"}), (1, 1))
-    has_later_put = state.startswith("after_later")
-    with upload.start_paused(20_000, "--quiet") as command:
-        crash_before_receipt(office, command)
-        if state == "before_attributes":
-            os.utime(upload.destination)
-        elif state == "lost_cache":
-            shutil.rmtree(office.state_directory / "transfer-cache")
-        office.start()
-        if has_later_put:
-            other_upload.run()
-        command.disconnect()
-        stderr = command.finish(expected_code=int(has_later_put))[1]
-    (other_upload if has_later_put else upload).assert_copied()
-    assert ("has already taken effect" in stderr) == has_later_put
+def test_new_tree_cannot_be_read_until_its_upload_has_finished(upload, download):
+    write_build(upload.source / "data")
+    with upload.start_paused(LARGE_SIZE // 2, "--quiet") as command:
+        upload.wait_for_partial_file()
+        assert read_texts(upload.destination_directory) == {}
+        for path in ("game", "game/data"):
+            download.run_failing(path, options=["--retry-timeout=0"])
+        command.finish()
+    download.run()
+    assert describe_tree(download.destination) == describe_tree(upload.source)
+
+
+def test_upload_that_changes_nothing_does_not_fail_a_download(upload, download):
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    (upload.source / "link").symlink_to("asset")
+    upload.run()
+    with download.start_staging() as command:
+        upload.run()
+        command.finish()
+    download.assert_copied()
+
+
+def test_upload_into_its_own_source_does_not_wait_for_itself(home, share):
+    upload = Transfer("put", home, share, share)
+    write_texts(upload.source, {"asset": "asset"})
+    upload.run("game", "game/backup")
+    assert list_paths(upload.source) == ["asset", "backup", "backup/asset"]
+
+
+def test_version_depends_only_on_names_types_and_content(upload, download):
+    write_random_file(write_texts(upload.source, {"a/b": "text"}) / "large", 1_000_000)
+    (upload.source / "link").symlink_to("a")
+    version = upload.run()["version"]
+    assert re.fullmatch("[0-9a-f]{64}", version)
+    assert [download.run()["version"] for _ in range(2)] == [version] * 2
+    assert upload.run("game/large", "file")["version"] == download.run("file", "")["version"]
+
+    def compute_version(name, change):
+        change(shutil.copytree(upload.source, upload.source_directory / name, symlinks=True))
+        return upload.run(name, name)["version"]
+
+    assert compute_version("time", lambda root: os.utime(root / "large", (1, 1))) == version
+    versions = {compute_version(str(index), change) for index, change in enumerate([
+        lambda root: overwrite_bytes(root / "large", 999_990, b"changed"),
+        lambda root: (root / "a/b").rename(root / "a/c"),
+        lambda root: (root / "a/b").rename(root / "b"),
+        lambda root: (root / "empty").mkdir(),
+        lambda root: (root / "empty").touch(),
+        lambda root: ((root / "link").unlink(), (root / "link").symlink_to("large")),
+        lambda root: ((root / "link").unlink(), (root / "link").write_text("a"))])}
+    assert len(versions | {version}) == 8

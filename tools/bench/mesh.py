@@ -1,7 +1,5 @@
 """A mesh of `vantage` daemons, set up only through the user interface and with default settings."""
 
-import atexit
-import contextlib
 import json
 import random
 import time
@@ -23,21 +21,12 @@ def format_keys(**fields: Any) -> str:
     return "".join(f"{key} = {json.dumps(value)}\n" for key, value in fields.items())
 
 
-def delete_generation_files(directory: Path) -> None:
-    """Delete what the daemons whose `state_dir` is below `directory` have left in shared memory."""
-    for path in Path("/dev/shm").glob("vantage-order-v1-*"):
-        with contextlib.suppress(OSError):
-            if path.read_bytes()[8:].startswith(bytes(directory.absolute()) + b"/"):
-                path.unlink()
-
-
 class Mesh:
     """One daemon per local node of `network`. Add services and forwards, then call start()."""
 
     def __init__(self, network: Network, binary: Path = VANTAGE) -> None:
         self.network = network
         self._binary = binary
-        atexit.register(delete_generation_files, network.directory)
         self._tables: dict[str, list[str]] = defaultdict(list)
         self._forward_counts: dict[str, int] = defaultdict(int)
         self._offices = [

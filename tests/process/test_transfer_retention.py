@@ -1,0 +1,195 @@
+"""A share retains what a `put` replaces or deletes: `history`, `get --before` and their limits."""
+
+import datetime
+import os
+import shutil
+import signal
+
+import pytest
+from cluster import wait_until
+from disks import create_ext4_disk, requires_loop_devices
+from shares import (RESERVED_PREFIX, Transfer, add_share, describe_tree, is_public, list_files,
+                    list_paths, read_texts, update_share, write_random_file, write_texts)
+
+SECRET = "displaced secret"
+
+
+def find_files(root, text):
+    return [path for path in list_files(root) if path.read_bytes() == text.encode()]
+
+
+def displace_secret(upload):
+    """Returns the commit's ID."""
+    write_texts(upload.destination, {"asset": SECRET})
+    write_texts(upload.source, {"asset": "new"})
+    return upload.run()["commit_id"]
+
+
+def test_history_lists_the_commits_at_or_below_a_path_newest_first(home, upload):
+    for name in ("game", "game-2"):
+        write_texts(upload.destination_directory / name, {"data/asset": "old", "note": "old"})
+    summaries = []
+    for index, path in enumerate(["game", "game/data/asset", "game-2", "game/note"]):
+        write_texts(upload.source_directory, {
+            f"{name}/{file}": str(index) for name in ("game", "game-2")
+            for file in ("data/asset", "note")})
+        summaries.append(upload.run(path, path))
+    for path, indices in [("", [3, 2, 1, 0]), ("game", [3, 1, 0]), ("game/data/", [1, 0]),
+                          ("game-2", [2])]:
+        assert [(commit["id"], commit["version"]) for commit in upload.list_commits(path)] == [
+            (summaries[index]["commit_id"], summaries[index]["version"]) for index in indices], path
+    commit = upload.list_commits()[0]
+    age = datetime.datetime.now(datetime.UTC) - datetime.datetime.fromisoformat(commit["time"])
+    assert commit["member"] == "home-17" and 0 <= age.total_seconds() < 600
+    assert commit["id"] in home.run("history", "london:builds/game").stdout
+
+
+def test_get_before_returns_exactly_what_the_commit_displaced(upload):
+    write_texts(upload.destination, dict.fromkeys(
+        ["same", "data/same", "data/changed", "deleted/deep/file", "was-file", "new\nline"], "old"))
+    (upload.destination / "deleted/link").symlink_to("deep")
+    (upload.destination / "deleted/empty").mkdir()
+    (upload.destination / "data/changed").chmod(0o750)
+    old_tree = describe_tree(upload.destination)[2]
+    write_texts(upload.source, {"same": "old", "data/same": "old", "data/changed": "new",
+                                "was-file/child": "new", "created": "new"})
+    commit_id = upload.run(options=["--delete"])["commit_id"]
+    shutil.rmtree(upload.destination)
+    before = upload.get_before(commit_id)
+    assert list_paths(before) == [
+        "data", "data/changed", "deleted", "deleted/deep", "deleted/deep/file", "deleted/empty",
+        "deleted/link", "new\nline", "was-file"]
+    assert describe_tree(before / "was-file") == old_tree["was-file"]
+    assert (describe_tree(upload.get_before(commit_id, "game/data/changed"))
+            == old_tree["data"][2]["changed"])
+    assert read_texts(upload.get_before(commit_id, "game/deleted/deep")) == {"file": "old"}
+    assert read_texts(upload.get_before(commit_id, "")) == {
+        f"game/{path}": text for path, text in read_texts(before).items()}
+
+
+def test_every_version_of_a_file_is_retained_without_the_state_directory(office, upload):
+    commit_ids = []
+    for index in range(4):
+        upload.source.write_text(str(index))
+        commit_ids.append(upload.run()["commit_id"])
+    office.stop(signal.SIGKILL)
+    for path in office.state_directory.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+    office.start()
+    assert [upload.get_before(commit_id).read_text() for commit_id in commit_ids[1:]] == list("012")
+
+
+def test_get_before_fails_for_an_unknown_commit_or_an_untouched_path(home, upload, tmp_path):
+    commit_id = displace_secret(upload)
+    write_texts(tmp_path / "copy", {"saves": "saves"})
+    for wrong_id, path in [(commit_id[::-1], "game"), ("..", ""), (f"../{commit_id}", "game"),
+                           (commit_id, "other"), (commit_id, "game/../.."), (commit_id, "..")]:
+        assert home.run("get", "--delete", f"--before={wrong_id}", f"london:builds/{path}",
+                        tmp_path / "copy", expected_code=None).returncode in (1, 2)
+    assert read_texts(tmp_path / "copy") == {"saves": "saves"}
+
+
+def test_transfers_of_a_whole_share_leave_its_retained_data_alone(home, upload, download, tmp_path):
+    commit_id = displace_secret(upload)
+    download.run("", "game")
+    assert list_files(download.destination) == [download.destination / "game/asset"]
+    (tmp_path / "empty").mkdir()
+    home.run("put", "--delete", tmp_path / "empty", "london:builds")
+    assert list_paths(upload.destination_directory) == []
+    assert read_texts(upload.get_before(commit_id)) == {"asset": SECRET}
+
+
+def test_retained_data_needs_the_permission_to_read(office, home, upload, tmp_path):
+    commit_id = displace_secret(upload)
+    update_share(office, allow_write=[])
+    assert read_texts(upload.get_before(commit_id)) == {"asset": SECRET}
+    update_share(office, allow=["group:finance"], allow_write=["group:artists"])
+    for arguments in (["history", "london:builds/game"],
+                      ["get", "--before", commit_id, "london:builds/game", tmp_path / "copy"]):
+        assert "denied" in home.run(*arguments, expected_code=1).stderr
+    assert not (tmp_path / "copy").exists()
+
+
+def test_share_inside_another_does_not_serve_the_outer_shares_retained_data(office, home, share,
+                                                                            upload, tmp_path):
+    commit_id = displace_secret(upload)
+    (share / "public").mkdir()
+    office.config["share"].append({"name": "public", "path": f"{share}/public", "allow": ["*"]})
+    update_share(office, allow=["group:finance"])
+    assert commit_id not in home.run("history", "london:public").stdout
+    for path in ("", "game", "../game"):
+        home.run("get", "--before", commit_id, f"london:public/{path}", tmp_path / "copy",
+                 expected_code=1)
+
+
+def test_no_path_or_symlink_reaches_retained_data(home, share, upload, tmp_path):
+    commit_id = displace_secret(upload)
+    [retained_file] = find_files(share, SECRET)
+    reserved_name, *rest = retained_file.relative_to(share).parts
+    (share / "link").symlink_to(reserved_name)
+    for name in (reserved_name, "link", f"game/../{reserved_name}"):
+        path = "london:builds/" + "/".join([name, *rest])
+        for arguments in (["get", path, tmp_path / "copy"], ["ls", f"london:builds/{name}/"],
+                          ["put", "--force", upload.source / "asset", path],
+                          ["put", "--delete", upload.source, f"london:builds/{name}"]):
+            assert home.run(*arguments, expected_code=None).returncode in (1, 2), arguments
+    assert not (tmp_path / "copy").exists()
+    assert RESERVED_PREFIX not in home.run("ls", "london:builds").stdout.replace(
+        f"-> {reserved_name}", "")
+    assert read_texts(upload.get_before(commit_id)) == {"asset": SECRET}
+
+
+def test_source_cannot_plant_a_reserved_name(transfer):
+    write_texts(transfer.source, {"asset": "asset", f"data/{RESERVED_PREFIX}x/file": "planted"})
+    transfer.run()
+    assert find_files(transfer.destination_directory, "planted") == []
+
+
+def test_retained_file_of_a_private_directory_stays_private(share, upload):
+    upload.destination.mkdir(0o700)
+    displace_secret(upload)
+    assert [is_public(path, share) for path in find_files(share, SECRET)] == [False]
+
+
+def test_retained_data_is_deleted_when_it_expires(office, home, share, upload, tmp_path):
+    commit_id = displace_secret(upload)
+    update_share(office, retention_days=1 / 86400)
+    wait_until(lambda: upload.list_commits() == [], "the commit has expired")
+    home.run("get", "--before", commit_id, "london:builds/game", tmp_path / "copy", expected_code=1)
+    upload.run("game", "other")
+    wait_until(lambda: not find_files(share, SECRET), "the retained file is deleted")
+    assert read_texts(upload.destination) == {"asset": "new"}
+
+
+@pytest.mark.parametrize("value", [-1, "7"])
+def test_invalid_retention_period_is_a_configuration_error(office, tmp_path, value):
+    add_share(office, tmp_path / "share", retention_days=value)
+    office.write_config()
+    assert "retention_days" in office.run("config", "check", expected_code=2).stderr
+
+
+def test_get_keeps_nothing_of_what_it_has_replaced(download):
+    write_texts(download.destination, {"asset": "old", "extra": "old"})
+    write_texts(download.source, {"asset": "new"})
+    download.run(options=["--delete"])
+    assert list_files(download.destination_directory) == [download.destination / "asset"]
+
+
+@requires_loop_devices
+def test_full_disk_deletes_the_oldest_retained_data_first(cluster, office, home, tmp_path):
+    with create_ext4_disk(tmp_path, "64M") as disk:
+        upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
+        cluster.start()
+        contents, commit_ids = [], []
+        for _ in range(12):
+            contents.append(write_random_file(upload.source, 8_000_000).read_bytes())
+            commit_ids.append(upload.run()["commit_id"])
+        listed_ids = [commit["id"] for commit in upload.list_commits()]
+        assert 3 <= len(listed_ids) < 12 and listed_ids == commit_ids[::-1][:len(listed_ids)]
+        for commit_id in listed_ids:
+            content = upload.get_before(commit_id).read_bytes()
+            assert contents.index(content) == commit_ids.index(commit_id) - 1
+        write_random_file(upload.source, 80_000_000)
+        assert "No space left on device" in upload.run_failing()
+        assert os.path.getsize(upload.destination) == 8_000_000
