@@ -42,4 +42,16 @@ Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory
 // call it rarely: each commit also deletes the expired commits of its file system.
 Result<> SweepShare(FileSystem& file_system, const Directory& share, Duration retention);
 
+// `history` is a directory named kHistoryName.
+Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& history,
+                              Duration retention);
+
+// Deletes what the oldest commit on the file system of `home` displaced. Returns false if there is
+// none, or if deleting all would not make `needed_size` bytes available.
+Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,
+                               const Directory& home, uint64_t needed_size);
+
+// Returns `path` without the symlinks that lead to directories. It need not exist.
+Result<std::string> ResolveSharePath(const Directory& share, const std::string& path);
+
 }  // namespace vantage::transfer

@@ -1,11 +1,83 @@
 #pragma once
 
+// The entries by which a commit locks a directory, and marks it as incomplete. Each is a
+// "container": a directory with a reserved name, whose one child is a transaction's stage.
+
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "file_system/file_system.h"
 
 namespace vantage::transfer {
+
+// A transaction that reports no progress for this long loses its locks and its turn.
+inline constexpr Duration kProgressTimeout = 10s;
+inline constexpr Duration kProgressInterval = 1s;
+
+// A stage is named by its transaction's ID. It has one of these suffixes from before its first
+// change until after its last. With the first, its directory is incomplete meanwhile.
+inline constexpr std::string_view kApplyingSuffix = ".applying";
+inline constexpr std::string_view kAtomicSuffix = ".atomic";
+// Takes the place of the ID in a marker for entries that a commit has not transferred.
+inline constexpr std::string_view kFailureOwner = "failed";
+inline constexpr const char* kNamesFile = "names";
+inline constexpr size_t kStagedNameSize = 32;
+
+enum class ContainerKind : uint8_t {
+  // Not yet locked, or no longer needed.
+  kIdle,
+  kLock,
+  // Formerly a lock.
+  kRevoked,
+  // The staging directory of a tree, from a release before 0.3.0.
+  kOld,
+};
+
+struct Marker {
+  std::string name;
+  ContainerKind kind = ContainerKind::kIdle;
+  // Empty if the container is.
+  std::string stage_name;
+
+  std::string GetOwner() const { return stage_name.substr(0, stage_name.find('.')); }
+  // It has changed, or may be changing, its directory.
+  bool IsActive() const { return kind != ContainerKind::kIdle && stage_name != GetOwner(); }
+  bool IsIncomplete() const { return IsActive() && stage_name.ends_with(kApplyingSuffix); }
+};
+
+std::optional<ContainerKind> GetContainerKind(std::string_view name);
+// Returns the name under which any release stages the file at `path` of a tree.
+std::string GetStagedName(std::string_view path);
+// Before 0.3.0, for the lone file `name`, or for a tree if that is empty.
+std::string GetOldStagingName(std::string_view name);
+// `kind` is kIdle or kRevoked.
+std::string GenerateContainerName(FileSystem& file_system, ContainerKind kind);
+// In a sticky directory, where nobody could revoke another user's lock, each user has one.
+Result<std::string> GetLockName(FileSystem& file_system, const Directory& directory);
+// Returns the error by which a transfer waits for another.
+tl::unexpected<Error> MakeBusyError(std::string_view display_path);
+// True if the last of the modification times that `status` gets as progress is too old.
+bool IsStalled(FileSystem& file_system, const FileStatus& status, Duration timeout);
+
+// Returns nothing unless `name` is a container.
+Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::string& name);
+Result<std::vector<Marker>> ReadMarkers(const Directory& directory,
+                                        const std::vector<DirectoryEntry>& children);
+// Returns the paths in `directory` that the marker's owner may have changed, if they are known.
+Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
+                                                                const Marker& marker);
+// True if the owner of the kLock `marker` has made no progress for kProgressTimeout.
+Result<bool> IsLockStalled(FileSystem& file_system, const Directory& directory,
+                           const Marker& marker);
+// Renames the container, which ends its owner's ability to change `directory`.
+Result<> RevokeMarker(FileSystem& file_system, const Directory& directory, Marker& marker);
+// Ends the meaning of a revoked marker, and deletes it unless it holds displaced entries.
+Result<> ClearMarker(FileSystem& file_system, const Directory& directory, const Marker& marker);
+// Durably marks `directory` as incomplete, because its entries `names` were not transferred.
+Result<> MarkFailures(FileSystem& file_system, const Directory& directory,
+                      const std::vector<std::string>& names);
 
 // Lists a directory of a source, without its reserved names. Fails with kOverloaded while a commit
 // is changing it, and with kIo if it is incomplete. A tree is one version if two consecutive walks

@@ -1,6 +1,6 @@
 #pragma once
 
-// A change of one destination, which takes effect at most once. docs/transfer-protocol.md specifies
+// A change of one destination, which takes effect at most once. docs/transfer-storage.md specifies
 // its stored format and its commit protocol.
 
 #include <functional>
@@ -13,6 +13,7 @@
 #include "file_system/file_system.h"
 #include "transfer/exclude_list.h"
 #include "transfer/manifest.h"
+#include "transfer/stored_format.h"
 
 namespace vantage::transfer {
 
@@ -46,36 +47,7 @@ struct TransactionOptions {
   // Set for an upload, which can be resumed and whose share retains what it displaces.
   std::optional<Duration> retention;
   std::string member;
-  // Identifies the source's node and path. A commit deletes the partial data of an equal origin.
-  std::string origin;
   FileHasher hash_file;
-};
-
-// The first items of a list of any length.
-struct TruncatedList {
-  static constexpr size_t kMaxItemCount = 100;
-
-  void AddItem(std::string item);
-
-  uint64_t total_count = 0;
-  std::vector<std::string> items;
-
-  bool operator==(const TruncatedList&) const = default;
-};
-
-struct Summary {
-  uint64_t unchanged_file_count = 0;
-  // The entries that the source lacks. Those of directories end with "/".
-  TruncatedList extra_paths;
-  // One message for each entry that was not transferred.
-  TruncatedList failures;
-  // Entries that an earlier, unfinished commit changed. They leave the tree incomplete.
-  TruncatedList unfinished_paths;
-
-  static Result<Summary> Decode(ByteView payload);
-  Bytes Encode() const;
-
-  bool operator==(const Summary&) const = default;
 };
 
 // Call Begin() or Resume(), Register(), Plan(), stage the missing files, and call Commit(). After

@@ -1,0 +1,464 @@
+#include "transfer/commit_plan.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "transfer/file_operations.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr std::array<std::string_view, 4> kTypeNames = {"file", "directory", "symlink",
+                                                        "special file"};
+
+Result<> VisitSubtree(const Manifest& manifest, const Entry& entry, const Manifest::Visitor& visit) {
+  RETURN_IF_ERROR(visit(entry));
+  if (entry.type != EntryType::kDirectory) {
+    return {};
+  }
+  return manifest.VisitChildren(
+      entry.path, [&](const Entry& child) { return VisitSubtree(manifest, child, visit); });
+}
+
+// `entry` is null for a deletion.
+bool HasContent(const std::optional<Snapshot>& snapshot, const Entry* entry) {
+  if (!snapshot || entry == nullptr) {
+    return !snapshot && entry == nullptr;
+  }
+  if (entry->type == EntryType::kDirectory) {
+    return snapshot->type == FileType::kDirectory;
+  }
+  return entry->type == EntryType::kFile
+             ? snapshot->type == FileType::kFile && snapshot->digest == entry->digest
+             : snapshot->type == FileType::kSymlink &&
+                   snapshot->digest == ComputeSha256(AsBytes(entry->text));
+}
+
+bool IsSameContent(const std::optional<Snapshot>& left, const std::optional<Snapshot>& right) {
+  if (!left || !right || left->type != right->type) {
+    return !left && !right;
+  }
+  return left->digest && right->digest ? left->digest == right->digest : left->HasEqualStamp(*right);
+}
+
+class Planner {
+ public:
+  Planner(Destination& destination, const Manifest& manifest, const PlanOptions& options)
+      : destination_(destination), manifest_(manifest), options_(options) {}
+
+  Result<CommitPlan> Run() {
+    ASSIGN_OR_RETURN(const std::optional<Entry> root, manifest_.FindEntry(""));
+    CheckInvariant(root.has_value(), "a manifest has a root");
+    const std::string& name = destination_.name;
+    if (!root->IsTransferred()) {
+      return MakeError(ErrorCode::kIo, "{}", root->text);
+    }
+    if (!destination_.home) {
+      RETURN_IF_ERROR(AddNewEntry({}, *root, ChangeKind::kCreate));
+    } else if (name.empty()) {
+      RETURN_IF_ERROR(PlanDirectory({destination_.home}, /*has_entry=*/true));
+    } else {
+      Parent home{destination_.home};
+      RETURN_IF_ERROR(EnterDirectory(home));
+      ASSIGN_OR_RETURN(const auto status, AllowMissing(home.directory->GetChildStatus(name)));
+      RETURN_IF_ERROR(PlanEntry(home, *root, name, status));
+    }
+    return ClassifyMarkers().map([this] { return std::move(plan_); });
+  }
+
+ private:
+  // An existing directory. `old_path` has the present spelling, and `path` that of the manifest.
+  struct Parent {
+    DirectoryPointer directory;
+    std::string path;
+    std::string old_path;
+    VolumeTraits traits;
+    // Sorted, and without the reserved ones.
+    std::vector<std::string> names;
+
+    Result<Parent> OpenChild(const std::string& name, const std::string& old_name) const {
+      return directory->OpenDirectory(old_name).map([&](DirectoryPointer child) {
+        return Parent{std::move(child), JoinPath(path, name), JoinPath(old_path, old_name)};
+      });
+    }
+  };
+
+  struct FoundMarker {
+    std::string directory_path;
+    Marker marker;
+    std::optional<std::vector<std::string>> paths;
+  };
+
+  bool IsInScope(const std::string& path) const {
+    return GetRelativePath(path, destination_.name).has_value();
+  }
+
+  Result<> EnterDirectory(Parent& parent, bool reads_markers = true) {
+    RETURN_IF_ERROR(options_.check_lock(*parent.directory, parent.path));
+    parent.traits = parent.directory->GetVolumeTraits();
+    ASSIGN_OR_RETURN(auto children, parent.directory->ListChildren());
+    for (DirectoryEntry& child : children) {
+      if (!IsReservedName(child.name)) {
+        parent.names.push_back(std::move(child.name));
+      } else if (reads_markers) {
+        RETURN_IF_ERROR(InspectReservedEntry(parent, child.name));
+      }
+    }
+    return {};
+  }
+
+  Result<> InspectReservedEntry(const Parent& parent, const std::string& name) {
+    destination_.nested_homes.insert(parent.path);
+    ASSIGN_OR_RETURN(const auto marker, ReadMarker(*parent.directory, name));
+    const bool is_in_scope = IsInScope(parent.path);
+    if (!marker) {
+      const bool is_old_staging = name.size() == GetOldStagingName("").size();
+      if (is_in_scope ? is_old_staging && destination_.options.deletes_extra_entries
+                      : name == GetOldStagingName(destination_.name)) {
+        plan_.garbage.emplace(parent.path, name);
+      }
+    } else if (marker->kind != ContainerKind::kLock && marker->IsActive()) {
+      ASSIGN_OR_RETURN(auto paths, ReadMarkedPaths(*parent.directory, *marker));
+      markers_.push_back({parent.path, *marker, std::move(paths)});
+    } else if (marker->stage_name.empty() &&
+               (marker->kind == ContainerKind::kRevoked ||
+                (marker->kind == ContainerKind::kOld && is_in_scope))) {
+      plan_.garbage.emplace(parent.path, name);
+    }
+    return {};
+  }
+
+  // Without `has_entry`, the manifest lacks the directory, but it contains an excluded entry.
+  Result<> PlanDirectory(Parent parent, bool has_entry) {
+    RETURN_IF_ERROR(EnterDirectory(parent));
+    // The name in the manifest of each listed name that has one.
+    std::map<std::string_view, std::string> new_names;
+    const auto plan_child = [&](const Entry& entry) -> Result<> {
+      const std::string name = GetFileName(entry.path);
+      ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.directory->GetChildStatus(name)));
+      std::optional<std::string> old_name;
+      if (status && !std::ranges::binary_search(parent.names, name)) {
+        ASSIGN_OR_RETURN(old_name, FindEqualName(destination_.options.file_system,
+                                                 *parent.directory, name, parent.names));
+      }
+      const auto listed = std::ranges::lower_bound(parent.names, old_name.value_or(name));
+      if (listed != parent.names.end() && *listed == old_name.value_or(name)) {
+        if (const auto [other, is_new] = new_names.emplace(*listed, name); !is_new) {
+          return MakeCollisionError(parent.directory->GetDisplayPath(), other->second, name);
+        }
+      }
+      return PlanEntry(parent, entry, old_name.value_or(name), status);
+    };
+    RETURN_IF_ERROR(has_entry
+                        ? manifest_.VisitChildren(destination_.ToEntryPath(parent.path), plan_child)
+                        : Result<>());
+    for (const std::string& name : parent.names) {
+      // No manifest can have a longer name, although its source may.
+      if (!new_names.contains(name) && name.size() <= kMaxNameSize) {
+        RETURN_IF_ERROR(PlanExtraEntry(parent, name, /*is_reported=*/has_entry));
+      }
+    }
+    return {};
+  }
+
+  Result<> PlanEntry(const Parent& parent, const Entry& entry, const std::string& old_name,
+                     const std::optional<FileStatus>& status) {
+    const std::string name = GetFileName(destination_.ToPath(entry.path));
+    ASSIGN_OR_RETURN(const auto obstacle, FindObstacle(parent, entry, old_name, status));
+    if (obstacle) {
+      // Only a copy that lacks an unsupported entry is equal to every other copy.
+      const bool is_omission =
+          entry.type == EntryType::kUnsupported && (!status || status->type == FileType::kSpecial);
+      return AddFailure(parent, entry, *obstacle, !is_omission);
+    }
+    ASSIGN_OR_RETURN(const auto snapshot, ValidateEntry(parent, old_name, status, &entry));
+    if (!status) {
+      return AddNewEntry(parent.path, entry, ChangeKind::kCreate);
+    }
+    if (old_name != name) {
+      plan_.changes[parent.path].push_back({ChangeKind::kRespell, name, old_name});
+    }
+    if (HasContent(snapshot, &entry) && entry.type == EntryType::kDirectory) {
+      ASSIGN_OR_RETURN(Parent child, parent.OpenChild(name, old_name));
+      return PlanDirectory(std::move(child), /*has_entry=*/true);
+    }
+    if (HasContent(snapshot, &entry) && PlanAttributes(parent, entry, *status)) {
+      return {};
+    }
+    RETURN_IF_ERROR(AddDisplacedEntry(parent, name, old_name, *snapshot));
+    return AddNewEntry(parent.path, entry, ChangeKind::kReplace);
+  }
+
+  // Returns why `entry` cannot be transferred, if there is a reason.
+  Result<std::optional<std::string>> FindObstacle(const Parent& parent, const Entry& entry,
+                                                  const std::string& old_name,
+                                                  const std::optional<FileStatus>& status) {
+    if (!entry.IsTransferred() || !status) {
+      return entry.IsTransferred() ? std::nullopt : std::optional(entry.text);
+    }
+    const std::string quoted_path = QuoteText(parent.directory->GetDisplayPath(old_name));
+    const bool is_directory = status->type == FileType::kDirectory;
+    if (destination_.IsExcluded(JoinPath(parent.old_path, old_name), is_directory)) {
+      return fmt::format("{} is excluded, unlike its source", quoted_path);
+    }
+    if (is_directory && entry.type == EntryType::kDirectory) {
+      const auto directory = parent.directory->OpenDirectory(old_name);
+      return HasFileError(directory, FileError::kNoPermission)
+                 ? std::optional(directory.error().message)
+                 : std::nullopt;
+    }
+    // A lone file must not replace a device such as /dev/null, or a symlink such as /dev/stdout.
+    if (entry.type != EntryType::kDirectory &&
+        (status->type == FileType::kFile ||
+         (status->type == FileType::kSymlink && !entry.path.empty()))) {
+      return std::nullopt;
+    }
+    if (entry.path.empty()) {
+      return fmt::format("cannot replace {}, which is not a {}", quoted_path,
+                         entry.type == EntryType::kDirectory ? "directory" : "regular file");
+    }
+    if (!destination_.options.deletes_extra_entries) {
+      return fmt::format("{} is a {}, unlike its source; --delete replaces it", quoted_path,
+                         kTypeNames[static_cast<size_t>(status->type)]);
+    }
+    ASSIGN_OR_RETURN(const bool is_removable, IsRemovable(parent, old_name, *status));
+    if (!is_removable) {
+      return fmt::format("cannot replace {}, which contains an excluded entry", quoted_path);
+    }
+    return std::nullopt;
+  }
+
+  Result<> AddFailure(const Parent& parent, const Entry& entry, const std::string& message,
+                      bool is_marked) {
+    if (entry.path.empty()) {
+      return MakeError(ErrorCode::kIo, "{}", message);
+    }
+    plan_.summary.failures.AddItem(message);
+    if (is_marked) {
+      plan_.failed_names[parent.path].push_back(GetFileName(entry.path));
+    }
+    return {};
+  }
+
+  Result<> AddNewEntry(const std::string& parent_path, const Entry& entry, ChangeKind kind) {
+    plan_.changes[parent_path].push_back({kind, GetFileName(destination_.ToPath(entry.path))});
+    return VisitSubtree(manifest_, entry, [this](const Entry& descendant) {
+      if (!descendant.IsTransferred()) {
+        plan_.summary.failures.AddItem(descendant.text);
+      }
+      return Result<>();
+    });
+  }
+
+  // Returns false if only a new entry can have the attributes: a change would spread through hard
+  // links, and another user's mode cannot be changed.
+  bool PlanAttributes(const Parent& parent, const Entry& entry, const FileStatus& status) {
+    const bool has_time = status.modification_time == FileTime{entry.time_s, entry.time_ns};
+    const bool has_mode = (status.mode & kPermissionBits) == entry.mode;
+    if (entry.type == EntryType::kSymlink) {
+      return has_time || parent.traits.is_remote;
+    }
+    if (!has_time || !has_mode) {
+      if (status.link_count > 1 || (!has_mode && status.owner_id != options_.owner_id)) {
+        return false;
+      }
+      plan_.attribute_changes.push_back(destination_.ToPath(entry.path));
+    }
+    ++plan_.summary.unchanged_file_count;
+    return true;
+  }
+
+  Result<> PlanExtraEntry(const Parent& parent, const std::string& name, bool is_reported) {
+    ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.directory->GetChildStatus(name)));
+    const bool is_directory = status && status->type == FileType::kDirectory;
+    if (!status || destination_.IsExcluded(JoinPath(parent.old_path, name), is_directory)) {
+      return {};
+    }
+    if (is_reported) {
+      plan_.summary.extra_paths.AddItem(destination_.ToEntryPath(JoinPath(parent.path, name)) +
+                                        (is_directory ? "/" : ""));
+    }
+    if (!destination_.options.deletes_extra_entries) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const bool is_removable, IsRemovable(parent, name, *status));
+    if (is_removable) {
+      ASSIGN_OR_RETURN(const auto snapshot, ValidateEntry(parent, name, status, nullptr));
+      plan_.changes[parent.path].push_back({ChangeKind::kDelete, name});
+      return AddDisplacedEntry(parent, name, name, *snapshot);
+    }
+    Result<Parent> child = parent.OpenChild(name, name);
+    if (HasFileError(child, FileError::kNoPermission)) {
+      plan_.summary.failures.AddItem(child.error().message);
+      return {};
+    }
+    return child.and_then([this](const Parent& value) { return PlanDirectory(value, false); });
+  }
+
+  // False for a directory with an excluded or unreadable entry anywhere in it.
+  Result<bool> IsRemovable(const Parent& parent, const std::string& name,
+                           const FileStatus& status) {
+    if (status.type != FileType::kDirectory) {
+      return true;
+    }
+    ASSIGN_OR_RETURN(const FileStatus parent_status, parent.directory->GetStatus());
+    if (status.mount_id != parent_status.mount_id) {
+      return MakeError(ErrorCode::kIo, "cannot delete the mount point {}; exclude or unmount it",
+                       QuoteText(parent.directory->GetDisplayPath(name)));
+    }
+    const Result<Parent> child = parent.OpenChild(name, name);
+    if (HasFileError(child, FileError::kNoPermission)) {
+      return false;
+    }
+    RETURN_IF_ERROR(child);
+    ASSIGN_OR_RETURN(const auto children, child->directory->ListChildren());
+    bool is_removable = true;
+    for (auto item = children.begin(); is_removable && item != children.end(); ++item) {
+      if (!IsReservedName(item->name)) {
+        ASSIGN_OR_RETURN(const auto item_status, child->directory->GetChildStatus(item->name));
+        ASSIGN_OR_RETURN(
+            is_removable,
+            destination_.IsExcluded(JoinPath(child->old_path, item->name), item->is_directory)
+                ? false
+                : IsRemovable(*child, item->name, item_status));
+      }
+    }
+    return is_removable;
+  }
+
+  // Validates the entries in a displaced directory too.
+  Result<> AddDisplacedEntry(const Parent& parent, const std::string& name,
+                             const std::string& old_name, const Snapshot& snapshot) {
+    RETURN_IF_ERROR(plan_.displaced.PutSnapshot(
+        JoinPath(options_.home_path, JoinPath(parent.path, name)), snapshot));
+    if (snapshot.type != FileType::kDirectory) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(Parent child, parent.OpenChild(name, old_name));
+    RETURN_IF_ERROR(EnterDirectory(child, /*reads_markers=*/false));
+    for (const std::string& child_name : child.names) {
+      ASSIGN_OR_RETURN(const FileStatus status, child.directory->GetChildStatus(child_name));
+      ASSIGN_OR_RETURN(const auto current, ValidateEntry(child, child_name, status, nullptr));
+      RETURN_IF_ERROR(AddDisplacedEntry(child, child_name, child_name, *current));
+    }
+    return {};
+  }
+
+  // Checks the precondition for one entry, and returns its snapshot. `entry` is its new content.
+  Result<std::optional<Snapshot>> ValidateEntry(const Parent& parent, const std::string& name,
+                                                const std::optional<FileStatus>& status,
+                                                const Entry* entry) {
+    const std::string path = JoinPath(parent.old_path, name);
+    ASSIGN_OR_RETURN(const auto observed, destination_.observed.FindSnapshot(path));
+    std::optional<Snapshot> current;
+    if (status) {
+      current = Snapshot::FromStatus(*status, parent.traits);
+      const bool is_rehashed =
+          options_.rehash_scope == RehashScope::kAll ||
+          (options_.rehash_scope == RehashScope::kDisplaced && !HasContent(observed, entry));
+      const bool has_digest = observed && observed->digest && observed->HasEqualStamp(*current);
+      ASSIGN_OR_RETURN(current->digest, has_digest && !is_rehashed
+                                            ? observed->digest
+                                            : ComputeDigest(parent, name, status->type));
+    }
+    // The caller compares the whole destination with a version, or with nothing.
+    if (options_.precondition == Precondition::kUnchanged && !IsSameContent(observed, current) &&
+        !HasContent(current, entry) && !(options_.accepts_missing_entries && !current)) {
+      return MakeConflictError(parent.directory->GetDisplayPath(name));
+    }
+    RETURN_IF_ERROR(current != observed ? destination_.observed.PutSnapshot(path, current)
+                                        : Result<>());
+    return current;
+  }
+
+  // A file that cannot be read is identified by its stamp, and is replaced.
+  Result<std::optional<Sha256Digest>> ComputeDigest(const Parent& parent, const std::string& name,
+                                                    FileType type) const {
+    if (type == FileType::kSymlink) {
+      return parent.directory->ReadSymlink(name).map(
+          [](const std::string& target) { return std::optional(ComputeSha256(AsBytes(target))); });
+    }
+    if (type != FileType::kFile) {
+      return std::nullopt;
+    }
+    const auto digest =
+        destination_.options.hash_file(*destination_.home, JoinPath(parent.old_path, name));
+    if (!digest && digest.error().code == ErrorCode::kOverloaded) {
+      return tl::unexpected(digest.error());
+    }
+    return digest ? std::optional(*digest) : std::nullopt;
+  }
+
+  // True if this commit determines the entry at `path`, whatever the marker's owner did to it.
+  Result<bool> IsCovered(const std::string& path, const Marker& marker) const {
+    if (!IsInScope(path)) {
+      return false;
+    }
+    const TransactionOptions& options = destination_.options;
+    const std::string entry_path = destination_.ToEntryPath(path);
+    ASSIGN_OR_RETURN(const std::optional<Entry> entry, manifest_.FindEntry(entry_path));
+    // An entry that fails again gets a new marker.
+    return entry || (options.excludes.IsBelowExcludedPath(entry_path) ||
+                             options.excludes.IsExcluded(entry_path, /*is_directory=*/false)
+                         ? marker.GetOwner() == kFailureOwner
+                         : options.deletes_extra_entries);
+  }
+
+  Result<> ClassifyMarkers() {
+    const Summary& summary = plan_.summary;
+    const bool equals_source =
+        destination_.options.excludes.IsEmpty() && plan_.failed_names.empty() &&
+        (destination_.options.deletes_extra_entries || summary.extra_paths.total_count == 0);
+    for (const auto& [directory_path, marker, paths] : markers_) {
+      if (marker.GetOwner() == options_.transaction_id) {
+        plan_.marked_directories.insert(directory_path);
+      }
+      std::optional<std::string> remaining_path;
+      if (!paths) {
+        remaining_path = directory_path;
+      }
+      for (size_t index = 0; !remaining_path && index < paths->size(); ++index) {
+        const std::string path = JoinPath(directory_path, (*paths)[index]);
+        ASSIGN_OR_RETURN(const bool is_covered, IsCovered(path, marker));
+        remaining_path = is_covered ? std::nullopt : std::optional(path);
+      }
+      if (!remaining_path || (equals_source && IsInScope(directory_path))) {
+        plan_.covered_markers.emplace(directory_path, marker);
+      } else if (marker.IsIncomplete() && IsInScope(directory_path)) {
+        const std::string entry_path = destination_.ToEntryPath(*remaining_path);
+        plan_.summary.unfinished_paths.AddItem(entry_path.empty() ? "." : entry_path);
+      }
+    }
+    return {};
+  }
+
+  Destination& destination_;
+  const Manifest& manifest_;
+  const PlanOptions& options_;
+  CommitPlan plan_;
+  std::vector<FoundMarker> markers_;
+};
+
+}  // namespace
+
+Result<CommitPlan> ComputePlan(Destination& destination, const Manifest& manifest,
+                               const PlanOptions& options) {
+  return Planner(destination, manifest, options).Run();
+}
+
+Result<> VisitNewEntries(const Destination& destination, const Manifest& manifest,
+                         const CommitPlan& plan, const Manifest::Visitor& visit) {
+  for (const auto& [path, changes] : plan.changes) {
+    for (const Change& change : changes) {
+      if (change.HasNewEntry()) {
+        ASSIGN_OR_RETURN(const auto entry,
+                         manifest.FindEntry(destination.ToEntryPath(JoinPath(path, change.name))));
+        RETURN_IF_ERROR(entry ? VisitSubtree(manifest, *entry, visit) : Result<>());
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,182 @@
+#include "transfer/destination.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "transfer/case_folding.h"
+#include "transfer/file_operations.h"
+#include "transfer/marker.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+struct TreeVisitor {
+  std::function<Result<>(const Directory& directory, const std::string& path)> enter_directory;
+  std::function<Result<>(const Directory& parent, const std::string& path, const FileStatus&)>
+      visit_entry;
+  std::function<void(const std::string& directory_path)> visit_reserved_name;
+};
+
+Result<> VisitEntry(const Destination& destination, const Directory& parent,
+                    const std::string& path, const TreeVisitor& visitor) {
+  const std::string name = GetFileName(path);
+  ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.GetChildStatus(name)));
+  const bool is_directory = status && status->type == FileType::kDirectory;
+  if (!status || destination.IsExcluded(path, is_directory)) {
+    return {};
+  }
+  RETURN_IF_ERROR(visitor.visit_entry(parent, path, *status));
+  if (!is_directory || !destination.options.is_tree) {
+    return {};
+  }
+  const Result<DirectoryPointer> directory = parent.OpenDirectory(name);
+  if (HasFileError(directory, FileError::kNoPermission) ||
+      HasFileError(directory, FileError::kNotFound)) {
+    return {};
+  }
+  RETURN_IF_ERROR(directory);
+  RETURN_IF_ERROR(visitor.enter_directory(**directory, path));
+  ASSIGN_OR_RETURN(const auto children, (*directory)->ListChildren());
+  for (const DirectoryEntry& child : children) {
+    if (IsReservedName(child.name)) {
+      visitor.visit_reserved_name(path);
+    } else if (const auto result =
+                   VisitEntry(destination, **directory, JoinPath(path, child.name), visitor);
+               !HasFileError(result, FileError::kNoPermission)) {
+      RETURN_IF_ERROR(result);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Destination> Destination::Open(TransactionOptions options) {
+  const std::string last_name = GetFileName(options.path);
+  bool goes_inside = last_name.empty() || last_name == "." || last_name == "..";
+  if (!goes_inside && !options.is_tree) {
+    ASSIGN_OR_RETURN(const auto directory, AllowMissing(options.base->OpenDirectory(options.path)));
+    goes_inside = directory.has_value();
+  }
+  std::string path = goes_inside ? JoinPath(options.path, options.source_name) : options.path;
+  std::string name;
+  ASSIGN_OR_RETURN(auto home,
+                   options.is_tree ? AllowMissing(options.base->OpenDirectory(path)) : std::nullopt);
+  if (!home) {
+    name = GetFileName(path);
+    if (!IsValidName(name)) {
+      return MakeError(ErrorCode::kInvalidArgument, "cannot create {}: its name is not allowed",
+                       QuoteText(options.base->GetDisplayPath(path)));
+    }
+    ASSIGN_OR_RETURN(home, AllowMissing(options.base->OpenDirectory(GetParentPath(path))));
+  }
+  ExcludeList folded_excludes = options.excludes.IgnoreCase();
+  return Destination{std::move(options), std::move(folded_excludes), std::move(path),
+                     home.value_or(nullptr), std::move(name)};
+}
+
+std::string Destination::ToEntryPath(std::string_view path) const {
+  return GetRelativePath(path, name).value_or("");
+}
+
+bool Destination::IsExcluded(const std::string& path, bool is_directory) const {
+  std::string entry_path = ToEntryPath(path);
+  if (entry_path.empty() || !folded_excludes.IsExcluded(entry_path, is_directory)) {
+    return false;
+  }
+  if (options.excludes.IsExcluded(entry_path, is_directory)) {
+    return true;
+  }
+  const std::string folded_path = FoldCase(entry_path);
+  for (char& byte : entry_path) {
+    byte = static_cast<char>(byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte);
+  }
+  // An error must not expose the entry to deletion.
+  const auto may_exist = [&](const std::string& spelling) {
+    return !HasFileError(home->GetChildStatus(ToPath(spelling)), FileError::kNotFound);
+  };
+  return may_exist(entry_path) && may_exist(folded_path);
+}
+
+Result<> Destination::Observe() {
+  observed = SnapshotTable();
+  VolumeTraits traits;
+  std::optional<uint64_t> device;
+  const auto add_snapshot = [&](const Directory& parent, const std::string& path,
+                                const FileStatus& status) -> Result<> {
+    if (std::exchange(device, status.device) != status.device) {
+      traits = status.type == FileType::kDirectory ? VolumeTraits() : parent.GetVolumeTraits();
+      device = status.type == FileType::kDirectory ? std::nullopt : device;
+    }
+    return observed.PutSnapshot(path, Snapshot::FromStatus(status, traits));
+  };
+  const TreeVisitor visitor{[](const Directory&, const std::string&) { return Result<>(); },
+                            add_snapshot,
+                            [this](const std::string& path) { nested_homes.insert(path); }};
+  return home ? VisitEntry(*this, *home, name, visitor) : Result<>();
+}
+
+Result<std::optional<Version>> Destination::ComputeVersion(
+    const std::function<Result<>(const Directory&, const std::string& path)>& check_lock) const {
+  Manifest manifest;
+  const auto add_entry = [&](const Directory& parent, const std::string& path,
+                             const FileStatus& status) -> Result<> {
+    Entry entry{.path = ToEntryPath(path), .type = EntryType::kDirectory};
+    if (status.type == FileType::kFile) {
+      entry.type = EntryType::kFile;
+      entry.size = status.size;
+      ASSIGN_OR_RETURN(entry.digest, options.hash_file(*home, path));
+    } else if (status.type == FileType::kSymlink) {
+      entry.type = EntryType::kSymlink;
+      ASSIGN_OR_RETURN(entry.text, parent.ReadSymlink(GetFileName(path)));
+    }
+    const bool is_supported =
+        status.type != FileType::kSpecial &&
+        (status.type != FileType::kSymlink || CheckSymlinkTarget(entry.path, entry.text));
+    return is_supported ? manifest.PutEntry(entry) : Result<>();
+  };
+  RETURN_IF_ERROR(home ? VisitEntry(*this, *home, name, {check_lock, add_entry, [](const auto&) {}})
+                       : Result<>());
+  ASSIGN_OR_RETURN(const std::optional<Entry> root, manifest.FindEntry(""));
+  return root ? manifest.ComputeVersion().map([](Version value) { return std::optional(value); })
+              : std::nullopt;
+}
+
+Result<std::optional<std::string>> FindEqualName(FileSystem& file_system,
+                                                 const Directory& directory,
+                                                 const std::string& name,
+                                                 std::vector<std::string> candidates) {
+  // The folding table only orders the search.
+  std::ranges::partition(candidates, [folded_name = FoldCase(name)](const std::string& candidate) {
+    return FoldCase(candidate) == folded_name;
+  });
+  const auto search = [&](const DirectoryPointer& probe) -> Result<std::optional<std::string>> {
+    RETURN_IF_ERROR(probe->OpenFile(name, OpenMode::kCreate));
+    for (const std::string& candidate : candidates) {
+      ASSIGN_OR_RETURN(const auto status, AllowMissing(probe->GetChildStatus(candidate)));
+      if (status && candidate != name) {
+        return candidate;
+      }
+    }
+    return std::nullopt;
+  };
+  const std::string probe_name = GenerateContainerName(file_system, ContainerKind::kIdle);
+  const auto result = CreateDirectory(directory, probe_name, kOwnerBits).and_then(search);
+  return RemoveTree(directory, probe_name).and_then([&] { return result; });
+}
+
+tl::unexpected<Error> MakeCollisionError(std::string_view display_path, std::string_view name,
+                                         std::string_view other_name) {
+  return MakeError(ErrorCode::kIo,
+                   "{} and {} are one name in the file system of {}; exclude or rename one",
+                   QuoteText(name), QuoteText(other_name), QuoteText(display_path));
+}
+
+tl::unexpected<Error> MakeConflictError(std::string_view display_path) {
+  return MakeError(ErrorCode::kConflict,
+                   "{} changed during the transfer; check it, and repeat the command to replace it",
+                   QuoteText(display_path));
+}
+
+}  // namespace vantage::transfer

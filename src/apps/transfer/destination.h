@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "transfer/stored_format.h"
+#include "transfer/transaction.h"
+
+namespace vantage::transfer {
+
+// The file or tree that a transaction changes, and what it has observed there. Paths are relative
+// to the transaction's home.
+struct Destination {
+  // Finds the home. That stays null if the destination's parent is missing.
+  static Result<Destination> Open(TransactionOptions options);
+
+  // Returns the home's path in `options.base`.
+  std::string GetHomePath() const { return name.empty() ? target_path : GetParentPath(target_path); }
+  // Converts between these paths and those of a manifest.
+  std::string ToPath(std::string_view entry_path) const { return JoinPath(name, entry_path); }
+  std::string ToEntryPath(std::string_view path) const;
+  // A pattern also matches another case of a path if the file system does.
+  bool IsExcluded(const std::string& path, bool is_directory) const;
+
+  // Replaces `observed` by the current stamps.
+  Result<> Observe();
+  // Returns the version that a transfer from the destination would have, if that exists. Calls
+  // `check_lock` for each directory.
+  Result<std::optional<Version>> ComputeVersion(
+      const std::function<Result<>(const Directory&, const std::string& path)>& check_lock) const;
+
+  TransactionOptions options;
+  ExcludeList folded_excludes;
+  // In `options.base`.
+  std::string target_path;
+  DirectoryPointer home;
+  // As TransactionRecord::name.
+  std::string name;
+  SnapshotTable observed;
+  // The directories below the home in which a walk has met a reserved name.
+  std::set<std::string> nested_homes;
+};
+
+// Returns the one of `candidates` that the file system of `directory` treats as equal to `name`.
+// It asks that file system, by creating `name` in a temporary subdirectory.
+Result<std::optional<std::string>> FindEqualName(FileSystem& file_system,
+                                                 const Directory& directory,
+                                                 const std::string& name,
+                                                 std::vector<std::string> candidates);
+tl::unexpected<Error> MakeCollisionError(std::string_view display_path, std::string_view name,
+                                         std::string_view other_name);
+tl::unexpected<Error> MakeConflictError(std::string_view display_path);
+
+}  // namespace vantage::transfer

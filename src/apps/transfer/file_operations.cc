@@ -1,0 +1,204 @@
+#include "transfer/file_operations.h"
+
+#include "base/text.h"
+#include "transfer/manifest.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr size_t kCopyBufferSize = size_t{256} << 10;
+// For a stored record, which has about 100 bytes for each entry of a tree.
+constexpr uint64_t kMaxRecordSize = uint64_t{1} << 31;
+
+// Repeats `call` with full access for the owners of `directories`, and restores their modes.
+Result<> RepeatWithAccess(const std::vector<const Directory*>& directories,
+                          const std::function<Result<>()>& call) {
+  std::vector<std::pair<const Directory*, uint16_t>> old_modes;
+  for (const Directory* directory : directories) {
+    if (const Result<FileStatus> status = directory->GetStatus();
+        status && (status->mode & kOwnerBits) != kOwnerBits &&
+        directory->SetAttributes(kOwnerBits, kOwnerBits)) {
+      old_modes.emplace_back(directory, status->mode);
+    }
+  }
+  Result<> result = call();
+  for (const auto& [directory, mode] : old_modes) {
+    // The caller must learn that `call` has taken effect.
+    static_cast<void>(directory->SetAttributes(kOwnerBits, mode));
+  }
+  return result;
+}
+
+Result<> CallWithAccess(const Directory& directory, const std::function<Result<>()>& call) {
+  const Result<> result = call();
+  return HasFileError(result, FileError::kNoPermission) ? RepeatWithAccess({&directory}, call)
+                                                        : result;
+}
+
+Result<> CopyContent(const File& input, const File& output, uint64_t size) {
+  Bytes buffer(std::min<uint64_t>(kCopyBufferSize, size));
+  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    ASSIGN_OR_RETURN(const size_t read_size, input.Read(offset, buffer));
+    RETURN_IF_ERROR(output.Write(offset, ByteView(buffer).first(read_size)));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<std::string> GetRelativePath(std::string_view path, std::string_view ancestor) {
+  if (!path.starts_with(ancestor)) {
+    return std::nullopt;
+  }
+  path.remove_prefix(ancestor.size());
+  if (path.empty() || ancestor.empty() || ancestor.ends_with('/')) {
+    return std::string(path);
+  }
+  return path.starts_with('/') ? std::optional(std::string(path.substr(1))) : std::nullopt;
+}
+
+Result<DirectoryPointer> CreateDirectory(const Directory& parent, const std::string& name,
+                                         uint16_t mode) {
+  RETURN_IF_ERROR(CallWithAccess(parent, [&] { return parent.CreateDirectory(name, mode); }));
+  ASSIGN_OR_RETURN(DirectoryPointer directory, parent.OpenDirectory(name));
+  // A default ACL may have narrowed the mode.
+  RETURN_IF_ERROR(directory->SetAttributes(kPermissionBits, mode));
+  return directory;
+}
+
+Result<> RenameEntry(const Directory& parent, const std::string& name, const Directory& new_parent,
+                     const std::string& new_name, RenameMode mode) {
+  const auto rename = [&] { return parent.Rename(name, new_parent, new_name, mode); };
+  if (Result<> result = rename(); !HasFileError(result, FileError::kNoPermission)) {
+    return result;
+  }
+  // Moving a directory writes its entry "..".
+  std::vector<const Directory*> directories = {&parent, &new_parent};
+  const std::array moved = {parent.OpenDirectory(name), new_parent.OpenDirectory(new_name)};
+  for (const Result<DirectoryPointer>& directory : moved) {
+    if (directory) {
+      directories.push_back(directory->get());
+    }
+  }
+  return RepeatWithAccess(directories, rename);
+}
+
+Result<> RemoveEntry(const Directory& parent, const std::string& name, bool is_directory) {
+  const Result<> result = CallWithAccess(parent, [&] { return parent.Remove(name, is_directory); });
+  return HasFileError(result, FileError::kNotFound) ? Result<>() : result;
+}
+
+Result<> RemoveTree(const Directory& parent, const std::string& name) {
+  ASSIGN_OR_RETURN(const auto directory, AllowMissing(parent.OpenDirectory(name)));
+  if (directory) {
+    ASSIGN_OR_RETURN(const auto children, (*directory)->ListChildren());
+    for (const DirectoryEntry& child : children) {
+      RETURN_IF_ERROR(RemoveTree(**directory, child.name));
+    }
+  }
+  return RemoveEntry(parent, name, directory.has_value());
+}
+
+Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::string& path) {
+  Result<DirectoryPointer> directory = base.OpenDirectory(path);
+  if (!HasFileError(directory, FileError::kNotFound) || GetParentPath(path) == path) {
+    return directory;
+  }
+  ASSIGN_OR_RETURN(const DirectoryPointer parent, CreateDirectories(base, GetParentPath(path)));
+  if (const std::string name = GetFileName(path); !name.empty()) {
+    const Result<> result = parent->CreateDirectory(name, std::nullopt);
+    RETURN_IF_ERROR(HasFileError(result, FileError::kExists) ? Result<>() : result);
+  }
+  return parent->Sync().and_then([&] { return base.OpenDirectory(path); });
+}
+
+Result<DirectoryPointer> OpenNearestDirectory(const Directory& base, const std::string& path) {
+  Result<DirectoryPointer> directory = base.OpenDirectory(path);
+  return HasFileError(directory, FileError::kNotFound) && GetParentPath(path) != path
+             ? OpenNearestDirectory(base, GetParentPath(path))
+             : directory;
+}
+
+Result<> CopyTree(const Directory& parent, const std::string& name, const Directory& new_parent,
+                  const std::string& new_name) {
+  ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
+  if (status.type == FileType::kSymlink) {
+    ASSIGN_OR_RETURN(const std::string target, parent.ReadSymlink(name));
+    return new_parent.CreateSymlink(new_name, target, status.modification_time);
+  }
+  std::shared_ptr<const FileHandle> copy;
+  if (status.type == FileType::kDirectory) {
+    ASSIGN_OR_RETURN(const DirectoryPointer input, parent.OpenDirectory(name));
+    ASSIGN_OR_RETURN(const auto children, input->ListChildren());
+    ASSIGN_OR_RETURN(const auto output, CreateDirectory(new_parent, new_name, kOwnerBits));
+    for (const DirectoryEntry& child : children) {
+      RETURN_IF_ERROR(CopyTree(*input, child.name, *output, child.name));
+    }
+    copy = output;
+  } else if (status.type == FileType::kFile) {
+    ASSIGN_OR_RETURN(const FilePointer input, parent.OpenFile(name, OpenMode::kReadOwn));
+    ASSIGN_OR_RETURN(const FilePointer output, new_parent.OpenFile(new_name, OpenMode::kCreate));
+    RETURN_IF_ERROR(CopyContent(*input, *output, status.size));
+    copy = output;
+  } else {
+    // A special file has no content.
+    return {};
+  }
+  RETURN_IF_ERROR(copy->SetAttributes(kPermissionBits, status.mode, status.modification_time));
+  return copy->Sync();
+}
+
+Result<Bytes> ReadFile(const Directory& parent, const std::string& name) {
+  ASSIGN_OR_RETURN(const FilePointer file, parent.OpenFile(name, OpenMode::kRead));
+  ASSIGN_OR_RETURN(const FileStatus status, file->GetStatus());
+  if (status.type != FileType::kFile || status.size > kMaxRecordSize) {
+    return MakeError(ErrorCode::kIo, "{} is no regular file of at most max_size={}",
+                     QuoteText(file->GetDisplayPath()), kMaxRecordSize);
+  }
+  Bytes content(status.size);
+  ASSIGN_OR_RETURN(const size_t size, file->Read(0, content));
+  content.resize(size);
+  return content;
+}
+
+Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content, bool is_synced) {
+  const std::string temporary_name = name + ".new";
+  RETURN_IF_ERROR(RemoveEntry(parent, temporary_name, /*is_directory=*/false));
+  RETURN_IF_ERROR(parent.OpenFile(temporary_name, OpenMode::kCreate).and_then([&](auto file) {
+    return file->Write(0, content)
+        .and_then([&] { return file->SetAttributes(kPermissionBits, 0644); })
+        .and_then([&] { return is_synced ? file->Sync() : Result<>(); });
+  }));
+  RETURN_IF_ERROR(parent.Rename(temporary_name, parent, name, RenameMode::kReplace));
+  return is_synced ? parent.Sync() : Result<>();
+}
+
+Result<std::vector<DirectoryPointer>> ListAncestors(const Directory& directory,
+                                                    const Directory* last) {
+  ASSIGN_OR_RETURN(FileStatus last_status, last != nullptr ? last->GetStatus() : FileStatus{});
+  std::vector<DirectoryPointer> ancestors;
+  FileStatus child_status;
+  for (Result<DirectoryPointer> next = directory.OpenDirectory("");
+       !HasFileError(next, FileError::kNoPermission); next = ancestors.back()->OpenParent()) {
+    RETURN_IF_ERROR(next);
+    ASSIGN_OR_RETURN(const FileStatus status, (*next)->GetStatus());
+    if (!ancestors.empty() && status.IsSameInode(child_status) &&
+        status.mount_id == child_status.mount_id) {
+      break;
+    }
+    ancestors.push_back(*next);
+    if (last != nullptr && status.IsSameInode(last_status)) {
+      break;
+    }
+    child_status = status;
+  }
+  return ancestors;
+}
+
+FileTime ToFileTime(FileSystem::Time time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {seconds.time_since_epoch().count(), static_cast<uint32_t>((time - seconds).count())};
+}
+
+}  // namespace vantage::transfer

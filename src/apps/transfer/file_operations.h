@@ -1,0 +1,50 @@
+#pragma once
+
+// Operations of several file system calls.
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "file_system/file_system.h"
+
+namespace vantage::transfer {
+
+inline constexpr uint16_t kOwnerBits = 0700;
+inline constexpr uint16_t kPermissionBits = 0777;
+inline constexpr uint16_t kAllModeBits = 07777;
+// Every user can read it.
+inline constexpr uint16_t kPublicDirectoryMode = 0755;
+
+// Returns the part of `path` below `ancestor`, if it is at or below that.
+std::optional<std::string> GetRelativePath(std::string_view path, std::string_view ancestor);
+
+// These four give the owner of a read-only directory write access for the one call.
+Result<DirectoryPointer> CreateDirectory(const Directory& parent, const std::string& name,
+                                         uint16_t mode);
+Result<> RenameEntry(const Directory& parent, const std::string& name, const Directory& new_parent,
+                     const std::string& new_name, RenameMode mode = RenameMode::kNoReplace);
+// A missing entry is no error.
+Result<> RemoveEntry(const Directory& parent, const std::string& name, bool is_directory);
+Result<> RemoveTree(const Directory& parent, const std::string& name);
+
+// Opens `path`, after creating its missing directories with the default mode.
+Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::string& path);
+// Opens `path`, or its nearest ancestor that is a directory.
+Result<DirectoryPointer> OpenNearestDirectory(const Directory& base, const std::string& path);
+// Copies a file, symlink or tree with its modes and times, and syncs the copy.
+Result<> CopyTree(const Directory& parent, const std::string& name, const Directory& new_parent,
+                  const std::string& new_name);
+
+Result<Bytes> ReadFile(const Directory& parent, const std::string& name);
+// Replaces the file atomically. With `is_synced`, syncs it and `parent`.
+Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content, bool is_synced = true);
+
+// Returns `directory` and then its accessible ancestors, up to `last` if that is not null.
+Result<std::vector<DirectoryPointer>> ListAncestors(const Directory& directory,
+                                                    const Directory* last);
+
+FileTime ToFileTime(FileSystem::Time time);
+
+}  // namespace vantage::transfer

@@ -1,0 +1,227 @@
+#include "transfer/marker.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "transfer/file_operations.h"
+#include "transfer/result_macros.h"
+#include "transfer/stored_format.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr uint16_t kStickyBit = 01000;
+// By ContainerKind, after kReservedPrefix.
+constexpr std::array<std::string_view, 3> kKindLabels = {"stage-", "commit", "revoked-"};
+
+tl::unexpected<Error> MakeIncompleteError(const Directory& directory, const Marker& marker) {
+  return MakeError(ErrorCode::kIo,
+                   "{} is incomplete, because a transfer to it failed or was interrupted; repeat "
+                   "that transfer, or delete {} in it to accept the directory as it is",
+                   QuoteText(directory.GetDisplayPath()), QuoteText(marker.name));
+}
+
+}  // namespace
+
+std::optional<ContainerKind> GetContainerKind(std::string_view name) {
+  if (!name.starts_with(kReservedPrefix)) {
+    return std::nullopt;
+  }
+  for (size_t index = 0; index < kKindLabels.size(); ++index) {
+    if (name.substr(kReservedPrefix.size()).starts_with(kKindLabels[index])) {
+      return static_cast<ContainerKind>(index);
+    }
+  }
+  return name == GetOldStagingName("") ? std::optional(ContainerKind::kOld) : std::nullopt;
+}
+
+std::string GetStagedName(std::string_view path) {
+  const Sha256Digest digest = ComputeSha256(AsBytes(path));
+  return EncodeHex(ByteView(digest).first(kStagedNameSize / 2));
+}
+
+std::string GetOldStagingName(std::string_view name) {
+  return std::string(kReservedPrefix) + GetStagedName(name);
+}
+
+std::string GenerateContainerName(FileSystem& file_system, ContainerKind kind) {
+  return fmt::format("{}{}{:016x}", kReservedPrefix, kKindLabels[static_cast<size_t>(kind)],
+                     file_system.DrawRandom());
+}
+
+Result<std::string> GetLockName(FileSystem& file_system, const Directory& directory) {
+  ASSIGN_OR_RETURN(const FileStatus status, directory.GetStatus());
+  return fmt::format(
+      "{}{}{}", kReservedPrefix, kKindLabels[static_cast<size_t>(ContainerKind::kLock)],
+      (status.mode & kStickyBit) != 0 ? fmt::format("-{}", file_system.GetUserId()) : "");
+}
+
+tl::unexpected<Error> MakeBusyError(std::string_view display_path) {
+  return MakeError(ErrorCode::kOverloaded, "another transfer is writing {}",
+                   QuoteText(display_path));
+}
+
+// A time in the future, as after a step of the clock, must not block others either.
+bool IsStalled(FileSystem& file_system, const FileStatus& status, Duration timeout) {
+  const FileSystem::Time now = file_system.GetTime();
+  return status.modification_time < ToFileTime(now - timeout) ||
+         status.modification_time > ToFileTime(now + timeout);
+}
+
+Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::string& name) {
+  const std::optional<ContainerKind> kind = GetContainerKind(name);
+  if (!kind) {
+    return std::nullopt;
+  }
+  const auto children = directory.OpenDirectory(name).and_then(&Directory::ListChildren);
+  if (HasFileError(children, FileError::kNotFound)) {
+    return std::nullopt;
+  }
+  Marker marker{name, *kind};
+  // Release 0.2.0 hid its directory from other users, for whom it counts as incomplete.
+  if (HasFileError(children, FileError::kNoPermission)) {
+    marker.stage_name = kApplyingSuffix;
+    return marker;
+  }
+  RETURN_IF_ERROR(children);
+  if (kind == ContainerKind::kOld) {
+    const bool is_intact = std::ranges::count(*children, "intact", &DirectoryEntry::name) != 0;
+    marker.stage_name = is_intact ? "" : kApplyingSuffix;
+  } else if (!children->empty()) {
+    marker.stage_name = children->back().name;
+  }
+  return marker;
+}
+
+Result<std::vector<Marker>> ReadMarkers(const Directory& directory,
+                                        const std::vector<DirectoryEntry>& children) {
+  std::vector<Marker> markers;
+  for (const DirectoryEntry& child : children) {
+    ASSIGN_OR_RETURN(std::optional<Marker> marker, ReadMarker(directory, child.name));
+    if (marker) {
+      markers.push_back(std::move(*marker));
+    }
+  }
+  return markers;
+}
+
+Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
+                                                                const Marker& marker) {
+  const auto paths =
+      marker.kind == ContainerKind::kOld
+          ? ReadFile(directory, JoinPath(marker.name, "changes")).map(DecodeOldChangeLog)
+          : ReadFile(directory, JoinPath(JoinPath(marker.name, marker.stage_name), kNamesFile))
+                .and_then(DecodeNames);
+  if (!paths && paths.error().code == ErrorCode::kOverloaded) {
+    return tl::unexpected(paths.error());
+  }
+  return paths ? std::optional(*paths) : std::nullopt;
+}
+
+Result<bool> IsLockStalled(FileSystem& file_system, const Directory& directory,
+                           const Marker& marker) {
+  const auto status = directory.GetChildStatus(marker.name);
+  return AllowMissing(status).map([&](const std::optional<FileStatus>& found) {
+    return found && IsStalled(file_system, *found, kProgressTimeout);
+  });
+}
+
+Result<> RevokeMarker(FileSystem& file_system, const Directory& directory, Marker& marker) {
+  const std::string name = GenerateContainerName(file_system, ContainerKind::kRevoked);
+  return RenameEntry(directory, marker.name, directory, name).map([&] {
+    marker.name = name;
+    marker.kind = ContainerKind::kRevoked;
+  });
+}
+
+Result<> ClearMarker(FileSystem& file_system, const Directory& directory, const Marker& marker) {
+  const std::string name = GenerateContainerName(file_system, ContainerKind::kIdle);
+  const Result<> renamed = RenameEntry(directory, marker.name, directory, name);
+  if (!renamed) {
+    return HasFileError(renamed, FileError::kNotFound) ? Result<>() : renamed;
+  }
+  const auto entries =
+      directory.OpenDirectory(JoinPath(name, marker.stage_name)).and_then(&Directory::ListChildren);
+  if (marker.kind == ContainerKind::kOld || (entries && entries->size() <= 1)) {
+    // Only the container's owner may be able to.
+    static_cast<void>(RemoveTree(directory, name));
+  }
+  return {};
+}
+
+Result<> MarkFailures(FileSystem& file_system, const Directory& directory,
+                      const std::vector<std::string>& names) {
+  Marker marker{GenerateContainerName(file_system, ContainerKind::kIdle)};
+  ASSIGN_OR_RETURN(const auto container,
+                   CreateDirectory(directory, marker.name, kPublicDirectoryMode));
+  ASSIGN_OR_RETURN(const auto stage,
+                   CreateDirectory(*container, fmt::format("{}{}", kFailureOwner, kApplyingSuffix),
+                                   kPublicDirectoryMode));
+  RETURN_IF_ERROR(WriteFile(*stage, kNamesFile, EncodeNames(names)));
+  RETURN_IF_ERROR(container->Sync());
+  return RevokeMarker(file_system, directory, marker).and_then([&] { return directory.Sync(); });
+}
+
+Result<std::vector<DirectoryEntry>> ListSourceDirectory(FileSystem& file_system,
+                                                        const Directory& directory) {
+  // A listing can miss a lock that is being revoked under both of its names.
+  ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, directory));
+  ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
+  ASSIGN_OR_RETURN(std::vector<DirectoryEntry> children, directory.ListChildren());
+  std::vector<Marker> markers;
+  for (const DirectoryEntry& child : children) {
+    ASSIGN_OR_RETURN(const std::optional<Marker> marker, ReadMarker(directory, child.name));
+    // A marker that has vanished since the listing may have been revoked.
+    if (const auto kind = GetContainerKind(child.name);
+        !marker && child.is_directory && kind == ContainerKind::kLock) {
+      return MakeBusyError(directory.GetDisplayPath());
+    }
+    markers.push_back(marker.value_or(Marker{}));
+    std::erase_if(markers, std::not_fn(&Marker::IsIncomplete));
+  }
+  if (lock && lock->IsIncomplete()) {
+    markers.insert(markers.begin(), *lock);
+  }
+  // A retained directory keeps the markers that it had when it was displaced.
+  if (markers.empty() ||
+      directory.ResolvePath().value_or("").find(kReservedPrefix) != std::string::npos) {
+    std::erase_if(children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
+    return children;
+  }
+  if (markers.front().kind == ContainerKind::kLock) {
+    ASSIGN_OR_RETURN(const bool is_stalled, IsLockStalled(file_system, directory, markers.front()));
+    if (!is_stalled) {
+      return MakeBusyError(directory.GetDisplayPath());
+    }
+  }
+  return MakeIncompleteError(directory, markers.front());
+}
+
+Result<> CheckEnclosingTrees(FileSystem& file_system, const Directory& root) {
+  ASSIGN_OR_RETURN(const auto ancestors, ListAncestors(root, nullptr));
+  for (const DirectoryPointer& tree : ancestors) {
+    ASSIGN_OR_RETURN(const auto marker, ReadMarker(*tree, GetOldStagingName("")));
+    if (!marker || !marker->IsIncomplete()) {
+      continue;
+    }
+    // Any user can create a marker in a directory such as /tmp.
+    ASSIGN_OR_RETURN(const FileStatus tree_status, tree->GetStatus());
+    ASSIGN_OR_RETURN(const FileStatus status, tree->GetChildStatus(marker->name));
+    ASSIGN_OR_RETURN(const FileStatus root_status, root.GetStatus());
+    if ((tree_status.mode & kStickyBit) != 0 && status.owner_id != 0 &&
+        status.owner_id != file_system.GetUserId() && status.owner_id != root_status.owner_id) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(const std::string root_path, root.ResolvePath());
+    ASSIGN_OR_RETURN(const std::string tree_path, tree->ResolvePath());
+    ASSIGN_OR_RETURN(const auto paths, ReadMarkedPaths(*tree, *marker));
+    if (!paths || std::ranges::any_of(*paths, [&](const std::string& path) {
+          return GetRelativePath(JoinPath(tree_path, path), root_path).has_value();
+        })) {
+      return MakeIncompleteError(*tree, *marker);
+    }
+  }
+  return {};
+}
+
+}  // namespace vantage::transfer

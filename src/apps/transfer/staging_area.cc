@@ -1,0 +1,251 @@
+#include "transfer/staging_area.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "transfer/file_operations.h"
+#include "transfer/history.h"
+#include "transfer/marker.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Each keeps a descriptor open.
+constexpr size_t kMaxDonorCount = 8;
+constexpr uint16_t kStagedMode = 0600;
+
+Overlap GetOverlap(const std::string& other_path, const std::string& path) {
+  if (GetRelativePath(other_path, path)) {
+    return other_path == path ? Overlap::kEqual : Overlap::kBelow;
+  }
+  return GetRelativePath(path, other_path) ? Overlap::kAbove : Overlap::kNone;
+}
+
+}  // namespace
+
+Result<std::vector<DirectoryPointer>> ListEnclosingDirectories(const Destination& destination) {
+  const TransactionOptions& options = destination.options;
+  ASSIGN_OR_RETURN(const DirectoryPointer start,
+                   destination.home ? destination.home
+                                    : OpenNearestDirectory(*options.base, destination.target_path));
+  return ListAncestors(*start, options.retention ? options.base.get() : nullptr);
+}
+
+Result<> VisitNearbyTransactions(
+    const Destination& destination, const std::string& id,
+    const std::function<Result<>(TransactionDirectory& other, Overlap overlap)>& visit) {
+  if (!destination.home) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::string home_path, destination.home->ResolvePath());
+  const auto visit_home = [&](const DirectoryPointer& home) {
+    return TransactionDirectory::VisitAll(
+        destination.options.file_system, home, [&](TransactionDirectory& other) -> Result<> {
+          ASSIGN_OR_RETURN(const std::string path, home->ResolvePath());
+          return other.GetId() == id
+                     ? Result<>()
+                     : visit(other, GetOverlap(JoinPath(path, other.GetRecord().name),
+                                               JoinPath(home_path, destination.name)));
+        });
+  };
+  ASSIGN_OR_RETURN(const auto ancestors, ListEnclosingDirectories(destination));
+  for (const DirectoryPointer& ancestor : ancestors) {
+    RETURN_IF_ERROR(visit_home(ancestor));
+  }
+  for (const std::string& path : destination.nested_homes) {
+    ASSIGN_OR_RETURN(const auto home, AllowMissing(destination.home->OpenDirectory(path)));
+    RETURN_IF_ERROR(home && !path.empty() ? visit_home(*home) : Result<>());
+  }
+  return {};
+}
+
+// It can move from its home to a history meanwhile, so the homes come first.
+Result<std::optional<TransactionDirectory>> FindUpload(const Destination& destination,
+                                                       const std::string& id) {
+  const TransactionOptions& options = destination.options;
+  ASSIGN_OR_RETURN(const std::vector<DirectoryPointer> ancestors,
+                   IsTransactionId(id) ? ListEnclosingDirectories(destination)
+                                       : std::vector<DirectoryPointer>());
+  std::optional<TransactionDirectory> found;
+  for (size_t index = 0; !found && index < 2 * ancestors.size(); ++index) {
+    const bool is_home = index < ancestors.size();
+    const auto parent = is_home ? ancestors[index]
+                                : ancestors[index - ancestors.size()]->OpenDirectory(kHistoryName);
+    if (!HasFileError(parent, FileError::kNotFound) &&
+        !HasFileError(parent, FileError::kNoPermission)) {
+      RETURN_IF_ERROR(parent);
+      ASSIGN_OR_RETURN(found, TransactionDirectory::Open(
+                                  options.file_system, *parent,
+                                  is_home ? std::string(kReservedPrefix) + id : id));
+    }
+  }
+  if (!found || !found->GetRecord().is_upload || found->GetRecord().member != options.member) {
+    return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(const bool is_locked, found->Lock());
+  if (!is_locked) {
+    return MakeBusyError(options.base->GetDisplayPath(destination.target_path));
+  }
+  // The path may now lead elsewhere, through a changed symlink.
+  const TransactionRecord& record = found->GetRecord();
+  ASSIGN_OR_RETURN(const std::string path, ResolveSharePath(*options.base, destination.target_path));
+  const bool is_valid = record.is_upload && (record.state == TransactionState::kCommitted ||
+                                             path == JoinPath(record.home_path, record.name));
+  return is_valid ? std::move(found) : std::nullopt;
+}
+
+Result<> StagingArea::RecoverTransactions() {
+  const Directory& home = *destination_.home;
+  RETURN_IF_ERROR(transaction_.CollectStages(home, transaction_.NeedsMarkers()));
+  donors_.clear();
+  RETURN_IF_ERROR(VisitNearbyTransactions(
+      destination_, transaction_.GetId(), [&](TransactionDirectory& other, Overlap overlap) {
+        // Its locks are revoked after kProgressTimeout in any case.
+        if (other.Lock().value_or(false)) {
+          static_cast<void>(other.CollectStages(*other.GetParent(), other.NeedsMarkers()));
+        }
+        if (auto donor = other.GetDirectory().OpenDirectory("");
+            donor && overlap == Overlap::kEqual && donors_.size() < kMaxDonorCount) {
+          donors_.push_back(*donor);
+        }
+        return Result<>();
+      }));
+  const std::string& name = destination_.name;
+  if (auto donor = home.OpenDirectory(destination_.options.is_tree
+                                          ? JoinPath(name, GetOldStagingName(""))
+                                          : GetOldStagingName(name))) {
+    donors_.push_back(*donor);
+  }
+  return {};
+}
+
+Result<> StagingArea::RetireTransactions() const {
+  const auto retire = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
+    const bool is_superseded = other.HasRecord() && overlap >= Overlap::kEqual;
+    ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
+    if (!has_ended) {
+      return {};
+    }
+    const bool is_abandoned = other.IsStalled(kAbandonedAge);
+    if (!is_superseded && !is_abandoned) {
+      // This commit may have cleared some of its markers.
+      return other.CollectStages(*other.GetParent(), other.NeedsMarkers()).map([](bool) {});
+    }
+    const TransactionOptions& options = destination_.options;
+    return other.Retire(options.retention ? options.base.get() : nullptr);
+  };
+  return VisitNearbyTransactions(destination_, transaction_.GetId(),
+                                 [&](TransactionDirectory& other, Overlap overlap) {
+                                   static_cast<void>(retire(other, overlap));
+                                   return Result<>();
+                                 });
+}
+
+std::string StagingArea::GetName(const Entry& entry) const {
+  return GetStagedName(transaction_.GetRecord(), destination_.ToPath(entry.path));
+}
+
+Result<FilePointer> StagingArea::OpenFile(const Entry& entry) {
+  const Directory& directory = transaction_.GetDirectory();
+  const std::string name = GetName(entry);
+  RETURN_IF_ERROR(finished_.PutSnapshot(name, std::nullopt));
+  ASSIGN_OR_RETURN(auto status, AllowMissing(directory.GetChildStatus(name)));
+  for (auto donor = donors_.begin(); !status && donor != donors_.end(); ++donor) {
+    if (TakeFile(**donor, name).value_or(false)) {
+      ASSIGN_OR_RETURN(status, directory.GetChildStatus(name));
+    }
+  }
+  // A hard link can be another tree's file, and a stalled transfer may continue to write.
+  const auto prepare_reuse = [&](FilePointer file) {
+    if (status->link_count == 1 && file->DetectWriters() != WriterPresence::kPresent) {
+      return file->SetAttributes(kAllModeBits, kStagedMode);
+    }
+    file = nullptr;
+    return ReplaceByCopy(directory, name);
+  };
+  if (status && status->type == FileType::kFile &&
+      directory.OpenFile(name, OpenMode::kReadOwn).and_then(prepare_reuse)) {
+    return directory.OpenFile(name, OpenMode::kReadWrite);
+  }
+  RETURN_IF_ERROR(status ? RemoveTree(directory, name) : Result<>());
+  return directory.OpenFile(name, OpenMode::kCreate);
+}
+
+Result<bool> StagingArea::TakeFile(const Directory& source, const std::string& name) const {
+  const Directory& directory = transaction_.GetDirectory();
+  ASSIGN_OR_RETURN(const FileStatus status, source.GetChildStatus(name));
+  ASSIGN_OR_RETURN(const FileStatus own_status, directory.GetStatus());
+  ASSIGN_OR_RETURN(const DirectoryPointer lock, source.OpenDirectory(""));
+  ASSIGN_OR_RETURN(const bool is_unused, lock->TryLock());
+  // Neither the lock nor DetectWriters() shows a writer on another mount.
+  const bool is_movable = is_unused && status.owner_id == own_status.owner_id &&
+                          !source.GetVolumeTraits().is_remote;
+  RETURN_IF_ERROR(is_movable ? RenameEntry(source, name, directory, name)
+                             : ReplaceByCopy(source, name));
+  RETURN_IF_ERROR(is_unused && !is_movable ? RemoveEntry(source, name, false) : Result<>());
+  return true;
+}
+
+Result<> StagingArea::ReplaceByCopy(const Directory& source, const std::string& name) const {
+  const Directory& directory = transaction_.GetDirectory();
+  const std::string copy_name = GetStagedName("/copy");
+  const Result<> result =
+      RemoveTree(directory, copy_name)
+          .and_then([&] { return CopyTree(source, name, directory, copy_name); })
+          .and_then([&] { return directory.OpenFile(copy_name, OpenMode::kReadOwn); })
+          .and_then([](auto file) { return file->SetAttributes(kAllModeBits, kStagedMode); })
+          .and_then([&] { return directory.Rename(copy_name, directory, name, RenameMode::kReplace); });
+  return RemoveTree(directory, copy_name).and_then([&] { return result; });
+}
+
+Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {
+  RETURN_IF_ERROR(
+      file.SetAttributes(kAllModeBits, entry.mode, FileTime{entry.time_s, entry.time_ns}));
+  const VolumeTraits traits = file.GetVolumeTraits();
+  // The commit syncs the files of a tree together if it can.
+  if (const Result<> result = destination_.options.is_tree && traits.is_native ? Result<>() : file.Sync();
+      !result) {
+    // The kernel reports a write error once, and keeps the unwritten pages readable.
+    static_cast<void>(RemoveEntry(transaction_.GetDirectory(), GetName(entry), false));
+    return result;
+  }
+  ASSIGN_OR_RETURN(const FileStatus status, file.GetStatus());
+  Snapshot snapshot = Snapshot::FromStatus(status, traits);
+  snapshot.digest = ComputeSha256(entry.Encode());
+  return finished_.PutSnapshot(GetName(entry), snapshot);
+}
+
+Result<bool> StagingArea::IsStaged(const Entry& entry) {
+  const Directory& directory = transaction_.GetDirectory();
+  const std::string name = GetName(entry);
+  ASSIGN_OR_RETURN(const auto finished, finished_.FindSnapshot(name));
+  if (!finished || finished->digest != ComputeSha256(entry.Encode())) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const auto status, AllowMissing(directory.GetChildStatus(name)));
+  // An attempt that has moved it to a stage and back has changed the stamp. The caller then
+  // verifies the content and finishes it again.
+  return status && status->link_count == 1 &&
+         Snapshot::FromStatus(*status, directory.GetVolumeTraits()).HasEqualStamp(*finished);
+}
+
+Result<bool> StagingArea::HasFiles() const {
+  bool has_files = false;
+  RETURN_IF_ERROR(
+      transaction_.DeleteStagedFiles([&](const std::string&) { return has_files = true; }));
+  return has_files;
+}
+
+Result<bool> StagingArea::DeleteUnneededFiles(const std::set<std::string>& needed_names) const {
+  const auto is_needed = [&](const std::string& name) { return needed_names.contains(name); };
+  ASSIGN_OR_RETURN(bool has_deleted, transaction_.DeleteStagedFiles(is_needed));
+  for (const DirectoryPointer& donor : donors_) {
+    if (const auto lock = donor->OpenDirectory(""); lock && (*lock)->TryLock().value_or(false)) {
+      has_deleted |= DeleteStagedFiles(**lock, is_needed).value_or(false);
+    }
+  }
+  return has_deleted;
+}
+
+}  // namespace vantage::transfer

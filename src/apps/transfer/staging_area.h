@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "transfer/destination.h"
+#include "transfer/transaction_directory.h"
+
+namespace vantage::transfer {
+
+// How another transaction's destination relates to this one's.
+enum class Overlap : uint8_t { kNone, kAbove, kEqual, kBelow };
+
+// Returns the home and its ancestors, for an upload only within its share.
+Result<std::vector<DirectoryPointer>> ListEnclosingDirectories(const Destination& destination);
+
+// Visits this user's transactions other than `id` in those directories and in the nested homes.
+Result<> VisitNearbyTransactions(
+    const Destination& destination, const std::string& id,
+    const std::function<Result<>(TransactionDirectory& other, Overlap overlap)>& visit);
+
+// Returns the upload `id` to `destination`, locked, if it exists.
+Result<std::optional<TransactionDirectory>> FindUpload(const Destination& destination,
+                                                       const std::string& id);
+
+// A transaction's staged files, and what it does with those of interrupted transactions.
+class StagingArea {
+ public:
+  StagingArea(const Destination& destination, const TransactionDirectory& transaction)
+      : destination_(destination), transaction_(transaction) {}
+
+  // Ends the locks that interrupted transactions and earlier attempts hold, and finds the partial
+  // data that OpenFile() can take.
+  Result<> RecoverTransactions();
+  // After a commit, removes the interrupted transactions that it has superseded.
+  Result<> RetireTransactions() const;
+
+  Result<FilePointer> OpenFile(const Entry& entry);
+  Result<> FinishFile(const Entry& entry, const File& file);
+  // True if the file is as FinishFile() left it for an equal entry.
+  Result<bool> IsStaged(const Entry& entry);
+  Result<bool> HasFiles() const;
+  // Also deletes partial data of interrupted transactions. Returns true if there was any.
+  Result<bool> DeleteUnneededFiles(const std::set<std::string>& needed_names) const;
+
+ private:
+  std::string GetName(const Entry& entry) const;
+  // Moves or copies the partial data `name` here, if `source` has it.
+  Result<bool> TakeFile(const Directory& source, const std::string& name) const;
+  Result<> ReplaceByCopy(const Directory& source, const std::string& name) const;
+
+  const Destination& destination_;
+  const TransactionDirectory& transaction_;
+  std::vector<DirectoryPointer> donors_;
+  // By staged name. The digest is that of the whole Entry.
+  SnapshotTable finished_;
+};
+
+}  // namespace vantage::transfer

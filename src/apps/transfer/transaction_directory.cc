@@ -1,0 +1,390 @@
+#include "transfer/transaction_directory.h"
+
+#include <algorithm>
+#include <charconv>
+#include <ranges>
+
+#include "base/text.h"
+#include "transfer/file_operations.h"
+#include "transfer/marker.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr size_t kIdSize = 24;
+constexpr const char* kRecordName = "record";
+constexpr const char* kExpectedName = "expected";
+// Holds displaced entries that nothing deletes.
+constexpr std::string_view kKeptPrefix = "kept-";
+
+bool IsHexadecimal(std::string_view text, size_t size) {
+  return text.size() == size && text.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
+// A rename changes the change time, and a copy of the whole disk the inode number.
+Result<bool> MatchSnapshot(const Directory& parent, const std::string& name,
+                           const FileStatus& status, const std::optional<Snapshot>& expected,
+                           bool compares_inode) {
+  if (!expected || expected->type != status.type || status.type == FileType::kDirectory) {
+    return expected && expected->type == status.type;
+  }
+  if (status.type == FileType::kSymlink) {
+    return parent.ReadSymlink(name).map([&](const std::string& target) {
+      return ComputeSha256(AsBytes(target)) == expected->digest;
+    });
+  }
+  return expected->size == status.size && expected->modification_time == status.modification_time &&
+         (!compares_inode || expected->inode == 0 || expected->inode == status.inode);
+}
+
+// Returns true if the entry is gone.
+Result<bool> RemoveExpected(const Directory& parent, const std::string& name,
+                            const std::string& path, const SnapshotTable& expected,
+                            bool compares_inodes) {
+  ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.GetChildStatus(name)));
+  if (!status || IsReservedName(name)) {
+    return RemoveTree(parent, name).map([] { return true; });
+  }
+  bool is_removable = true;
+  if (status->type == FileType::kDirectory) {
+    ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(name));
+    ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
+    for (const DirectoryEntry& child : children) {
+      ASSIGN_OR_RETURN(const bool is_removed,
+                       RemoveExpected(*directory, child.name, JoinPath(path, child.name), expected,
+                                      compares_inodes));
+      is_removable &= is_removed;
+    }
+  } else {
+    ASSIGN_OR_RETURN(const auto snapshot, expected.FindSnapshot(path));
+    ASSIGN_OR_RETURN(is_removable, MatchSnapshot(parent, name, *status, snapshot, compares_inodes));
+  }
+  RETURN_IF_ERROR(is_removable ? RemoveEntry(parent, name, status->type == FileType::kDirectory)
+                               : Result<>());
+  return is_removable;
+}
+
+}  // namespace
+
+std::string GenerateTransactionId(FileSystem& file_system, FileSystem::Time time) {
+  constexpr uint64_t kMask = (uint64_t{1} << 48) - 1;
+  return fmt::format("{:012x}{:012x}", std::max<int64_t>(time.time_since_epoch() / 1ms, 0) & kMask,
+                     file_system.DrawRandom() & kMask);
+}
+
+bool IsTransactionId(std::string_view text) { return IsHexadecimal(text, kIdSize); }
+
+std::string GetStagedName(const TransactionRecord& record, std::string_view path) {
+  const std::string relative_path = GetRelativePath(path, record.name).value_or("");
+  return GetStagedName(relative_path.empty() ? record.name : relative_path);
+}
+
+Result<bool> IsExpected(const Directory& parent, const std::string& name, const std::string& path,
+                        const SnapshotTable& expected) {
+  ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
+  ASSIGN_OR_RETURN(const auto snapshot, expected.FindSnapshot(path));
+  ASSIGN_OR_RETURN(bool is_expected, MatchSnapshot(parent, name, status, snapshot, true));
+  if (!is_expected || status.type != FileType::kDirectory) {
+    return is_expected;
+  }
+  ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(name));
+  ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
+  for (auto child = children.begin(); is_expected && child != children.end(); ++child) {
+    if (IsReservedName(child->name)) {
+      // The owner of a lock may have validated this directory at its former path.
+      is_expected = GetContainerKind(child->name) != ContainerKind::kLock;
+    } else {
+      ASSIGN_OR_RETURN(is_expected,
+                       IsExpected(*directory, child->name, JoinPath(path, child->name), expected));
+    }
+  }
+  return is_expected;
+}
+
+Result<TransactionDirectory> TransactionDirectory::Create(FileSystem& file_system,
+                                                          DirectoryPointer home,
+                                                          const std::string& id,
+                                                          TransactionRecord record) {
+  const std::string name = std::string(kReservedPrefix) + id;
+  const auto initialize = [&](DirectoryPointer directory) -> Result<TransactionDirectory> {
+    TransactionDirectory transaction(file_system, home, name, id, std::move(directory));
+    // Another transaction holds the lock for a moment to test it.
+    for (Result<bool> is_locked = false; !*is_locked;) {
+      RETURN_IF_ERROR(is_locked = transaction.directory_->TryLock());
+      file_system.Sleep(*is_locked ? 0ms : 1ms);
+    }
+    RETURN_IF_ERROR(transaction.WriteRecord(std::move(record)));
+    return home->Sync().map([&] { return std::move(transaction); });
+  };
+  return CreateDirectory(*home, name, kOwnerBits).and_then(initialize).or_else([&](const Error&) {
+    static_cast<void>(RemoveTree(*home, name));
+  });
+}
+
+Result<std::optional<TransactionDirectory>> TransactionDirectory::Open(FileSystem& file_system,
+                                                                       DirectoryPointer parent,
+                                                                       const std::string& name) {
+  std::string id = name.starts_with(kReservedPrefix) ? name.substr(kReservedPrefix.size()) : name;
+  if (!IsTransactionId(id)) {
+    return std::nullopt;
+  }
+  Result<DirectoryPointer> directory = parent->OpenDirectory(name);
+  if (HasFileError(directory, FileError::kNotFound) ||
+      HasFileError(directory, FileError::kNoPermission)) {
+    return std::nullopt;
+  }
+  RETURN_IF_ERROR(directory);
+  TransactionDirectory transaction(file_system, std::move(parent), name, std::move(id), *directory);
+  return transaction.ReadRecord().map([&] { return std::optional(std::move(transaction)); });
+}
+
+Result<> TransactionDirectory::VisitAll(FileSystem& file_system, const DirectoryPointer& directory,
+                           const std::function<Result<>(TransactionDirectory&)>& visit,
+                           bool is_history) {
+  const auto children = directory->ListChildren();
+  if (!children) {
+    return HasFileError(children, FileError::kNoPermission) ? Result<>() : tl::unexpected(children.error());
+  }
+  for (const DirectoryEntry& child : *children) {
+    if (is_history || child.name.starts_with(kReservedPrefix)) {
+      ASSIGN_OR_RETURN(auto transaction, Open(file_system, directory, child.name));
+      RETURN_IF_ERROR(transaction ? visit(*transaction) : Result<>());
+    }
+  }
+  return {};
+}
+
+Result<> TransactionDirectory::ReadRecord() {
+  ASSIGN_OR_RETURN(const auto content, AllowMissing(ReadFile(*directory_, kRecordName)));
+  record_ = TransactionRecord::Decode(content.value_or(Bytes())).value_or(TransactionRecord{});
+  return {};
+}
+
+Result<> TransactionDirectory::WriteRecord(TransactionRecord record) {
+  ASSIGN_OR_RETURN(record.lock_scope, GetLockScope());
+  return WriteFile(*directory_, kRecordName, record.Encode()).map([&] {
+    record_ = std::move(record);
+    has_exclusive_lock_ = true;
+  });
+}
+
+std::string TransactionDirectory::GetDisplacedPath(std::string_view path) const {
+  return JoinPath(record_.home_path, path);
+}
+
+Result<std::string> TransactionDirectory::GetLockScope() const {
+  return directory_->GetStatus().map([this](const FileStatus& status) {
+    return fmt::format("{} {}", file_system_->GetBootId(), status.device);
+  });
+}
+
+// Another machine or FUSE mount does not see the lock, so there only the progress counts.
+Result<bool> TransactionDirectory::Lock() {
+  ASSIGN_OR_RETURN(const std::string lock_scope, GetLockScope());
+  ASSIGN_OR_RETURN(const bool is_locked, directory_->TryLock());
+  RETURN_IF_ERROR(is_locked ? ReadRecord() : Result<>());
+  has_exclusive_lock_ = is_locked && record_.lock_scope == lock_scope;
+  return has_exclusive_lock_ || (is_locked && IsStalled(kProgressTimeout));
+}
+
+void TransactionDirectory::ReportProgress() const {
+  static_cast<void>(directory_->SetAttributes(0, 0, ToFileTime(file_system_->GetTime())));
+}
+
+bool TransactionDirectory::IsStalled(Duration timeout) const {
+  const Result<FileStatus> status = directory_->GetStatus();
+  return status && transfer::IsStalled(*file_system_, *status, timeout);
+}
+
+Result<> TransactionDirectory::AddExpectedEntries(const SnapshotTable& expected) const {
+  SnapshotTable all;
+  ASSIGN_OR_RETURN(const auto earlier, AllowMissing(ReadFile(*directory_, kExpectedName)));
+  ASSIGN_OR_RETURN(Bytes content, expected.Encode());
+  if (earlier) {
+    RETURN_IF_ERROR(all.Decode(*earlier).and_then([&] { return all.Decode(content); }));
+    ASSIGN_OR_RETURN(content, all.Encode());
+  }
+  return WriteFile(*directory_, kExpectedName, content);
+}
+
+Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool keeps_markers) const {
+  bool has_markers = false;
+  for (const std::string& path : record_.staged_directories) {
+    ASSIGN_OR_RETURN(const auto found, AllowMissing(home.OpenDirectory(path)));
+    if (!found) {
+      continue;
+    }
+    const Directory& parent = **found;
+    ASSIGN_OR_RETURN(const auto children, parent.ListChildren());
+    ASSIGN_OR_RETURN(std::vector<Marker> markers, ReadMarkers(parent, children));
+    for (Marker& marker : markers) {
+      if (marker.GetOwner() != id_ && !marker.name.ends_with(id_)) {
+        continue;
+      }
+      const bool keeps_marker = keeps_markers && marker.IsActive();
+      // A stalled owner that looks dead from here can no longer reach its stage.
+      if (marker.kind == ContainerKind::kLock || marker.name.ends_with(id_)) {
+        RETURN_IF_ERROR(RevokeMarker(*file_system_, parent, marker));
+      }
+      ASSIGN_OR_RETURN(const auto stage, AllowMissing(parent.OpenDirectory(
+                                             JoinPath(marker.name, marker.stage_name))));
+      RETURN_IF_ERROR(stage && !marker.stage_name.empty() ? CollectStage(parent, path, **stage)
+                                                          : Result<>());
+      RETURN_IF_ERROR(keeps_marker ? Result<>() : marker.IsActive() ? ClearMarker(*file_system_, parent, marker) : RemoveTree(parent, marker.name));
+      has_markers |= keeps_marker;
+    }
+  }
+  return has_markers;
+}
+
+Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::string& path,
+                                            const Directory& stage) const {
+  ASSIGN_OR_RETURN(const auto entries, stage.ListChildren());
+  ASSIGN_OR_RETURN(const auto content, AllowMissing(ReadFile(stage, kNamesFile)));
+  const auto names = DecodeNames(content.value_or(Bytes())).value_or(std::vector<std::string>());
+  for (const DirectoryEntry& entry : entries) {
+    size_t index = 0;
+    const char* end = entry.name.data() + entry.name.size();
+    const auto [suffix_start, error] = std::from_chars(entry.name.data(), end, index);
+    if (error != std::errc()) {
+      continue;
+    }
+    const std::string_view suffix(suffix_start, end);
+    const bool has_name = index < names.size();
+    const std::string name = has_name ? names[index] : entry.name;
+    ASSIGN_OR_RETURN(const FileStatus status, stage.GetChildStatus(entry.name));
+    if (suffix == kNewSuffix || suffix == fmt::format("{}{}", kNewSuffix, status.inode)) {
+      RETURN_IF_ERROR(CollectNewEntry(stage, entry.name, JoinPath(path, name)));
+    } else if (suffix != kMovedSuffix || !has_name ||
+               !RenameEntry(stage, entry.name, parent, name)) {
+      RETURN_IF_ERROR(CollectOldEntry(stage, entry.name, JoinPath(path, name),
+                                      has_name && suffix != kMovedSuffix && suffix != kRevertedSuffix));
+    }
+  }
+  return {};
+}
+
+// Keeps the files as partial data.
+Result<> TransactionDirectory::CollectNewEntry(const Directory& parent, const std::string& name,
+                                               const std::string& path) const {
+  ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
+  if (status.type == FileType::kFile &&
+      RenameEntry(parent, name, *directory_, GetStagedName(record_, path))) {
+    return {};
+  }
+  if (status.type == FileType::kDirectory && !IsReservedName(name)) {
+    ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(name));
+    ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
+    for (const DirectoryEntry& child : children) {
+      RETURN_IF_ERROR(CollectNewEntry(*directory, child.name, JoinPath(path, child.name)));
+    }
+  }
+  return RemoveTree(parent, name);
+}
+
+Result<> TransactionDirectory::CollectOldEntry(const Directory& stage, const std::string& name,
+                                               const std::string& path, bool is_expected) const {
+  const std::string new_path =
+      JoinPath(is_expected ? kDisplacedName
+                           : fmt::format("{}{:016x}", kKeptPrefix, file_system_->DrawRandom()),
+               GetDisplacedPath(path));
+  const std::string new_name = GetFileName(new_path);
+  const Result<> moved =
+      CreateDirectories(*directory_, GetParentPath(new_path)).and_then([&](auto parent) {
+        Result<> result = RenameEntry(stage, name, *parent, new_name);
+        if (!HasFileError(result, FileError::kCrossVolume)) {
+          return result;
+        }
+        // The copy gets its name once it is whole.
+        const std::string copy_name = "copy";
+        return RemoveTree(*directory_, copy_name)
+            .and_then([&] { return CopyTree(stage, name, *directory_, copy_name); })
+            .and_then([&] { return RenameEntry(*directory_, copy_name, *parent, new_name); })
+            .and_then([&] { return parent->Sync(); })
+            .and_then([&] { return RemoveTree(stage, name); });
+      });
+  // An earlier attempt has displaced an entry at or above that path.
+  const bool is_taken =
+      HasFileError(moved, FileError::kExists) || HasFileError(moved, FileError::kNotFound);
+  return is_taken && is_expected ? CollectOldEntry(stage, name, path, false) : moved;
+}
+
+Result<bool> DeleteStagedFiles(const Directory& directory, const NameFilter& is_needed) {
+  ASSIGN_OR_RETURN(const auto children, directory.ListChildren());
+  bool has_deleted = false;
+  for (const DirectoryEntry& child : children) {
+    if (IsHexadecimal(child.name, kStagedNameSize) && !(is_needed && is_needed(child.name))) {
+      RETURN_IF_ERROR(RemoveEntry(directory, child.name, /*is_directory=*/false));
+      has_deleted = true;
+    }
+  }
+  return has_deleted;
+}
+
+Result<bool> TransactionDirectory::DeleteDisplacedEntries() const {
+  ASSIGN_OR_RETURN(const auto content, AllowMissing(ReadFile(*directory_, kExpectedName)));
+  SnapshotTable expected;
+  RETURN_IF_ERROR(content ? expected.Decode(*content) : Result<>());
+  // A commit has compared the inode numbers, unless it was interrupted.
+  const bool compares_inodes = record_.state == TransactionState::kApplying;
+  ASSIGN_OR_RETURN(const bool is_removed,
+                   RemoveExpected(*directory_, kDisplacedName, "", expected, compares_inodes));
+  ASSIGN_OR_RETURN(const auto children, directory_->ListChildren());
+  return is_removed && std::ranges::none_of(children, [](const DirectoryEntry& child) {
+           return child.name.starts_with(kKeptPrefix);
+         });
+}
+
+Result<bool> TransactionDirectory::Remove() {
+  RETURN_IF_ERROR(DeleteStagedFiles());
+  ASSIGN_OR_RETURN(const bool is_empty, DeleteDisplacedEntries());
+  RETURN_IF_ERROR(is_empty ? RemoveTree(*parent_, name_) : Result<>());
+  return is_empty;
+}
+
+Result<> TransactionDirectory::Retire(const Directory* share) {
+  ASSIGN_OR_RETURN(const bool has_markers, CollectStages(*parent_, NeedsMarkers()));
+  RETURN_IF_ERROR(DeleteStagedFiles());
+  if (has_markers || (record_.is_upload && share == nullptr)) {
+    return {};
+  }
+  return record_.is_upload ? MoveToHistory(*share) : Remove().map([](bool) {});
+}
+
+Result<> TransactionDirectory::MoveToHistory(const Directory& share) {
+  ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
+  ASSIGN_OR_RETURN(const auto ancestors, ListAncestors(*parent_, &share));
+  Result<> result;
+  for (const DirectoryPointer& ancestor : std::views::reverse(ancestors)) {
+    ASSIGN_OR_RETURN(const FileStatus ancestor_status, ancestor->GetStatus());
+    if (ancestor_status.device != status.device || ancestor_status.mount_id != status.mount_id) {
+      continue;
+    }
+    static_cast<void>(ancestor->CreateDirectory(kHistoryName, kOwnerBits));
+    // Another user could read and replace what is in a history of theirs.
+    const Result<FileStatus> history = ancestor->GetChildStatus(kHistoryName);
+    if (history && history->owner_id == status.owner_id) {
+      result = ancestor->Sync()
+                   .and_then([&] { return ancestor->OpenDirectory(kHistoryName); })
+                   .and_then([&](const DirectoryPointer& parent) { return Move(parent, id_); });
+      if (!HasFileError(result, FileError::kCrossVolume)) {
+        break;
+      }
+    }
+  }
+  return result;
+}
+
+Result<> TransactionDirectory::MoveToHome(const DirectoryPointer& home) {
+  return Move(home, std::string(kReservedPrefix) + id_);
+}
+
+Result<> TransactionDirectory::Move(const DirectoryPointer& parent, const std::string& name) {
+  RETURN_IF_ERROR(RenameEntry(*parent_, name_, *parent, name));
+  parent_ = parent;
+  name_ = name;
+  return parent_->Sync();
+}
+
+}  // namespace vantage::transfer

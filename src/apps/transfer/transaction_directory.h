@@ -1,0 +1,133 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "file_system/file_system.h"
+#include "transfer/stored_format.h"
+
+namespace vantage::transfer {
+
+// Holds the transactions that have left their homes, each under its ID.
+inline constexpr const char* kHistoryName = ".vantage-partial-history";
+// In a transaction's directory: the tree of the displaced entries, by their paths in the share.
+inline constexpr const char* kDisplacedName = "old";
+// Partial data, and the result of an upload, are kept for this long after the last progress.
+inline constexpr Duration kAbandonedAge = 7 * 24h;
+
+// The name of a stage's entry is the index of its name and one of these suffixes. That of a new
+// entry continues with its inode number if an exchange can put the old entry in its position.
+inline constexpr std::string_view kNewSuffix = ".new";
+inline constexpr std::string_view kOldSuffix = ".old";
+// An entry between the two renames that change the case of its name.
+inline constexpr std::string_view kMovedSuffix = ".moved";
+// A new entry that has been in the destination.
+inline constexpr std::string_view kRevertedSuffix = ".reverted";
+
+// IDs sort by `time`.
+std::string GenerateTransactionId(FileSystem& file_system, FileSystem::Time time);
+bool IsTransactionId(std::string_view text);
+
+// True if the entry `name`, which was displaced from `path`, and everything in it is `expected`.
+Result<bool> IsExpected(const Directory& parent, const std::string& name, const std::string& path,
+                        const SnapshotTable& expected);
+
+using NameFilter = std::function<bool(const std::string& name)>;
+// Deletes the staged files, or those that `is_needed` rejects. Returns true if there were any.
+Result<bool> DeleteStagedFiles(const Directory& directory, const NameFilter& is_needed);
+
+// The directory with a transaction's record, its staged files and the entries that it displaced.
+class TransactionDirectory {
+ public:
+  // The result is locked.
+  static Result<TransactionDirectory> Create(FileSystem& file_system, DirectoryPointer home,
+                                             const std::string& id, TransactionRecord record);
+  // `name` is a reserved name in a home, or an ID in a history. Returns nothing for any other
+  // entry, and for another user's transaction.
+  static Result<std::optional<TransactionDirectory>> Open(FileSystem& file_system,
+                                                          DirectoryPointer parent,
+                                                          const std::string& name);
+  // Visits those in a home, or with `is_history` those in a history, oldest first.
+  static Result<> VisitAll(FileSystem& file_system, const DirectoryPointer& directory,
+                           const std::function<Result<>(TransactionDirectory&)>& visit,
+                           bool is_history = false);
+
+  const std::string& GetId() const { return id_; }
+  const Directory& GetDirectory() const { return *directory_; }
+  const DirectoryPointer& GetParent() const { return parent_; }
+  const std::string& GetName() const { return name_; }
+  bool IsInHistory() const { return name_ == id_; }
+  // Reflects the disk as of Open() or Lock(). Has default values if the record is damaged.
+  const TransactionRecord& GetRecord() const { return record_; }
+  bool HasRecord() const { return !record_.lock_scope.empty(); }
+  Result<> WriteRecord(TransactionRecord record);
+  // Returns the key of the entry at `path` in kDisplacedName and in the expected snapshots.
+  std::string GetDisplacedPath(std::string_view path) const;
+
+  // Returns false while the transaction may be running. The lock lasts as long as this object.
+  Result<bool> Lock();
+  void ReportProgress() const;
+  bool IsStalled(Duration timeout) const;
+
+  // The remaining methods require the lock.
+
+  // False if its markers are known to cover no partial change.
+  bool NeedsMarkers() const {
+    return record_.state == TransactionState::kApplying || !has_exclusive_lock_;
+  }
+  // Adds to the snapshots of the entries that may be displaced, and later deleted.
+  Result<> AddExpectedEntries(const SnapshotTable& expected) const;
+  // Revokes its locks, and moves the content of its stages here. Their markers stay if
+  // `keeps_markers`. Returns true if any did.
+  Result<bool> CollectStages(const Directory& home, bool keeps_markers) const;
+  Result<bool> DeleteStagedFiles(const NameFilter& is_needed = nullptr) const {
+    return transfer::DeleteStagedFiles(*directory_, is_needed);
+  }
+  // Deletes the displaced entries that are as expected. Returns true if no other entry remains. No
+  // other function deletes an entry that has been in a destination.
+  Result<bool> DeleteDisplacedEntries() const;
+  // Deletes the directory, unless DeleteDisplacedEntries() returns false.
+  Result<bool> Remove();
+  // For an interrupted transaction in its home. Deletes its partial data. Unless it has markers,
+  // also removes a download, and moves an upload to the history of `share` if that is not null.
+  Result<> Retire(const Directory* share);
+  // Moves it to the topmost history in `share` that it can reach by a rename.
+  Result<> MoveToHistory(const Directory& share);
+  Result<> MoveToHome(const DirectoryPointer& home);
+
+ private:
+  TransactionDirectory(FileSystem& file_system, DirectoryPointer parent, std::string name,
+                       std::string id, DirectoryPointer directory)
+      : file_system_(&file_system),
+        parent_(std::move(parent)),
+        name_(std::move(name)),
+        id_(std::move(id)),
+        directory_(std::move(directory)) {}
+
+  Result<> ReadRecord();
+  Result<std::string> GetLockScope() const;
+  Result<> CollectStage(const Directory& parent, const std::string& path,
+                        const Directory& stage) const;
+  Result<> CollectNewEntry(const Directory& parent, const std::string& name,
+                           const std::string& path) const;
+  Result<> CollectOldEntry(const Directory& stage, const std::string& name, const std::string& path,
+                           bool is_expected) const;
+  Result<> Move(const DirectoryPointer& parent, const std::string& name);
+
+  FileSystem* file_system_;
+  DirectoryPointer parent_;
+  std::string name_;
+  std::string id_;
+  DirectoryPointer directory_;
+  TransactionRecord record_;
+  // False if the owner only looks dead.
+  bool has_exclusive_lock_ = false;
+};
+
+// Returns the name under which the transaction with `record` stages the file at `path` in its home.
+std::string GetStagedName(const TransactionRecord& record, std::string_view path);
+
+}  // namespace vantage::transfer
