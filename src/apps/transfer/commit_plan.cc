@@ -12,7 +12,8 @@ namespace {
 constexpr std::array<std::string_view, 4> kTypeNames = {"file", "directory", "symlink",
                                                         "special file"};
 
-Result<> VisitSubtree(const Manifest& manifest, const Entry& entry, const Manifest::Visitor& visit) {
+Result<> VisitSubtree(const Manifest& manifest, const Entry& entry,
+                      const Manifest::Visitor& visit) {
   RETURN_IF_ERROR(visit(entry));
   if (entry.type != EntryType::kDirectory) {
     return {};
@@ -39,7 +40,8 @@ bool IsSameContent(const std::optional<Snapshot>& left, const std::optional<Snap
   if (!left || !right || left->type != right->type) {
     return !left && !right;
   }
-  return left->digest && right->digest ? left->digest == right->digest : left->HasEqualStamp(*right);
+  return left->digest && right->digest ? left->digest == right->digest
+                                       : left->HasEqualStamp(*right);
 }
 
 class Planner {

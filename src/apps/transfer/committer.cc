@@ -1,5 +1,6 @@
 #include "transfer/committer.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/text.h"
@@ -93,12 +94,13 @@ Result<> Committer::BuildStages() {
 Result<> Committer::BuildStage(const Directory& directory, const std::string& path, Stage& stage) {
   ASSIGN_OR_RETURN(const auto container,
                    CreateDirectory(directory, stage.container_name, kPublicDirectoryMode));
-  ASSIGN_OR_RETURN(const auto content, CreateDirectory(*container, stage.name, kPublicDirectoryMode));
+  ASSIGN_OR_RETURN(const auto content,
+                   CreateDirectory(*container, stage.name, kPublicDirectoryMode));
   const std::vector<Change>& changes = plan_.changes.at(path);
   std::vector<std::string> names;
   std::ranges::transform(changes, std::back_inserter(names), &Change::name);
-  RETURN_IF_ERROR(
-      WriteFile(*content, kNamesFile, EncodeNames(names), /*is_synced=*/!UsesVolumeSync(directory)));
+  RETURN_IF_ERROR(WriteFile(*content, kNamesFile, EncodeNames(names),
+                            /*is_synced=*/!UsesVolumeSync(directory)));
   const bool copies_files =
       content->DescribeInheritance() != transaction_.GetDirectory().DescribeInheritance();
   const bool has_stable_inodes = !directory.GetVolumeTraits().is_remote;
@@ -154,8 +156,9 @@ Result<> Committer::BuildChildren(const Directory& directory, const Entry& entry
     if (child.type == EntryType::kUnavailable) {
       failed_names.push_back(GetFileName(child.path));
     }
-    return child.IsTransferred() ? BuildEntry(directory, GetFileName(child.path), child, copies_files)
-                                 : Result<>();
+    return child.IsTransferred()
+               ? BuildEntry(directory, GetFileName(child.path), child, copies_files)
+               : Result<>();
   }));
   RETURN_IF_ERROR(failed_names.empty() ? Result<>()
                                        : MarkFailures(file_system_, directory, failed_names));
@@ -266,13 +269,13 @@ Result<> Committer::DeactivateMarkers() {
 }
 
 Result<> Committer::ApplyChanges(const SnapshotTable& expected) {
-  RETURN_IF_ERROR(VisitStages([&](const Directory& directory, const std::string& path,
-                                  Stage& stage) -> Result<> {
-    while (stage.applied_count < stage.new_names.size()) {
-      RETURN_IF_ERROR(ApplyChange(directory, path, stage, expected));
-    }
-    return {};
-  }));
+  RETURN_IF_ERROR(VisitStages(
+      [&](const Directory& directory, const std::string& path, Stage& stage) -> Result<> {
+        while (stage.applied_count < stage.new_names.size()) {
+          RETURN_IF_ERROR(ApplyChange(directory, path, stage, expected));
+        }
+        return {};
+      }));
   return SyncStages(/*includes_content=*/false);
 }
 
@@ -345,8 +348,8 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
     RETURN_IF_ERROR(RenameStages(kApplyingSuffix).and_then([this] { return SyncStages(false); }));
   }
   // Another program may have written to the new entry, which is then kept like a displaced one.
-  const std::string name = is_respelled && is_applied ? old_name->second
-                                                      : fmt::format("{}{}", index, kRevertedSuffix);
+  const std::string name =
+      is_respelled && is_applied ? old_name->second : fmt::format("{}{}", index, kRevertedSuffix);
   RETURN_IF_ERROR(is_applied ? RenameEntry(directory, change.name, directory, stage.GetPath(name))
                              : Result<>());
   if (old_name != stage.old_names.end()) {
@@ -359,8 +362,9 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
   ASSIGN_OR_RETURN(const auto content, directory.OpenDirectory(stage.GetPath()));
   ASSIGN_OR_RETURN(const bool is_unchanged,
                    IsExpected(*content, name, JoinPath(path, change.name), created_));
-  return is_unchanged ? RenameEntry(*content, name, *content, fmt::format("{}{}", index, kNewSuffix))
-                      : Result<>();
+  return is_unchanged
+             ? RenameEntry(*content, name, *content, fmt::format("{}{}", index, kNewSuffix))
+             : Result<>();
 }
 
 Result<> ApplyAttributes(const Destination& destination, const Manifest& manifest,

@@ -61,16 +61,16 @@ Result<Destination> Destination::Open(TransactionOptions options) {
   }
   std::string path = goes_inside ? JoinPath(options.path, options.source_name) : options.path;
   std::string name;
-  ASSIGN_OR_RETURN(auto home,
-                   options.is_tree ? AllowMissing(options.base->OpenDirectory(path)) : std::nullopt);
-  if (!home) {
+  Result<DirectoryPointer> home = options.is_tree ? options.base->OpenDirectory(path) : nullptr;
+  if (!options.is_tree || HasFileError(home, FileError::kNotFound)) {
     name = GetFileName(path);
     if (!IsValidName(name)) {
       return MakeError(ErrorCode::kInvalidArgument, "cannot create {}: its name is not allowed",
                        QuoteText(options.base->GetDisplayPath(path)));
     }
-    ASSIGN_OR_RETURN(home, AllowMissing(options.base->OpenDirectory(GetParentPath(path))));
+    home = options.base->OpenDirectory(GetParentPath(path));
   }
+  RETURN_IF_ERROR(HasFileError(home, FileError::kNotFound) ? nullptr : home);
   ExcludeList folded_excludes = options.excludes.IgnoreCase();
   return Destination{std::move(options), std::move(folded_excludes), std::move(path),
                      home.value_or(nullptr), std::move(name)};
@@ -101,15 +101,10 @@ bool Destination::IsExcluded(const std::string& path, bool is_directory) const {
 
 Result<> Destination::Observe() {
   observed = SnapshotTable();
-  VolumeTraits traits;
-  std::optional<uint64_t> device;
+
   const auto add_snapshot = [&](const Directory& parent, const std::string& path,
                                 const FileStatus& status) -> Result<> {
-    if (std::exchange(device, status.device) != status.device) {
-      traits = status.type == FileType::kDirectory ? VolumeTraits() : parent.GetVolumeTraits();
-      device = status.type == FileType::kDirectory ? std::nullopt : device;
-    }
-    return observed.PutSnapshot(path, Snapshot::FromStatus(status, traits));
+    return observed.PutSnapshot(path, Snapshot::FromStatus(status, parent.GetVolumeTraits()));
   };
   const TreeVisitor visitor{[](const Directory&, const std::string&) { return Result<>(); },
                             add_snapshot,

@@ -16,7 +16,9 @@ struct Destination {
   static Result<Destination> Open(TransactionOptions options);
 
   // Returns the home's path in `options.base`.
-  std::string GetHomePath() const { return name.empty() ? target_path : GetParentPath(target_path); }
+  std::string GetHomePath() const {
+    return name.empty() ? target_path : GetParentPath(target_path);
+  }
   // Converts between these paths and those of a manifest.
   std::string ToPath(std::string_view entry_path) const { return JoinPath(name, entry_path); }
   std::string ToEntryPath(std::string_view path) const;

@@ -162,7 +162,8 @@ Result<Bytes> ReadFile(const Directory& parent, const std::string& name) {
   return content;
 }
 
-Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content, bool is_synced) {
+Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content,
+                   bool is_synced) {
   const std::string temporary_name = name + ".new";
   RETURN_IF_ERROR(RemoveEntry(parent, temporary_name, /*is_directory=*/false));
   RETURN_IF_ERROR(parent.OpenFile(temporary_name, OpenMode::kCreate).and_then([&](auto file) {

@@ -39,7 +39,8 @@ Result<> CopyTree(const Directory& parent, const std::string& name, const Direct
 
 Result<Bytes> ReadFile(const Directory& parent, const std::string& name);
 // Replaces the file atomically. With `is_synced`, syncs it and `parent`.
-Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content, bool is_synced = true);
+Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content,
+                   bool is_synced = true);
 
 // Returns `directory` and then its accessible ancestors, up to `last` if that is not null.
 Result<std::vector<DirectoryPointer>> ListAncestors(const Directory& directory,

@@ -76,8 +76,9 @@ Result<std::optional<DirectoryPointer>> OpenDisplacedTree(FileSystem& file_syste
 
 Result<bool> HasEntry(const Directory& root, const std::string& path) {
   ASSIGN_OR_RETURN(const auto parent, AllowMissing(root.OpenDirectory(GetParentPath(path))));
-  ASSIGN_OR_RETURN(const auto status,
-                   parent ? AllowMissing((*parent)->GetChildStatus(GetFileName(path))) : std::nullopt);
+  ASSIGN_OR_RETURN(
+      const auto status,
+      parent ? AllowMissing((*parent)->GetChildStatus(GetFileName(path))) : std::nullopt);
   return status.has_value();
 }
 
@@ -198,7 +199,8 @@ Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& h
   // A commit is later than the generation of its ID.
   const std::string end_id = GenerateTransactionId(file_system, file_system.GetTime() - retention);
   for (auto child = children.begin(); child != children.end() && child->name < end_id; ++child) {
-    ASSIGN_OR_RETURN(auto transaction, TransactionDirectory::Open(file_system, history, child->name));
+    ASSIGN_OR_RETURN(auto transaction,
+                     TransactionDirectory::Open(file_system, history, child->name));
     if (transaction && transaction->IsInHistory()) {
       // The sweep reports the error.
       static_cast<void>(DeleteIfExpired(file_system, *transaction, retention));
@@ -217,7 +219,8 @@ Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,
     const Directory& directory = transaction.GetDirectory();
     const Result<FileStatus> status = directory.GetChildStatus(kDisplacedName);
     if (transaction.IsInHistory() && status && status->device == home_status.device) {
-      commits.insert({transaction.GetRecord().time, {transaction.GetParent(), transaction.GetId()}});
+      commits.insert(
+          {transaction.GetRecord().time, {transaction.GetParent(), transaction.GetId()}});
       attainable_size += attainable_size < needed_size ? ComputeSize(directory, kDisplacedName) : 0;
     }
     return {};

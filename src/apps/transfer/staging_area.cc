@@ -75,9 +75,9 @@ Result<std::optional<TransactionDirectory>> FindUpload(const Destination& destin
     if (!HasFileError(parent, FileError::kNotFound) &&
         !HasFileError(parent, FileError::kNoPermission)) {
       RETURN_IF_ERROR(parent);
-      ASSIGN_OR_RETURN(found, TransactionDirectory::Open(
-                                  options.file_system, *parent,
-                                  is_home ? std::string(kReservedPrefix) + id : id));
+      ASSIGN_OR_RETURN(
+          found, TransactionDirectory::Open(options.file_system, *parent,
+                                            is_home ? std::string(kReservedPrefix) + id : id));
     }
   }
   if (!found || !found->GetRecord().is_upload || found->GetRecord().member != options.member) {
@@ -89,7 +89,8 @@ Result<std::optional<TransactionDirectory>> FindUpload(const Destination& destin
   }
   // The path may now lead elsewhere, through a changed symlink.
   const TransactionRecord& record = found->GetRecord();
-  ASSIGN_OR_RETURN(const std::string path, ResolveSharePath(*options.base, destination.target_path));
+  ASSIGN_OR_RETURN(const std::string path,
+                   ResolveSharePath(*options.base, destination.target_path));
   const bool is_valid = record.is_upload && (record.state == TransactionState::kCommitted ||
                                              path == JoinPath(record.home_path, record.name));
   return is_valid ? std::move(found) : std::nullopt;
@@ -112,9 +113,9 @@ Result<> StagingArea::RecoverTransactions() {
         return Result<>();
       }));
   const std::string& name = destination_.name;
-  if (auto donor = home.OpenDirectory(destination_.options.is_tree
-                                          ? JoinPath(name, GetOldStagingName(""))
-                                          : GetOldStagingName(name))) {
+  if (auto donor =
+          home.OpenDirectory(destination_.options.is_tree ? JoinPath(name, GetOldStagingName(""))
+                                                          : GetOldStagingName(name))) {
     donors_.push_back(*donor);
   }
   return {};
@@ -179,8 +180,8 @@ Result<bool> StagingArea::TakeFile(const Directory& source, const std::string& n
   ASSIGN_OR_RETURN(const DirectoryPointer lock, source.OpenDirectory(""));
   ASSIGN_OR_RETURN(const bool is_unused, lock->TryLock());
   // Neither the lock nor DetectWriters() shows a writer on another mount.
-  const bool is_movable = is_unused && status.owner_id == own_status.owner_id &&
-                          !source.GetVolumeTraits().is_remote;
+  const bool is_movable =
+      is_unused && status.owner_id == own_status.owner_id && !source.GetVolumeTraits().is_remote;
   RETURN_IF_ERROR(is_movable ? RenameEntry(source, name, directory, name)
                              : ReplaceByCopy(source, name));
   RETURN_IF_ERROR(is_unused && !is_movable ? RemoveEntry(source, name, false) : Result<>());
@@ -195,7 +196,8 @@ Result<> StagingArea::ReplaceByCopy(const Directory& source, const std::string& 
           .and_then([&] { return CopyTree(source, name, directory, copy_name); })
           .and_then([&] { return directory.OpenFile(copy_name, OpenMode::kReadOwn); })
           .and_then([](auto file) { return file->SetAttributes(kAllModeBits, kStagedMode); })
-          .and_then([&] { return directory.Rename(copy_name, directory, name, RenameMode::kReplace); });
+          .and_then(
+              [&] { return directory.Rename(copy_name, directory, name, RenameMode::kReplace); });
   return RemoveTree(directory, copy_name).and_then([&] { return result; });
 }
 
@@ -204,7 +206,8 @@ Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {
       file.SetAttributes(kAllModeBits, entry.mode, FileTime{entry.time_s, entry.time_ns}));
   const VolumeTraits traits = file.GetVolumeTraits();
   // The commit syncs the files of a tree together if it can.
-  if (const Result<> result = destination_.options.is_tree && traits.is_native ? Result<>() : file.Sync();
+  if (const Result<> result =
+          destination_.options.is_tree && traits.is_native ? Result<>() : file.Sync();
       !result) {
     // The kernel reports a write error once, and keeps the unwritten pages readable.
     static_cast<void>(RemoveEntry(transaction_.GetDirectory(), GetName(entry), false));
@@ -224,10 +227,18 @@ Result<bool> StagingArea::IsStaged(const Entry& entry) {
     return false;
   }
   ASSIGN_OR_RETURN(const auto status, AllowMissing(directory.GetChildStatus(name)));
-  // An attempt that has moved it to a stage and back has changed the stamp. The caller then
-  // verifies the content and finishes it again.
-  return status && status->link_count == 1 &&
-         Snapshot::FromStatus(*status, directory.GetVolumeTraits()).HasEqualStamp(*finished);
+  if (!status || status->link_count != 1) {
+    return false;
+  }
+  if (Snapshot::FromStatus(*status, directory.GetVolumeTraits()).HasEqualStamp(*finished)) {
+    return true;
+  }
+  // An attempt that has moved it to a stage and back has changed the stamp too.
+  if (destination_.options.hash_file(directory, name) != entry.digest) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const FilePointer file, directory.OpenFile(name, OpenMode::kReadOwn));
+  return FinishFile(entry, *file).map([] { return true; });
 }
 
 Result<bool> StagingArea::HasFiles() const {

@@ -116,18 +116,17 @@ Bytes Summary::Encode() const {
 
 Result<TransactionRecord> TransactionRecord::Decode(ByteView content) {
   ByteReader reader = OpenPayload(content);
-  TransactionRecord record{
-      .state = static_cast<TransactionState>(
-          reader.ReadBoundedU8(static_cast<size_t>(TransactionState::kCommitted))),
-      .is_upload = reader.ReadBoundedU8(1) != 0,
-      .home_path = std::string(reader.ReadText()),
-      .name = std::string(reader.ReadText()),
-      .member = std::string(reader.ReadText()),
-      .lock_scope = std::string(reader.ReadText()),
-      .time = FileSystem::Time(std::chrono::nanoseconds(reader.ReadVarint())),
-      .version = reader.ReadArray<sizeof(Version)>(),
-      .staged_directories = ReadTexts<std::set<std::string>>(reader),
-      .marked_directories = ReadTexts<std::set<std::string>>(reader)};
+  TransactionRecord record{.state = static_cast<TransactionState>(reader.ReadBoundedU8(
+                               static_cast<size_t>(TransactionState::kCommitted))),
+                           .is_upload = reader.ReadBoundedU8(1) != 0,
+                           .home_path = std::string(reader.ReadText()),
+                           .name = std::string(reader.ReadText()),
+                           .member = std::string(reader.ReadText()),
+                           .lock_scope = std::string(reader.ReadText()),
+                           .time = FileSystem::Time(std::chrono::nanoseconds(reader.ReadVarint())),
+                           .version = reader.ReadArray<sizeof(Version)>(),
+                           .staged_directories = ReadTexts<std::set<std::string>>(reader),
+                           .marked_directories = ReadTexts<std::set<std::string>>(reader)};
   const Result<Summary> summary = Summary::Decode(reader.ReadBlob());
   if (!summary || !reader.IsValid()) {
     return MakeFormatError("transaction record");

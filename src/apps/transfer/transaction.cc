@@ -115,7 +115,8 @@ class FileTransaction final : public Transaction {
   }
 
   void ReportProgress() override {
-    if (!directory_ || std::chrono::abs(file_system_.GetTime() - report_time_) < kProgressInterval) {
+    if (!directory_ ||
+        std::chrono::abs(file_system_.GetTime() - report_time_) < kProgressInterval) {
       return;
     }
     // The calls below report activity themselves.
@@ -217,8 +218,9 @@ class FileTransaction final : public Transaction {
     TransactionRecord record{.is_upload = options_.retention.has_value(),
                              .name = destination_.name,
                              .member = options_.member};
-    ASSIGN_OR_RETURN(record.home_path,
-                     record.is_upload ? ResolveSharePath(*options_.base, destination_.GetHomePath()) : "");
+    ASSIGN_OR_RETURN(
+        record.home_path,
+        record.is_upload ? ResolveSharePath(*options_.base, destination_.GetHomePath()) : "");
     ASSIGN_OR_RETURN(directory_, RetryWithSpace([&] {
                        return TransactionDirectory::Create(file_system_, destination_.home, id_,
                                                            record);
@@ -271,12 +273,14 @@ class FileTransaction final : public Transaction {
       if (!found || !status) {
         return false;
       }
-      return (*found)->GetStatus().map([&](const auto& other) { return other.IsSameInode(*status); });
+      return (*found)->GetStatus().map(
+          [&](const auto& other) { return other.IsSameInode(*status); });
     };
     ASSIGN_OR_RETURN(const bool has_home,
                      is_same(*options_.base, destination_.GetHomePath(), *destination_.home));
-    ASSIGN_OR_RETURN(const bool has_directory, is_same(*directory_->GetParent(), directory_->GetName(),
-                                                       directory_->GetDirectory()));
+    ASSIGN_OR_RETURN(
+        const bool has_directory,
+        is_same(*directory_->GetParent(), directory_->GetName(), directory_->GetDirectory()));
     if (has_home && has_directory) {
       return {};
     }
@@ -300,8 +304,8 @@ class FileTransaction final : public Transaction {
         return MakeError(ErrorCode::kIo, "a mount makes {} appear twice in the destination",
                          QuoteText(directory.GetDisplayPath()));
       }
-      ASSIGN_OR_RETURN(const auto names, name.empty() ? std::nullopt
-                                                      : ReadMarkedPaths(directory, *lock));
+      ASSIGN_OR_RETURN(const auto names,
+                       name.empty() ? std::nullopt : ReadMarkedPaths(directory, *lock));
       if (names && std::ranges::count(*names, name) == 0) {
         break;
       }
@@ -356,8 +360,9 @@ class FileTransaction final : public Transaction {
   }
 
   Result<CommitPlan> Validate(RehashScope rehash_scope) {
-    ASSIGN_OR_RETURN(const FileStatus status, directory_ ? directory_->GetDirectory().GetStatus()
-                                                         : FileStatus{.owner_id = file_system_.GetUserId()});
+    ASSIGN_OR_RETURN(const FileStatus status,
+                     directory_ ? directory_->GetDirectory().GetStatus()
+                                : FileStatus{.owner_id = file_system_.GetUserId()});
     const PlanOptions options{
         .transaction_id = id_,
         .home_path = directory_ ? directory_->GetRecord().home_path : "",
@@ -365,13 +370,15 @@ class FileTransaction final : public Transaction {
         .precondition = IsRecovering() ? Precondition::kUnchanged : options_.precondition,
         .accepts_missing_entries = IsRecovering(),
         .rehash_scope = rehash_scope,
-        .check_lock = [this](const auto& parent, const auto& path) { return CheckLock(parent, path); }};
+        .check_lock = [this](const auto& parent, const auto& path) {
+          return CheckLock(parent, path);
+        }};
     Result<CommitPlan> plan = (directory_ ? CheckAncestorLocks() : Result<>()).and_then([&] {
       return ComputePlan(destination_, *manifest_, options);
     });
     if (!IsRecovering()) {
-      RETURN_IF_ERROR(plan);
-      return CheckWholeDestination().map([&] { return std::move(*plan); });
+      RETURN_IF_ERROR(plan ? CheckWholeDestination() : Result<>());
+      return plan;
     }
     // Once another commit has cleared a marker, a second application would undo that commit.
     if (plan ? !plan->changes.empty() &&
@@ -388,7 +395,8 @@ class FileTransaction final : public Transaction {
 
   // Returns false if a file is missing.
   Result<bool> TryCommit() {
-    RETURN_IF_ERROR(directory_->CollectStages(*destination_.home, /*keeps_markers=*/IsRecovering()));
+    RETURN_IF_ERROR(
+        directory_->CollectStages(*destination_.home, /*keeps_markers=*/IsRecovering()));
     ASSIGN_OR_RETURN(plan_, Validate(RehashScope::kNone));
     bool is_staged = true;
     RETURN_IF_ERROR(VisitNewEntries(destination_, *manifest_, *plan_, [&](const Entry& entry) {
@@ -427,7 +435,8 @@ class FileTransaction final : public Transaction {
     for (const auto& [path, changes] : plan_->changes) {
       record.staged_directories.insert(path);
     }
-    RETURN_IF_ERROR(record != directory_->GetRecord() ? directory_->WriteRecord(record) : Result<>());
+    RETURN_IF_ERROR(record != directory_->GetRecord() ? directory_->WriteRecord(record)
+                                                      : Result<>());
     RETURN_IF_ERROR(committer.BuildStages());
     RETURN_IF_ERROR(committer.LockDirectories([this](const auto& directory, const auto& path) {
       return CheckLock(directory, path, /*may_wait=*/true);
@@ -455,8 +464,9 @@ class FileTransaction final : public Transaction {
                           .and_then([&] { return committer.ActivateMarkers(); })
                           .and_then([&] { return directory_->WriteRecord(record); })
                           .and_then([&] { return committer.ApplyChanges(plan.displaced); });
-    if (result || (committer.RevertChanges() && directory_->WriteRecord(old_record) &&
-                   committer.DeactivateMarkers()) ||
+    if (result ||
+        (committer.RevertChanges() && directory_->WriteRecord(old_record) &&
+         committer.DeactivateMarkers()) ||
         !IsRecovering() || HasFileError(result, FileError::kNotFound)) {
       return result;
     }
@@ -468,7 +478,9 @@ class FileTransaction final : public Transaction {
     const auto visit = [&](const auto& items, const auto& call) -> Result<> {
       for (const auto& [path, item] : items) {
         const Result<> result = destination_.home->OpenDirectory(path).and_then(
-            [&, &item = item](const DirectoryPointer& directory) { return call(*directory, item); });
+            [&, &item = item](const DirectoryPointer& directory) {
+              return call(*directory, item);
+            });
         // It may be another user's, or a later commit may have deleted it.
         if (!HasFileError(result, FileError::kNoPermission) &&
             !HasFileError(result, FileError::kNotFound)) {
@@ -479,12 +491,15 @@ class FileTransaction final : public Transaction {
     };
     // A tree that nothing has changed is as whole as before.
     if (!plan.changes.empty() || !plan.covered_markers.empty()) {
-      RETURN_IF_ERROR(visit(plan.failed_names, std::bind_front(MarkFailures, std::ref(file_system_))));
+      RETURN_IF_ERROR(
+          visit(plan.failed_names, std::bind_front(MarkFailures, std::ref(file_system_))));
     }
     // Another transaction may have renamed the entries that this one found equal.
-    RETURN_IF_ERROR(visit(plan.covered_markers, [this](const auto& directory, const Marker& marker) {
-      return directory.Sync().and_then([&] { return ClearMarker(file_system_, directory, marker); });
-    }));
+    RETURN_IF_ERROR(
+        visit(plan.covered_markers, [this](const auto& directory, const Marker& marker) {
+          return directory.Sync().and_then(
+              [&] { return ClearMarker(file_system_, directory, marker); });
+        }));
     return visit(plan.garbage, RemoveTree);
   }
 
@@ -517,7 +532,8 @@ class FileTransaction final : public Transaction {
     const Directory& directory = directory_->GetDirectory();
     static_cast<void>(RemoveEntry(directory, kObservedName, /*is_directory=*/false));
     static_cast<void>(*options_.retention > 0s ? true : directory_->DeleteDisplacedEntries());
-    static_cast<void>(DeleteExpiredCommits(file_system_, directory_->GetParent(), *options_.retention));
+    static_cast<void>(
+        DeleteExpiredCommits(file_system_, directory_->GetParent(), *options_.retention));
     return {};
   }
 
@@ -528,7 +544,8 @@ class FileTransaction final : public Transaction {
     RETURN_IF_ERROR(HasFileError(written, FileError::kNoSpace) ? Result<>() : written);
     if (const Result<bool> is_removed = directory_->Remove(); !is_removed || !*is_removed) {
       record.summary.failures.AddItem(fmt::format(
-          "displaced entries remain in {}: {}", QuoteText(directory_->GetDirectory().GetDisplayPath()),
+          "displaced entries remain in {}: {}",
+          QuoteText(directory_->GetDirectory().GetDisplayPath()),
           is_removed ? "another program has written to them" : is_removed.error().message));
     }
     return FinishRoot(destination_, *manifest_);

@@ -140,11 +140,12 @@ Result<std::optional<TransactionDirectory>> TransactionDirectory::Open(FileSyste
 }
 
 Result<> TransactionDirectory::VisitAll(FileSystem& file_system, const DirectoryPointer& directory,
-                           const std::function<Result<>(TransactionDirectory&)>& visit,
-                           bool is_history) {
+                                        const std::function<Result<>(TransactionDirectory&)>& visit,
+                                        bool is_history) {
   const auto children = directory->ListChildren();
   if (!children) {
-    return HasFileError(children, FileError::kNoPermission) ? Result<>() : tl::unexpected(children.error());
+    return HasFileError(children, FileError::kNoPermission) ? Result<>()
+                                                            : tl::unexpected(children.error());
   }
   for (const DirectoryEntry& child : *children) {
     if (is_history || child.name.starts_with(kReservedPrefix)) {
@@ -227,11 +228,14 @@ Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool kee
       if (marker.kind == ContainerKind::kLock || marker.name.ends_with(id_)) {
         RETURN_IF_ERROR(RevokeMarker(*file_system_, parent, marker));
       }
-      ASSIGN_OR_RETURN(const auto stage, AllowMissing(parent.OpenDirectory(
-                                             JoinPath(marker.name, marker.stage_name))));
+      ASSIGN_OR_RETURN(
+          const auto stage,
+          AllowMissing(parent.OpenDirectory(JoinPath(marker.name, marker.stage_name))));
       RETURN_IF_ERROR(stage && !marker.stage_name.empty() ? CollectStage(parent, path, **stage)
                                                           : Result<>());
-      RETURN_IF_ERROR(keeps_marker ? Result<>() : marker.IsActive() ? ClearMarker(*file_system_, parent, marker) : RemoveTree(parent, marker.name));
+      RETURN_IF_ERROR(keeps_marker        ? Result<>()
+                      : marker.IsActive() ? ClearMarker(*file_system_, parent, marker)
+                                          : RemoveTree(parent, marker.name));
       has_markers |= keeps_marker;
     }
   }
@@ -258,8 +262,9 @@ Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::
       RETURN_IF_ERROR(CollectNewEntry(stage, entry.name, JoinPath(path, name)));
     } else if (suffix != kMovedSuffix || !has_name ||
                !RenameEntry(stage, entry.name, parent, name)) {
-      RETURN_IF_ERROR(CollectOldEntry(stage, entry.name, JoinPath(path, name),
-                                      has_name && suffix != kMovedSuffix && suffix != kRevertedSuffix));
+      RETURN_IF_ERROR(
+          CollectOldEntry(stage, entry.name, JoinPath(path, name),
+                          has_name && suffix != kMovedSuffix && suffix != kRevertedSuffix));
     }
   }
   return {};
