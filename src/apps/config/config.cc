@@ -30,6 +30,7 @@ constexpr size_t kMaxSeedCount = 256;
 // The socket is bound as /proc/self/fd/NN/NAME, and sockaddr_un holds 107 bytes.
 constexpr size_t kMaxSocketNameSize = 90;
 constexpr Duration kMinShareTimeout = 100ms;
+constexpr double kMaxRetentionDays = 36'500;
 constexpr std::string_view kDefaultSocketName = "vantage.sock";
 constexpr std::string_view kReservedServicePrefix = "vantage-";
 
@@ -252,13 +253,15 @@ class ConfigParser {
     const ShareChecker checker;
     std::set<std::string> names;
     for (TableReader& table :
-         root_.ReadTableArray("share", {"name", "path", "allow", "allow_write"})) {
+         root_.ReadTableArray("share", {"name", "path", "allow", "allow_write", "retention_days"})) {
       table.Require({"name", "path", "allow"});
       config_.shares.push_back({
           .name = ReadUniqueName(table, NormalizeName, names),
           .path = ReadPath(table, "path").value_or(""),
           .allow = table.ReadStringArray("allow", AccessRule::Parse),
           .allow_write = table.ReadStringArray("allow_write", AccessRule::Parse),
+          .retention_days = table.ReadNumber("retention_days", 0, kMaxRetentionDays)
+                                .value_or(ShareConfig().retention_days),
       });
       if (share_check_ == ShareCheck::kSkipped) {
         continue;

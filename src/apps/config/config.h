@@ -42,6 +42,8 @@ struct ShareConfig {
   std::filesystem::path path;
   AccessList allow;
   AccessList allow_write;
+  // How long the share keeps what a `put` has replaced or deleted.
+  double retention_days = 7;
 
   bool operator==(const ShareConfig&) const = default;
 };

@@ -15,7 +15,6 @@
 #include "daemon/config_change.h"
 #include "daemon/config_reloader.h"
 #include "daemon/control_commands.h"
-#include "daemon/download_recorder.h"
 #include "daemon/enrolment_service.h"
 #include "daemon/event_logger.h"
 #include "daemon/file_state_store.h"
@@ -155,9 +154,7 @@ class Daemon {
               Privilege::kAdministrator);
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           membership_logger_.emplace(GetView());
-          share_server_ = std::make_unique<transfer::ShareServer>(config_, identity_.ca_key.bytes,
-                                                                  identity_.certificate.name);
-          download_recorder_.emplace(loop_, *local_api_, *share_server_);
+          share_server_ = std::make_unique<transfer::ShareServer>(config_);
         });
   }
 
@@ -413,7 +410,6 @@ class Daemon {
   std::optional<MembershipProblemLogger> membership_logger_;
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::unique_ptr<transfer::ShareServer> share_server_;
-  std::optional<DownloadRecorder> download_recorder_;
   std::unique_ptr<LocalApiServer> local_api_;
   std::optional<TrafficScanner> traffic_scanner_;
   std::optional<SocketAddress> monitoring_address_;

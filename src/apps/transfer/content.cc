@@ -11,11 +11,6 @@ namespace {
 
 constexpr size_t kMaxSegmentSize = kMaxSegmentChunkCount * kMaxChunkSize;
 
-uint64_t SumSizes(const std::vector<Chunk>& parts) {
-  return std::transform_reduce(parts.begin(), parts.end(), uint64_t{0}, std::plus(),
-                               [](const Chunk& part) { return uint64_t{part.size}; });
-}
-
 Bytes EncodeParts(const std::vector<Chunk>& parts) {
   Bytes payload(parts.size() * (sizeof(uint32_t) + sizeof(Sha256Digest)));
   ByteWriter writer{MutableByteView(payload)};
@@ -44,7 +39,10 @@ Chunk Chunk::FromContent(ByteView content) {
   return {static_cast<uint32_t>(content.size()), ComputeSha256(content)};
 }
 
-uint64_t Segment::GetSize() const { return SumSizes(chunks); }
+uint64_t Segment::GetSize() const {
+  return std::transform_reduce(chunks.begin(), chunks.end(), uint64_t{0}, std::plus(),
+                               [](const Chunk& chunk) { return uint64_t{chunk.size}; });
+}
 
 Result<Segment> Segment::Decode(ByteView payload) {
   Segment segment{DecodeParts(payload, kMaxChunkSize)};
@@ -57,10 +55,8 @@ Result<Segment> Segment::Decode(ByteView payload) {
 Bytes Segment::Encode() const { return EncodeParts(chunks); }
 
 void FileNode::AddSegment(const Segment& segment) {
-  segments.push_back({static_cast<uint32_t>(segment.GetSize()), ComputeSha256(segment.Encode())});
+  segments.push_back({static_cast<uint32_t>(segment.GetSize()), segment.ComputeDigest()});
 }
-
-uint64_t FileNode::GetSize() const { return SumSizes(segments); }
 
 Result<FileNode> FileNode::Decode(ByteView payload) {
   FileNode node{DecodeParts(payload, kMaxSegmentSize)};
@@ -87,7 +83,7 @@ Sha256Digest ComputeFileDigest(ByteView content) {
     }
     node.AddSegment(segment);
   }
-  return ComputeSha256(node.Encode());
+  return node.ComputeDigest();
 }
 
 }  // namespace vantage::transfer

@@ -31,6 +31,7 @@ struct Segment {
   std::vector<Chunk> chunks;
 
   uint64_t GetSize() const;
+  Sha256Digest ComputeDigest() const { return ComputeSha256(Encode()); }
 
   static Result<Segment> Decode(ByteView payload);
   Bytes Encode() const;
@@ -49,7 +50,7 @@ struct FileNode {
   std::vector<Chunk> segments;
 
   void AddSegment(const Segment& segment);
-  uint64_t GetSize() const;
+  Sha256Digest ComputeDigest() const { return ComputeSha256(Encode()); }
 
   static Result<FileNode> Decode(ByteView payload);
   Bytes Encode() const;

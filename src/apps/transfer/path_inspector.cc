@@ -4,7 +4,6 @@
 #include <condition_variable>
 
 #include "config/config.h"
-#include "io/mount_table.h"
 #include "io/system.h"
 
 namespace vantage::transfer {
@@ -15,38 +14,21 @@ struct PathInspector::PathState {
   // Present while a call is running.
   std::optional<std::chrono::steady_clock::time_point> deadline;
   uint64_t answer_count = 0;
-  Answer answer;
+  std::optional<struct stat> answer;
 };
 
 Result<std::optional<struct stat>> PathInspector::InspectPath(const std::filesystem::path& path) {
-  return RunQuery(path, Query::kStatus).map([](const Answer& answer) { return answer.status; });
-}
-
-std::vector<std::filesystem::path> PathInspector::FindSubtreeAliases(
-    const std::filesystem::path& path) {
-  return RunQuery(path, Query::kAlias).value_or(Answer()).aliases;
-}
-
-PathInspector::Answer PathInspector::ComputeAnswer(const std::filesystem::path& path, Query query) {
-  if (query == Query::kAlias) {
-    return {.aliases = ListSubtreeAliases(path)};
-  }
-  struct stat status;
-  return stat(path.c_str(), &status) == 0 ? Answer{status} : Answer();
-}
-
-Result<PathInspector::Answer> PathInspector::RunQuery(const std::filesystem::path& path,
-                                                      Query query) {
   std::unique_lock table_lock(mutex_);
   const std::shared_ptr<PathState> state =
-      states_.try_emplace({path, query}, std::make_shared<PathState>()).first->second;
+      states_.try_emplace(path, std::make_shared<PathState>()).first->second;
   table_lock.unlock();
   std::unique_lock lock(state->mutex);
   if (!state->deadline) {
-    std::jthread thread = TryStartThread([state, path, query](const std::stop_token&) {
-      Answer answer = ComputeAnswer(path, query);
+    std::jthread thread = TryStartThread([state, path](const std::stop_token&) {
+      struct stat status;
+      const bool exists = stat(path.c_str(), &status) == 0;
       const std::lock_guard answer_lock(state->mutex);
-      state->answer = std::move(answer);
+      state->answer = exists ? std::optional(status) : std::nullopt;
       state->deadline.reset();
       ++state->answer_count;
       state->answered.notify_all();
@@ -55,7 +37,6 @@ Result<PathInspector::Answer> PathInspector::RunQuery(const std::filesystem::pat
       return MakeError(ErrorCode::kOverloaded, "cannot start a thread");
     }
     thread.detach();
-    state->answer.aliases = Answer().aliases;
     state->deadline = std::chrono::steady_clock::now() + kShareTimeout;
   }
   const auto deadline = *state->deadline;

@@ -4,16 +4,9 @@ namespace vantage::transfer {
 namespace {
 
 // WAL mode would map its index, and a store to that raises SIGBUS on a full copy-on-write disk.
-constexpr std::string_view kSharedSettingsSql =
-    "PRAGMA busy_timeout = 100; PRAGMA synchronous = OFF; PRAGMA journal_mode = PERSIST;";
-// With an exclusive lock the index is on the heap. Each store takes one sync.
-constexpr std::string_view kDurableSettingsSql = R"(
-    PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-    PRAGMA wal_autocheckpoint = 100;)";
-// Holds the results of about 200,000 uploads that name no extra entry.
-constexpr int64_t kCommitRecordCapacity = int64_t{16} << 20;
 // `position` is the total size of all rows stored so far, so eviction deletes a range of it.
-constexpr std::string_view kSchemaSql = R"(
+constexpr const char* kSetupSql = R"(
+    PRAGMA busy_timeout = 100; PRAGMA synchronous = OFF; PRAGMA journal_mode = PERSIST;
     CREATE TABLE IF NOT EXISTS cache(
         position INTEGER PRIMARY KEY, key INTEGER UNIQUE, checksum INTEGER, value BLOB))";
 constexpr int64_t kRowOverheadSize = 64;
@@ -26,19 +19,8 @@ int64_t ComputeRowChecksum(const Sha256Digest& key, ByteView value) {
 }  // namespace
 
 TransferCache::TransferCache(const std::filesystem::path& directory, int64_t capacity)
-    : TransferCache(directory.empty() ? "" : directory / "transfer-cache" / "v2.sqlite", capacity,
-                    kSharedSettingsSql) {}
-
-TransferCache::TransferCache(std::filesystem::path path, int64_t capacity,
-                             std::string_view settings_sql)
-    : path_(std::move(path)),
-      capacity_(capacity),
-      setup_sql_(std::string(settings_sql).append(kSchemaSql)) {}
-
-TransferCache TransferCache::CreateForCommitRecords(const std::filesystem::path& state_directory) {
-  return {state_directory / "upload-commits" / "v2.sqlite", kCommitRecordCapacity,
-          kDurableSettingsSql};
-}
+    : path_(directory.empty() ? "" : directory / "transfer-cache" / "v2.sqlite"),
+      capacity_(capacity) {}
 
 std::optional<Bytes> TransferCache::FindValue(const Sha256Digest& key) {
   if (path_.empty()) {
@@ -100,7 +82,7 @@ Database& TransferCache::GetDatabase() {
   for (const char* name : {"v1.sqlite", "v1.sqlite-wal", "v1.sqlite-shm"}) {
     std::filesystem::remove(path_.parent_path() / name, error);
   }
-  return database_.emplace(path_, setup_sql_);
+  return database_.emplace(path_, kSetupSql);
 }
 
 }  // namespace vantage::transfer

@@ -12,9 +12,9 @@
 
 namespace vantage::transfer {
 
-// A persistent key-value cache that threads and processes share. It holds the chunk hashes of files
-// and the results of finished uploads. Any value can be missing, but none is wrong: each has a
-// checksum, a corrupt file is replaced, and an empty or unusable `directory` caches nothing.
+// A persistent key-value cache that threads and processes share. It holds the chunk hashes of
+// files. Any value can be missing, but none is wrong: each has a checksum, a corrupt file is
+// replaced, and an empty or unusable `directory` caches nothing.
 class TransferCache {
  public:
   // Holds the hashes of about 900 GB of large files, or of three million small ones.
@@ -23,8 +23,6 @@ class TransferCache {
   // The oldest values are evicted beyond `capacity` bytes.
   explicit TransferCache(const std::filesystem::path& directory,
                          int64_t capacity = kDefaultCapacity);
-  // Returns a small cache of one process, whose values are synced and not evicted by hashes.
-  static TransferCache CreateForCommitRecords(const std::filesystem::path& state_directory);
 
   std::optional<Bytes> FindValue(const Sha256Digest& key);
   void StoreValue(const Sha256Digest& key, ByteView value);
@@ -33,14 +31,11 @@ class TransferCache {
                                    const std::function<Result<Bytes>()>& compute);
 
  private:
-  TransferCache(std::filesystem::path path, int64_t capacity, std::string_view settings_sql);
-
   // Reopens the database after an error. Requires `database_mutex_`.
   Database& GetDatabase();
 
   const std::filesystem::path path_;
   const int64_t capacity_;
-  const std::string setup_sql_;
   std::mutex database_mutex_;
   std::optional<Database> database_;
   std::mutex active_keys_mutex_;

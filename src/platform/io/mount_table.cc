@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <charconv>
 #include <fstream>
-#include <optional>
 #include <set>
 #include <string>
 
@@ -17,8 +16,6 @@ struct Mount {
   std::string device;
   fs::path root;
   fs::path mount_point;
-
-  fs::path GetDeviceRoot() const { return root == "/" ? device : device + root.native(); }
 };
 
 // The kernel writes a backslash and white space as a backslash and three octal digits.
@@ -52,23 +49,28 @@ fs::path ReplacePrefix(const fs::path& path, const fs::path& prefix, const fs::p
   return suffix == "." ? new_prefix : new_prefix / suffix;
 }
 
-bool IsInaccessible(const fs::path& path) {
-  std::error_code error;
-  return !fs::exists(path, error) && error == std::errc::permission_denied;
+// Returns the mount that shows `path`. Of two at one mount point, the later hides the earlier.
+const Mount* FindNearestMount(const std::vector<Mount>& mounts, const fs::path& path) {
+  const Mount* nearest = nullptr;
+  for (const Mount& mount : mounts) {
+    if (HasPrefix(path, mount.mount_point) &&
+        (nearest == nullptr || HasPrefix(mount.mount_point, nearest->mount_point))) {
+      nearest = &mount;
+    }
+  }
+  return nearest;
 }
 
 }  // namespace
 
-std::vector<fs::path> ListPathAliases(const fs::path& path, bool includes_inaccessible) {
+std::vector<fs::path> ListPathAliases(const fs::path& path) {
   std::error_code error;
-  const bool is_inaccessible = includes_inaccessible && IsInaccessible(path);
-  const fs::path canonical_path =
-      is_inaccessible ? path.lexically_normal() : fs::weakly_canonical(path, error);
+  const fs::path canonical_path = fs::weakly_canonical(path, error);
   if (error) {
     return {path};
   }
   fs::path existing_path = canonical_path;
-  while (!is_inaccessible && existing_path.has_relative_path() &&
+  while (existing_path.has_relative_path() &&
          !fs::exists(existing_path, error)) {
     existing_path = existing_path.parent_path();
   }
@@ -86,8 +88,7 @@ std::vector<fs::path> ListPathAliases(const fs::path& path, bool includes_inacce
       // A later mount can hide either of the two.
       const fs::path alias = ReplacePrefix(inner_path, other.root, other.mount_point);
       if (alias != existing_path &&
-          (is_inaccessible || fs::equivalent(alias, existing_path, error) ||
-           (includes_inaccessible && IsInaccessible(alias)))) {
+          fs::equivalent(alias, existing_path, error)) {
         aliases.insert(ReplacePrefix(canonical_path, existing_path, alias));
       }
     }
@@ -95,65 +96,18 @@ std::vector<fs::path> ListPathAliases(const fs::path& path, bool includes_inacce
   return {aliases.begin(), aliases.end()};
 }
 
-std::vector<fs::path> ListSubtreeAliases(const fs::path& path) {
-  std::error_code error;
-  const fs::path canonical_path = fs::weakly_canonical(path, error);
-  if (error) {
-    return {path};
-  }
-  // Maps the part of `subtree` that is at or below `prefix` to `new_prefix`.
-  const auto map_subtree = [](const fs::path& subtree, const fs::path& prefix,
-                              const fs::path& new_prefix) -> std::optional<fs::path> {
-    if (HasPrefix(subtree, prefix)) {
-      return ReplacePrefix(subtree, prefix, new_prefix);
-    }
-    return HasPrefix(prefix, subtree) ? std::optional(new_prefix) : std::nullopt;
-  };
-  std::set<fs::path> aliases = {canonical_path};
+fs::path FindMountPoint(const fs::path& path) {
   const std::vector<Mount> mounts = ReadMounts();
-  for (const Mount& mount : mounts) {
-    const auto inner_path = map_subtree(canonical_path, mount.mount_point, mount.root);
-    if (!inner_path) {
-      continue;
+  const Mount* mount = FindNearestMount(mounts, path);
+  while (mount != nullptr && mount->mount_point.has_relative_path()) {
+    const Mount* parent = FindNearestMount(mounts, mount->mount_point.parent_path());
+    if (parent == nullptr || parent->device != mount->device ||
+        ReplacePrefix(mount->mount_point, parent->mount_point, parent->root) != mount->root) {
+      return mount->mount_point;
     }
-    for (const Mount& other : mounts) {
-      if (other.device != mount.device) {
-        continue;
-      }
-      if (const auto alias = map_subtree(*inner_path, other.root, other.mount_point)) {
-        aliases.insert(*alias);
-      }
-    }
+    mount = parent;
   }
-  // A path sorts directly before its descendants.
-  std::vector<fs::path> roots;
-  for (const fs::path& alias : aliases) {
-    if (roots.empty() || !HasPrefix(alias, roots.back())) {
-      roots.push_back(alias);
-    }
-  }
-  return roots;
-}
-
-fs::path GetDevicePath(const fs::path& path) {
-  std::optional<Mount> nearest;
-  for (const Mount& mount : ReadMounts()) {
-    if (HasPrefix(path, mount.mount_point) &&
-        (!nearest || HasPrefix(mount.mount_point, nearest->mount_point))) {
-      nearest = mount;
-    }
-  }
-  return nearest ? ReplacePrefix(path, nearest->mount_point, nearest->GetDeviceRoot()) : "";
-}
-
-std::vector<fs::path> ResolveDevicePath(const fs::path& device_path) {
-  std::vector<fs::path> paths;
-  for (const Mount& mount : ReadMounts()) {
-    if (const fs::path root = mount.GetDeviceRoot(); HasPrefix(device_path, root)) {
-      paths.push_back(ReplacePrefix(device_path, root, mount.mount_point));
-    }
-  }
-  return paths;
+  return "/";
 }
 
 }  // namespace vantage

@@ -7,18 +7,11 @@ namespace vantage {
 
 // Returns every path without symlinks by which this process can reach `path`, which need not exist.
 // Bind mounts give it several, each with other ancestors. The order is the same for all of them.
-// With `includes_inaccessible`, it adds those that a missing permission keeps it from confirming.
-std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& path,
-                                                   bool includes_inaccessible = false);
+std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& path);
 
-// Returns paths at or below which are all aliases of `path` and of its descendants. It accesses no
-// other mount, which may be stalled, so it also lists those that a later mount hides.
-std::vector<std::filesystem::path> ListSubtreeAliases(const std::filesystem::path& path);
-
-// Returns "DEVICE/PATH", which names the canonical `path` in every mount namespace. It is empty if
-// no mount is known.
-std::filesystem::path GetDevicePath(const std::filesystem::path& path);
-// The inverse, in this namespace. It accesses no mount, so it also lists the hidden paths.
-std::vector<std::filesystem::path> ResolveDevicePath(const std::filesystem::path& device_path);
+// Returns the deepest mount point at or above the canonical `path` that shows something other than
+// the directory beneath it, or "/". A bind mount of a directory onto itself, as in a sandbox of
+// systemd, does not count. Accesses no mount, and `path` need not exist.
+std::filesystem::path FindMountPoint(const std::filesystem::path& path);
 
 }  // namespace vantage

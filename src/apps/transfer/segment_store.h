@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "transfer/content.h"
+#include "transfer/database.h"
+#include "transfer/manifest.h"
+
+namespace vantage::transfer {
+
+// A segment, and its position in a file that contains it.
+struct LocatedSegment {
+  Segment segment;
+  std::string path;
+  uint64_t offset = 0;
+};
+
+// The file nodes and segments of a manifest by digest, in constant memory. For one thread at a time.
+class SegmentStore {
+ public:
+  using Visitor = std::function<Result<>(LocatedSegment located)>;
+
+  SegmentStore();
+
+
+  Result<> AddSegment(const std::string& path, uint64_t offset, const Segment& segment);
+  // Makes VisitSegments() work for the files with this node, whose segments must have been added.
+  Result<> AddFileNode(const FileNode& node);
+
+  // Fails for an unknown `digest`.
+  Result<LocatedSegment> FindSegment(const Sha256Digest& digest) const;
+  // Visits the segments of `file` in order. A small file need not have been added.
+  Result<> VisitSegments(const Entry& file, const Visitor& visit) const;
+
+ private:
+  mutable Database database_;
+};
+
+}  // namespace vantage::transfer
