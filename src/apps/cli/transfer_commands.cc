@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <charconv>
 #include <memory>
 
 #include "base/text.h"
@@ -30,6 +31,12 @@ struct TransferArguments {
   std::string local_path;
   std::vector<std::string> exclude_patterns;
   bool deletes_extra_entries = false;
+  bool is_dry_run = false;
+  bool is_forced = false;
+  bool requires_absence = false;
+  // Lists, because an empty value must not count as an absent option.
+  std::vector<std::string> expected_versions;
+  std::vector<std::string> commit_ids;
   uint32_t retry_timeout_s = 3600;
   bool is_quiet = false;
   std::shared_ptr<const bool> is_json;
@@ -93,11 +100,13 @@ json::value EncodeFileName(const std::string& name) {
   return json::string(IsValidUtf8(name) ? name : MaskUnprintable(name));
 }
 
-void PrintExtraPaths(const transfer::TruncatedList& paths, bool are_deleted) {
+void PrintExtraPaths(const transfer::TruncatedList& paths, const TransferArguments& arguments) {
   if (paths.total_count == 0) {
     return;
   }
-  fmt::print("{} {} extra {} that the source lacks{}:\n", are_deleted ? "deleted" : "kept",
+  const bool are_deleted = arguments.deletes_extra_entries;
+  const char* deletion = arguments.is_dry_run ? "would delete" : "deleted";
+  fmt::print("{} {} extra {} that the source lacks{}:\n", are_deleted ? deletion : "kept",
              paths.total_count, paths.total_count == 1 ? "entry" : "entries",
              are_deleted ? "" : " (see --delete)");
   for (const std::string& path : paths.items) {
@@ -108,30 +117,77 @@ void PrintExtraPaths(const transfer::TruncatedList& paths, bool are_deleted) {
   }
 }
 
-void PrintSummary(const TransferArguments& arguments, const transfer::Summary& summary,
+void PrintSummary(const TransferArguments& arguments, const transfer::TransferResult& result,
                   const transfer::Progress& progress, Duration elapsed) {
+  const transfer::Summary& summary = result.summary;
   const auto transferred_byte_count = static_cast<double>(progress.transferred_byte_count);
   if (*arguments.is_json) {
     json::array extra_paths;
     std::ranges::transform(summary.extra_paths.items, std::back_inserter(extra_paths),
                            EncodeFileName);
-    PrintJson({{"file_count", progress.total_file_count.load()},
-               {"unchanged_file_count", summary.unchanged_file_count},
-               {"total_bytes", progress.total_byte_count.load()},
-               {"transferred_bytes", progress.transferred_byte_count.load()},
-               {"extra_count", summary.extra_paths.total_count},
-               {"extra_paths", extra_paths},
-               {"failed_count", summary.failures.total_count},
-               {"elapsed_s", ToSeconds(elapsed)}});
+    json::object report{{"version", EncodeHex(result.version)},
+                        {"file_count", progress.total_file_count.load()},
+                        {"unchanged_file_count", summary.unchanged_file_count},
+                        {"total_bytes", progress.total_byte_count.load()},
+                        {"transferred_bytes", progress.transferred_byte_count.load()},
+                        {"extra_count", summary.extra_paths.total_count},
+                        {"extra_paths", extra_paths},
+                        {"failed_count", summary.failures.total_count},
+                        {"elapsed_s", ToSeconds(elapsed)}};
+    if (!result.commit_id.empty()) {
+      report["commit_id"] = result.commit_id;
+    }
+    PrintJson(report);
     return;
   }
-  fmt::print("{} file{} ({} unchanged), {}; transferred {} in {:.1f} s, {}/s\n",
-             progress.total_file_count.load(), progress.total_file_count == 1 ? "" : "s",
-             summary.unchanged_file_count,
+  fmt::print("{}{} file{} ({} unchanged), {}; transferred {} in {:.1f} s, {}/s\n",
+             arguments.is_dry_run ? "dry run: " : "", progress.total_file_count.load(),
+             progress.total_file_count == 1 ? "" : "s", summary.unchanged_file_count,
              FormatByteCount(static_cast<double>(progress.total_byte_count)),
              FormatByteCount(transferred_byte_count), ToSeconds(elapsed),
              FormatByteCount(transferred_byte_count / ToSeconds(elapsed)));
-  PrintExtraPaths(summary.extra_paths, arguments.deletes_extra_entries);
+  PrintExtraPaths(summary.extra_paths, arguments);
+}
+
+Result<transfer::Version> ParseVersion(const std::string& text) {
+  transfer::Version version{};
+  bool is_valid = text.size() == 2 * version.size();
+  for (size_t index = 0; is_valid && index < version.size(); ++index) {
+    const char* digits = &text[2 * index];
+    is_valid = std::from_chars(digits, digits + 2, version[index], 16).ptr == digits + 2;
+  }
+  if (!is_valid) {
+    return MakeError(ErrorCode::kInvalidArgument, "--if-version: {} is not {} hexadecimal digits",
+                     QuoteText(text), 2 * version.size());
+  }
+  return version;
+}
+
+// Sets the fields of `options` that say which version is read, and which may be replaced.
+Result<> ParseVersionArguments(const TransferArguments& arguments,
+                               transfer::TransferOptions& options) {
+  using transfer::Precondition;
+  if (size_t{arguments.is_forced} + size_t{arguments.requires_absence} +
+          arguments.expected_versions.size() >
+      1) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "give at most one of --force, --if-absent and --if-version");
+  }
+  if (!arguments.commit_ids.empty()) {
+    options.commit_id = arguments.commit_ids.front();
+    if (arguments.commit_ids.size() > 1 || options.commit_id.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "--before takes the ID of one commit");
+    }
+  }
+  if (!arguments.expected_versions.empty()) {
+    options.precondition = Precondition::kVersion;
+    return ParseVersion(arguments.expected_versions.front())
+        .map([&](const transfer::Version& version) { options.expected_version = version; });
+  }
+  if (arguments.is_forced || arguments.requires_absence) {
+    options.precondition = arguments.is_forced ? Precondition::kNone : Precondition::kAbsent;
+  }
+  return {};
 }
 
 Result<> RunTransferCommand(const TransferArguments& arguments, const Config& config) {
@@ -147,7 +203,11 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
                                     .local_path = arguments.local_path,
                                     .exclude_patterns = arguments.exclude_patterns,
                                     .deletes_extra_entries = arguments.deletes_extra_entries,
+                                    .is_dry_run = arguments.is_dry_run,
                                     .retry_timeout = arguments.retry_timeout_s * 1s};
+  if (Result<> status = ParseVersionArguments(arguments, options); !status) {
+    return status;
+  }
   std::optional<ProgressDisplay> display;
   options.retry_callback = [&](const Error& error) {
     if (display) {
@@ -158,20 +218,20 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
     display.emplace(progress, [&] { return DescribeBulkRoutes(options); });
   }
   const auto start_time = std::chrono::steady_clock::now();
-  const Result<transfer::Summary> result = RunTransfer(options, progress);
+  const Result<transfer::TransferResult> outcome = RunTransfer(options, progress);
   display.reset();
-  return result.and_then([&](const transfer::Summary& summary) {
+  return outcome.and_then([&](const transfer::TransferResult& result) {
     if (*arguments.is_json || !arguments.is_quiet) {
-      PrintSummary(arguments, summary, progress, std::chrono::steady_clock::now() - start_time);
+      PrintSummary(arguments, result, progress, std::chrono::steady_clock::now() - start_time);
     }
-    for (const std::string& path : summary.unfinished_paths.items) {
+    for (const std::string& path : result.summary.unfinished_paths.items) {
       const std::string warning = fmt::format(
           "warning: the destination stays marked as incomplete, because an unfinished transfer "
           "wrote or deleted {} in it; repeat that transfer, or use --delete\n",
           QuoteText(path));
       std::fputs(warning.c_str(), stderr);
     }
-    return summary.CheckFailures();
+    return CheckFailures(result.summary);
   });
 }
 
@@ -190,13 +250,13 @@ std::pair<const char*, char> DescribeEntryType(transfer::EntryType type) {
 }
 
 json::value EncodeListedEntry(const transfer::Entry& entry) {
-  json::object object{{"name", EncodeFileName(entry.name)},
+  json::object object{{"name", EncodeFileName(entry.path)},
                       {"type", DescribeEntryType(entry.type).first},
                       {"mode", fmt::format("{:04o}", entry.mode)},
                       {"size", entry.size},
-                      {"modification_time", entry.modification_time.seconds}};
+                      {"modification_time", entry.time_s}};
   if (entry.type == transfer::EntryType::kSymlink) {
-    object["target"] = EncodeFileName(entry.content);
+    object["target"] = EncodeFileName(entry.text);
   }
   return object;
 }
@@ -209,34 +269,59 @@ void PrintListedEntry(const transfer::Entry& entry) {
     }
   }
   std::tm time{};
-  const bool has_time = localtime_r(&entry.modification_time.seconds, &time) != nullptr;
+  const bool has_time = localtime_r(&entry.time_s, &time) != nullptr;
   fmt::print(
       "{}{} {:>9} {:16} {}{}\n", DescribeEntryType(entry.type).second, permissions,
       entry.type == transfer::EntryType::kFile ? FormatByteCount(static_cast<double>(entry.size))
                                                : "-",
-      has_time ? fmt::format("{:%Y-%m-%d %H:%M}", time) : "-", FormatFileName(entry.name),
-      entry.type == transfer::EntryType::kSymlink ? " -> " + FormatFileName(entry.content) : "");
+      has_time ? fmt::format("{:%Y-%m-%d %H:%M}", time) : "-", FormatFileName(entry.path),
+      entry.type == transfer::EntryType::kSymlink ? " -> " + FormatFileName(entry.text) : "");
 }
 
-void AddListCommand(Command command) {
+std::string FormatCommitTime(const transfer::HistoryEntry& commit) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
+                     fmt::gmtime(std::chrono::system_clock::to_time_t(commit.time)));
+}
+
+json::value EncodeCommit(const transfer::HistoryEntry& commit) {
+  return {{"id", commit.id},
+          {"member", MaskUnprintable(commit.member)},
+          {"time", FormatCommitTime(commit)},
+          {"version", EncodeHex(commit.version)},
+          {"path", EncodeFileName(commit.path)},
+          {"complete", commit.is_complete}};
+}
+
+void PrintCommit(const transfer::HistoryEntry& commit) {
+  fmt::print("{} {} {} {} {}{}\n", commit.id, FormatCommitTime(commit),
+             MaskUnprintable(commit.member), EncodeHex(commit.version), FormatFileName(commit.path),
+             commit.is_complete ? "" : " (interrupted)");
+}
+
+// Adds a command that prints the items of a remote path, as the array `key` in JSON.
+template <typename Item>
+void AddListCommand(Command command, const char* key,
+                    Result<std::vector<Item>> (*list_items)(const std::filesystem::path&,
+                                                            const transfer::RemotePath&),
+                    void (*print_item)(const Item&), json::value (*encode_item)(const Item&)) {
   const auto path = std::make_shared<std::string>();
   const std::shared_ptr<const bool> is_json = AddJsonFlag(command);
-  const auto print_entries = [is_json](const std::vector<transfer::Entry>& entries) {
+  const auto print_items = [=](const std::vector<Item>& items) {
     if (!*is_json) {
-      std::ranges::for_each(entries, PrintListedEntry);
+      std::ranges::for_each(items, print_item);
       return;
     }
     json::array values;
-    std::ranges::transform(entries, std::back_inserter(values), EncodeListedEntry);
-    PrintJson({{"entries", std::move(values)}});
+    std::ranges::transform(items, std::back_inserter(values), encode_item);
+    PrintJson({{key, std::move(values)}});
   };
   command.AddOption("PATH", *path, "NODE:SHARE/PATH", Command::Presence::kRequired)
       .SetConfigAction([=](const Config& config) {
         return transfer::RemotePath::Parse(*path)
             .and_then([&](const transfer::RemotePath& remote) {
-              return ListRemotePath(config.socket_path, remote);
+              return list_items(config.socket_path, remote);
             })
-            .map(print_entries);
+            .map(print_items);
       });
 }
 
@@ -246,17 +331,26 @@ void AddTransferCommand(Command command, Operation operation) {
   if (operation == Operation::kGet) {
     command.AddOption("SOURCE", arguments->remote_path, "NODE:SHARE/PATH", kRequired)
         .AddOption("DEST", arguments->local_path,
-                   "The copy's path, or with a final / the directory for it", kRequired);
+                   "The copy's path, or with a final / the directory for it", kRequired)
+        .AddRepeatedOption("--before", arguments->commit_ids,
+                           "Pull what the commit with this ID replaced or deleted at SOURCE");
   } else {
     command.AddOption("SOURCE", arguments->local_path, "A local file or directory", kRequired)
         .AddOption("DEST", arguments->remote_path,
                    "NODE:SHARE/PATH of the copy, or with a final / of the directory for it",
-                   kRequired);
+                   kRequired)
+        .AddFlag("--if-absent", arguments->requires_absence,
+                 "Commit only if the destination does not exist")
+        .AddRepeatedOption("--if-version", arguments->expected_versions,
+                           "Commit only if the destination has this version");
   }
   arguments->is_json = AddJsonFlag(command);
   command
       .AddFlag("--delete", arguments->deletes_extra_entries,
                "Delete the entries of the destination tree that the source lacks")
+      .AddFlag("--force", arguments->is_forced,
+               "Commit even if the destination has changed since the command started")
+      .AddFlag("--dry-run", arguments->is_dry_run, "Compare, and write nothing")
       .AddRepeatedOption("--exclude", arguments->exclude_patterns,
                          "Neither copy nor delete the entries that match this rsync pattern")
       .AddOption("--retry-timeout", arguments->retry_timeout_s,
@@ -273,7 +367,10 @@ void AddTransferCommands(Command root) {
                      Operation::kGet);
   AddTransferCommand(root.AddSubcommand("put", "Push a file or a tree to a share"),
                      Operation::kPut);
-  AddListCommand(root.AddSubcommand("ls", "List a directory of a share"));
+  AddListCommand(root.AddSubcommand("ls", "List a directory of a share"), "entries",
+                 transfer::ListRemotePath, PrintListedEntry, EncodeListedEntry);
+  AddListCommand(root.AddSubcommand("history", "List the retained commits to a path of a share"),
+                 "commits", transfer::ListRemoteHistory, PrintCommit, EncodeCommit);
 }
 
 }  // namespace vantage

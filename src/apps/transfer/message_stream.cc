@@ -17,15 +17,15 @@ constexpr size_t kFlushThreshold = size_t{64} << 10;
 // Small messages can be far apart while files are hashed, and the peer should work meanwhile.
 constexpr Duration kFlushInterval = 2ms;
 constexpr size_t kRetainedCapacity = 4 * kMaxChunkSize;
-// Exceeds the receiver's answers to a full window of segments.
-constexpr size_t kMaxReadAheadSize = kMaxWindowPieceCount * sizeof(uint64_t) + kMaxPayloadSize;
+// Exceeds a full window of kNeed messages.
+constexpr size_t kMaxReadAheadSize = kMaxWindowPieceCount * sizeof(uint64_t) + 2 * kMaxPayloadSize;
 constexpr Duration kReadAheadInterval = 100ms;
 constexpr Duration kWorkReportInterval = 1s;
 
 Error DecodePeerError(ByteView payload) {
   ByteReader reader(payload);
   Error error = local_protocol::ReadError(reader);
-  if (!reader.IsComplete() || error.code > kLastErrorCode) {
+  if (!reader.IsComplete() || error.code > ErrorCode::kConflict) {
     return MakeProtocolError("malformed error").value();
   }
   // The message reaches a terminal or a log.
@@ -113,9 +113,7 @@ Result<Message> MessageStream::Receive(client::Timeout timeout) {
       if ((*message)->type == MessageType::kError) {
         return tl::unexpected(DecodePeerError((*message)->payload));
       }
-      if (static_cast<uint8_t>((*message)->type) >= kFirstOptionalMessageType &&
-          (*message)->type != MessageType::kWaiting &&
-          (*message)->type != MessageType::kSourceIsFile) {
+      if (static_cast<uint8_t>((*message)->type) >= kFirstOptionalMessageType) {
         continue;
       }
       return **message;
@@ -180,6 +178,9 @@ Result<> MessageStream::ReadInput(client::Timeout timeout) {
     }
     stalled_time_ = {};
     input_.Append(ByteView(read_buffer_).first(size));
+    if (input_callback_) {
+      input_callback_();
+    }
     return {};
   });
 }
@@ -198,6 +199,7 @@ Result<std::optional<Message>> MessageStream::ParseMessage() {
   }
   returned_size_ = input_.GetSize() - reader.PeekRemaining().size();
   has_received_message_ = true;
+  has_peer_failed_ |= message.type == MessageType::kError;
   return message;
 }
 

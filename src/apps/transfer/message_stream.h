@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <optional>
 
 #include "client/byte_queue.h"
@@ -38,9 +39,14 @@ class MessageStream {
   // Returns the stream's error, if it has one, so that long local work can end early.
   Result<> CheckStream();
 
+  // `callback` runs whenever bytes have arrived, also those of kWorking.
+  void SetInputCallback(std::function<void()> callback) { input_callback_ = std::move(callback); }
+
   client::Stream& GetStream() { return stream_; }
   // True once the peer has sent a message.
   bool HasReceivedMessage() const { return has_received_message_; }
+  // True once a call has returned the peer's kError.
+  bool HasPeerFailed() const { return has_peer_failed_; }
   bool HasStalled() const { return stalled_time_ >= stall_timeout_; }
 
  private:
@@ -56,6 +62,7 @@ class MessageStream {
   client::Stream& stream_;
   const client::Timeout stall_timeout_;
   client::Timeout stalled_time_{};
+  std::function<void()> input_callback_;
   ByteQueue input_;
   ByteQueue output_;
   Bytes read_buffer_;
@@ -63,6 +70,7 @@ class MessageStream {
   size_t returned_size_ = 0;
   std::chrono::steady_clock::time_point flush_time_ = std::chrono::steady_clock::now();
   bool has_received_message_ = false;
+  bool has_peer_failed_ = false;
 };
 
 }  // namespace vantage::transfer

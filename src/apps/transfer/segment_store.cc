@@ -4,7 +4,20 @@
 
 namespace vantage::transfer {
 
-SegmentStore::SegmentStore() : database_(Database::CreateTemporary(R"(
+Result<> VisitChunks(
+    const LocatedSegment& located, uint64_t chunk_mask,
+    const std::function<Result<>(size_t index, uint64_t offset, const Chunk& chunk)>& visit) {
+  uint64_t offset = located.offset;
+  for (size_t index = 0; const Chunk& chunk : located.segment.chunks) {
+    RETURN_IF_ERROR((chunk_mask >> index & 1) != 0 ? visit(index, offset, chunk) : Result<>());
+    ++index;
+    offset += chunk.size;
+  }
+  return {};
+}
+
+SegmentStore::SegmentStore()
+    : database_(Database::CreateTemporary(R"(
           CREATE TABLE segments(digest PRIMARY KEY, segment, path, position);
           CREATE TABLE nodes(digest PRIMARY KEY, node))")) {}
 

@@ -16,13 +16,18 @@ struct LocatedSegment {
   uint64_t offset = 0;
 };
 
-// The file nodes and segments of a manifest by digest, in constant memory. For one thread at a time.
+// Calls `visit` in order for each chunk of `located` whose bit is set in `chunk_mask`.
+Result<> VisitChunks(
+    const LocatedSegment& located, uint64_t chunk_mask,
+    const std::function<Result<>(size_t index, uint64_t offset, const Chunk& chunk)>& visit);
+
+// The file nodes and segments of a manifest by digest, in constant memory. For one thread at a
+// time.
 class SegmentStore {
  public:
   using Visitor = std::function<Result<>(LocatedSegment located)>;
 
   SegmentStore();
-
 
   Result<> AddSegment(const std::string& path, uint64_t offset, const Segment& segment);
   // Makes VisitSegments() work for the files with this node, whose segments must have been added.

@@ -6,6 +6,8 @@
 #include <set>
 #include <string>
 
+#include "io/descriptor.h"
+
 namespace vantage {
 namespace {
 
@@ -70,8 +72,7 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
     return {path};
   }
   fs::path existing_path = canonical_path;
-  while (existing_path.has_relative_path() &&
-         !fs::exists(existing_path, error)) {
+  while (existing_path.has_relative_path() && !fs::exists(existing_path, error)) {
     existing_path = existing_path.parent_path();
   }
   std::set<fs::path> aliases = {canonical_path};
@@ -87,8 +88,7 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
       }
       // A later mount can hide either of the two.
       const fs::path alias = ReplacePrefix(inner_path, other.root, other.mount_point);
-      if (alias != existing_path &&
-          fs::equivalent(alias, existing_path, error)) {
+      if (alias != existing_path && fs::equivalent(alias, existing_path, error)) {
         aliases.insert(ReplacePrefix(canonical_path, existing_path, alias));
       }
     }
@@ -96,8 +96,11 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
   return {aliases.begin(), aliases.end()};
 }
 
-fs::path FindMountPoint(const fs::path& path) {
+Result<fs::path> FindMountPoint(const fs::path& path) {
   const std::vector<Mount> mounts = ReadMounts();
+  if (mounts.empty()) {
+    return MakeSystemError("cannot read /proc/self/mountinfo", errno);
+  }
   const Mount* mount = FindNearestMount(mounts, path);
   while (mount != nullptr && mount->mount_point.has_relative_path()) {
     const Mount* parent = FindNearestMount(mounts, mount->mount_point.parent_path());

@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/error.h"
+
 namespace vantage {
 
 // Returns every path without symlinks by which this process can reach `path`, which need not exist.
@@ -12,6 +14,6 @@ std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& 
 // Returns the deepest mount point at or above the canonical `path` that shows something other than
 // the directory beneath it, or "/". A bind mount of a directory onto itself, as in a sandbox of
 // systemd, does not count. Accesses no mount, and `path` need not exist.
-std::filesystem::path FindMountPoint(const std::filesystem::path& path);
+Result<std::filesystem::path> FindMountPoint(const std::filesystem::path& path);
 
 }  // namespace vantage

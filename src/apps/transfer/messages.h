@@ -1,0 +1,168 @@
+#pragma once
+
+// The messages of the file transfer protocol. docs/transfer-protocol.md specifies it.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "transfer/content.h"
+#include "transfer/history.h"
+#include "transfer/manifest.h"
+#include "transfer/transaction.h"
+
+namespace vantage::transfer {
+
+inline constexpr std::string_view kServiceName = "vantage-share";
+inline constexpr uint8_t kProtocolVersion = 3;
+
+inline constexpr size_t kMaxPayloadSize = size_t{1} << 20;
+// Limits on a receiver's unanswered kNeed messages, and on the pieces of their signatures.
+inline constexpr size_t kMaxWindowSegmentCount = 16'384;
+inline constexpr size_t kMaxWindowPieceCount = size_t{1} << 19;
+inline constexpr size_t kMaxExcludePatternCount = 256;
+inline constexpr size_t kMaxExcludePatternSize = 512;
+inline constexpr size_t kMaxIdSize = 64;
+
+// kRequest and kError have these values in every version, so that a refusal is understood.
+enum class MessageType : uint8_t {
+  kRequest = 1,
+  kError = 2,
+  // From the server.
+  kAccept = 3,
+  kWaiting = 4,
+  kCommit = 5,
+  // From the sender.
+  kHeader = 6,
+  kEntry = 7,
+  kSegment = 8,
+  kEnd = 9,
+  kChunk = 10,
+  kDelta = 11,
+  kChunkError = 12,
+  // From the receiver.
+  kNeed = 13,
+  kDone = 14,
+  // From either side.
+  kWorking = 128,
+};
+// A message of this type or a higher one is optional: a peer that does not know it skips it.
+inline constexpr uint8_t kFirstOptionalMessageType = 128;
+
+enum class Operation : uint8_t { kGet = 0, kPut = 1, kList = 2, kHistory = 3 };
+
+struct Request {
+  Operation operation = Operation::kGet;
+  std::string share;
+  // Relative to the share.
+  std::string path;
+  std::vector<std::string> exclude_patterns;
+  // kGet: the commit whose displaced data is the source. kPut: the transaction that it resumes.
+  std::string transaction_id;
+
+  // The remaining fields are for kPut.
+  std::string source_name;
+  // A digest of the source's absolute path.
+  Sha256Digest source_path_digest{};
+  bool is_tree = false;
+  bool deletes_extra_entries = false;
+  bool is_dry_run = false;
+  Precondition precondition = Precondition::kUnchanged;
+  Version expected_version{};
+
+  static Result<Request> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Request&) const = default;
+};
+
+// The server has opened the source of a kGet, or observed the destination of a kPut.
+struct Accept {
+  // kPut, unless it is a dry run.
+  std::string transaction_id;
+  // The remaining fields are for kGet. This is Request::path without symlinks.
+  std::string resolved_path;
+  bool is_tree = false;
+  // Request::path names the same entry after each "NAME/.." is removed from its text.
+  bool matches_lexical_path = true;
+
+  static Result<Accept> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Accept&) const = default;
+};
+
+// Precedes a manifest.
+struct Header {
+  Version version{};
+  // Totals of the regular files.
+  uint64_t file_count = 0;
+  uint64_t byte_count = 0;
+  // kPut: the observation came too long after the command's start to permit a replacement.
+  bool is_late = false;
+
+  static Result<Header> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Header&) const = default;
+};
+
+// The payload of kEntry.
+struct ListedEntry {
+  // The number of names in the entry's path.
+  uint8_t depth = 0;
+  // Its `path` has only the last name.
+  Entry entry;
+
+  static ListedEntry FromEntry(Entry entry);
+
+  static Result<ListedEntry> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const ListedEntry&) const = default;
+};
+
+// Describes old data of the receiver, to which a kDelta may refer. See delta.h.
+struct Signature {
+  static constexpr size_t kLowestMinPieceSize = 256;
+  static constexpr size_t kHighestMinPieceSize = 2048;
+  static constexpr size_t kMaxPieceCount = 32'768;
+
+  size_t min_piece_size = kLowestMinPieceSize;
+  std::vector<uint64_t> piece_hashes;
+
+  bool operator==(const Signature&) const = default;
+};
+
+// Requests chunks of any segment of the manifest.
+struct Need {
+  Sha256Digest segment_digest{};
+  // Bit N stands for the chunk with index N.
+  uint64_t chunk_mask = 0;
+  // For the sender's progress: the bytes that the receiver has found elsewhere since its last
+  // kNeed.
+  uint64_t reused_byte_count = 0;
+  Signature signature;
+
+  static Result<Need> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Need&) const = default;
+};
+
+// The payload of kCommit.
+Result<HistoryEntry> DecodeHistoryEntry(ByteView payload);
+Bytes EncodeHistoryEntry(const HistoryEntry& entry);
+
+// True if the chunks of a source with this `root` follow its manifest without a kNeed.
+bool IsPushed(const Entry& root);
+Result<> CheckExcludePatterns(const std::vector<std::string>& patterns);
+// True if a retry would fail again, so that a transaction can be aborted.
+bool IsPermanentError(const Error& error);
+// Returns an error that lists the failures of `summary`, if there are any.
+Result<> CheckFailures(const Summary& summary);
+// True for a text that a transaction's ID could be.
+bool IsValidId(std::string_view id);
+
+}  // namespace vantage::transfer

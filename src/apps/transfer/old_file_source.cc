@@ -1,0 +1,228 @@
+#include "transfer/old_file_source.h"
+
+#include <map>
+
+#include "base/range_set.h"
+#include "transfer/result_macros.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Receiving a smaller file costs less than searching for it.
+constexpr uint64_t kMinIndexedFileSize = 2048;
+// The files hashed in search of one that was renamed and edited. At 1 GB/s, that takes less time
+// than receiving it at 250 Mbit/s. No file is hashed twice.
+constexpr int kMaxSimilarFileCount = 32;
+
+uint64_t GetKey(const Sha256Digest& digest) { return ByteReader(digest).ReadU64(); }
+
+}  // namespace
+
+Result<Sha256Digest> DestinationHasher::HashFile(const Directory& root, const std::string& path,
+                                                 const ChunkReader::Visitor& visit) const {
+  ASSIGN_OR_RETURN(FilePointer file, root.OpenFile(path, OpenMode::kReadOwn));
+  ASSIGN_OR_RETURN(ChunkReader reader, ChunkReader::Open(file_system, std::move(file), cache));
+  reader.RequireFreshHashes(command_id);
+  return reader.VisitSegments(visit);
+}
+
+OldFileSource::OldFileSource(const TransactionOptions& options, const std::string& target_path,
+                             const DestinationHasher& hasher)
+    : options_(options),
+      hasher_(hasher),
+      lone_file_name_(options.is_tree ? "" : GetFileName(target_path)),
+      root_(options.base->OpenDirectory(options.is_tree ? target_path : GetParentPath(target_path))
+                .value_or(nullptr)),
+      database_(Database::CreateTemporary(R"(
+          CREATE TABLE chunks(key INTEGER PRIMARY KEY, path, position);
+          CREATE TABLE indexed_files(path PRIMARY KEY, size) WITHOUT ROWID;
+          CREATE TABLE file_digests(key INTEGER PRIMARY KEY);
+          CREATE TABLE unindexed_files(size, path, PRIMARY KEY(size, path)) WITHOUT ROWID)")) {}
+
+Result<Sha256Digest> OldFileSource::IndexFile(const Directory& root, const std::string& path,
+                                              const ChunkReader::Visitor& visit) {
+  uint64_t size = 0;
+  const auto add_segment = [&](uint64_t offset, const Segment& segment) {
+    for (const Chunk& chunk : segment.chunks) {
+      if (size + chunk.size >= kMinIndexedFileSize) {
+        database_.RunStatement("REPLACE INTO chunks VALUES(?, ?, ?)", GetKey(chunk.digest), path,
+                               size);
+      }
+      size += chunk.size;
+    }
+    return visit ? visit(offset, segment) : Result<>();
+  };
+  ASSIGN_OR_RETURN(const Sha256Digest digest, hasher_.HashFile(root, path, add_segment));
+  if (size >= kMinIndexedFileSize) {
+    database_.RunStatement("REPLACE INTO indexed_files VALUES(?, ?)", path, size);
+    database_.RunStatement("REPLACE INTO file_digests VALUES(?)", GetKey(digest));
+  }
+  return digest;
+}
+
+Result<> OldFileSource::FetchChunks(ChunkRequest& request) {
+  const Entry& file = request.file->GetEntry();
+  if (request.chunk_mask == 0 || !IsUsefulFor(file)) {
+    return {};
+  }
+  if (current_path_ != file.path) {
+    BeginFile(file, request.located.segment);
+  }
+  return request.SupplyChunks([&](uint64_t offset, const Chunk& chunk) {
+    const std::optional<FileRange> range = FindChunk(chunk);
+    return range ? request.file->WriteChunk(offset, chunk, ReadRange(*range)) : false;
+  });
+}
+
+// A run of needed chunks is aligned once with the chunk found before it and once with the chunk
+// found after it. The start and the end of the old file stand in where there is no such chunk.
+std::vector<FileRange> OldFileSource::FindReplacedRanges(const ChunkRequest& request) {
+  const Entry& file = request.file->GetEntry();
+  if (current_path_ != file.path) {
+    return {};
+  }
+  std::map<std::string, RangeSet> ranges_by_path;
+  uint64_t offset = request.located.offset;
+  uint64_t run_size = 0;
+  const auto add_aligned_run = [&](const std::optional<Alignment>& alignment) {
+    const int64_t end_offset = alignment ? offset + alignment->shift : 0;
+    if (run_size != 0 && end_offset > 0) {
+      ranges_by_path[alignment->path].Insert(end_offset - std::min<uint64_t>(end_offset, run_size),
+                                             end_offset);
+    }
+  };
+  for (size_t index = 0; const Chunk& chunk : request.located.segment.chunks) {
+    if ((request.chunk_mask >> index++ & 1) != 0) {
+      run_size += chunk.size;
+    } else {
+      add_aligned_run(alignment_);
+      if (const std::optional<FileRange> found = FindChunk(chunk)) {
+        alignment_ = {found->path, static_cast<int64_t>(found->offset - offset)};
+      }
+      add_aligned_run(alignment_);
+      run_size = 0;
+    }
+    offset += chunk.size;
+  }
+  add_aligned_run(alignment_);
+  if (old_size_) {
+    add_aligned_run(Alignment{JoinPath(lone_file_name_, file.path),
+                              static_cast<int64_t>(*old_size_ - file.size)});
+  }
+  std::vector<FileRange> ranges;
+  for (const auto& [path, file_ranges] : ranges_by_path) {
+    for (const auto& [start_offset, end_offset] : file_ranges) {
+      ranges.push_back({path, start_offset, end_offset - start_offset});
+    }
+  }
+  return ranges;
+}
+
+ByteView OldFileSource::ReadRange(const FileRange& range) {
+  if (!open_file_ || range.path != open_path_) {
+    open_path_ = range.path;
+    open_file_ = root_->OpenFile(open_path_, OpenMode::kRead).value_or(nullptr);
+  }
+  buffer_.resize(std::max<size_t>(buffer_.size(), range.size));
+  const MutableByteView content = MutableByteView(buffer_).first(range.size);
+  return content.first(open_file_ ? open_file_->Read(range.offset, content).value_or(0) : 0);
+}
+
+bool OldFileSource::IsUsefulFor(const Entry& file) const {
+  return root_ && file.size >= kMinIndexedFileSize;
+}
+
+std::optional<FileRange> OldFileSource::FindChunk(const Chunk& chunk) {
+  Database::Cursor row =
+      database_.RunQuery("SELECT path, position FROM chunks WHERE key = ?", GetKey(chunk.digest));
+  if (!row.ReadRow()) {
+    return std::nullopt;
+  }
+  return FileRange{row.GetText(0), static_cast<uint64_t>(row.GetInteger(1)), chunk.size};
+}
+
+// Unrelated files can share some chunks, such as headers and padding.
+bool OldFileSource::IsMostlyMissing(const Segment& segment) {
+  uint64_t missing_size = 0;
+  for (const Chunk& chunk : segment.chunks) {
+    missing_size += FindChunk(chunk) ? 0 : chunk.size;
+  }
+  return missing_size > segment.GetSize() / 2;
+}
+
+void OldFileSource::BeginFile(const Entry& file, const Segment& segment) {
+  current_path_ = file.path;
+  old_size_.reset();
+  alignment_.reset();
+  const std::string path = JoinPath(lone_file_name_, file.path);
+  const auto find_old_file = [&] {
+    Database::Cursor row =
+        database_.RunQuery("SELECT size FROM indexed_files WHERE path = ?", path);
+    if (row.ReadRow()) {
+      old_size_ = row.GetInteger(0);
+      alignment_ = {path, 0};
+    }
+    return old_size_.has_value();
+  };
+  if (!find_old_file() && IndexFile(*root_, path)) {
+    find_old_file();
+  }
+  if (!options_.is_tree || (old_size_ && !IsMostlyMissing(segment))) {
+    return;
+  }
+  if (!std::exchange(has_listed_files_, true)) {
+    ListFiles(*root_, "", /*depth=*/1);
+  }
+  // A renamed file has the size of its old copy, or a similar one if it was also edited.
+  while (!database_.RunQuery("SELECT 1 FROM file_digests WHERE key = ?", GetKey(file.digest))
+              .ReadRow() &&
+         IndexNearestFile(file.size, /*tolerance=*/0)) {
+  }
+  // An edited file of one chunk shares no chunk with its old copy.
+  for (int count = 0; count < kMaxSimilarFileCount && !old_size_ && segment.chunks.size() > 1 &&
+                      IsMostlyMissing(segment) && IndexNearestFile(file.size, file.size / 2);
+       ++count) {
+  }
+}
+
+void OldFileSource::ListFiles(const Directory& directory, const std::string& path, size_t depth) {
+  for (const auto& [name, is_directory] :
+       directory.ListChildren().value_or(std::vector<DirectoryEntry>())) {
+    const std::string child_path = JoinPath(path, name);
+    if (IsReservedName(name) || options_.excludes.IsExcluded(child_path, is_directory) ||
+        database_.RunQuery("SELECT 1 FROM indexed_files WHERE path = ?", child_path).ReadRow()) {
+      continue;
+    }
+    if (!is_directory) {
+      if (const Result<FileStatus> status = directory.GetChildStatus(name);
+          status && status->type == FileType::kFile && status->size >= kMinIndexedFileSize) {
+        database_.RunStatement("REPLACE INTO unindexed_files VALUES(?, ?)", status->size,
+                               child_path);
+      }
+    } else if (const Result<DirectoryPointer> child = directory.OpenDirectory(name);
+               child && depth < kMaxDirectoryDepth) {
+      ListFiles(**child, child_path, depth + 1);
+    }
+  }
+}
+
+bool OldFileSource::IndexNearestFile(uint64_t size, uint64_t tolerance) {
+  Database::Cursor row = database_.RunQuery(R"(
+      SELECT size, path FROM (
+        SELECT * FROM (SELECT * FROM unindexed_files WHERE size >= ?1 ORDER BY size LIMIT 1)
+        UNION ALL
+        SELECT * FROM (SELECT * FROM unindexed_files WHERE size < ?1 ORDER BY size DESC LIMIT 1))
+      WHERE abs(size - ?1) <= ?2 ORDER BY abs(size - ?1) LIMIT 1)",
+                                            size, tolerance);
+  if (!row.ReadRow()) {
+    return false;
+  }
+  const std::string path = row.GetText(1);
+  database_.RunStatement("DELETE FROM unindexed_files WHERE size = ? AND path = ?",
+                         row.GetInteger(0), path);
+  static_cast<void>(IndexFile(*root_, path));
+  return true;
+}
+
+}  // namespace vantage::transfer

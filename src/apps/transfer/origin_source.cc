@@ -1,0 +1,107 @@
+#include "transfer/origin_source.h"
+
+#include "base/text.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+// 500 ms at 1 Gbit/s. Deltas can make the requested chunks much smaller on the wire.
+constexpr uint64_t kMaxWindowSize = uint64_t{64} << 20;
+
+}  // namespace
+
+Result<> OriginSource::FetchChunks(ChunkRequest& request) {
+  if (request.chunk_mask == 0 && old_files_ == nullptr) {
+    return {};
+  }
+  Need need{request.located.segment.ComputeDigest(), request.chunk_mask};
+  // The alignment of later deltas depends on this call even if no chunk is needed.
+  PendingRequest pending{request, OfferDeltaBasis(request, need.signature)};
+  if (request.chunk_mask == 0) {
+    return {};
+  }
+  RETURN_IF_ERROR(request.SupplyChunks([&](uint64_t, const Chunk& chunk) {
+    pending.byte_count += chunk.size;
+    return true;
+  }));
+  need.reused_byte_count = progress_.finished_byte_count - reported_byte_count_;
+  reported_byte_count_ += need.reused_byte_count;
+  RETURN_IF_ERROR(std::exchange(is_pushed_, false)
+                      ? Result<>()
+                      : messages_.Send(MessageType::kNeed, need.Encode()));
+  window_size_ += pending.byte_count;
+  window_piece_count_ += need.signature.piece_hashes.size();
+  window_.push_back(std::move(pending));
+  while (window_.size() >= kMaxWindowSegmentCount || window_size_ >= kMaxWindowSize ||
+         window_piece_count_ >= kMaxWindowPieceCount) {
+    RETURN_IF_ERROR(ReceiveOldestRequest());
+  }
+  return {};
+}
+
+Result<> OriginSource::Finish() {
+  RETURN_IF_ERROR(messages_.Flush());
+  while (!window_.empty()) {
+    RETURN_IF_ERROR(ReceiveOldestRequest());
+  }
+  return {};
+}
+
+std::optional<DeltaBasis> OriginSource::OfferDeltaBasis(const ChunkRequest& request,
+                                                        Signature& signature) {
+  const std::vector<FileRange> ranges =
+      old_files_ != nullptr ? old_files_->FindReplacedRanges(request) : std::vector<FileRange>();
+  if (ranges.empty()) {
+    return std::nullopt;
+  }
+  DeltaBasis basis(request.file->GetEntry().size,
+                   [this](const FileRange& range) { return old_files_->ReadRange(range); });
+  for (const FileRange& range : ranges) {
+    basis.AddRange(range, signature);
+  }
+  return basis;
+}
+
+Result<> OriginSource::ReceiveOldestRequest() {
+  const PendingRequest pending = std::move(window_.front());
+  window_.pop_front();
+  window_size_ -= pending.byte_count;
+  window_piece_count_ -= pending.delta_basis ? pending.delta_basis->GetPieceCount() : 0;
+  const uint64_t start_count = progress_.finished_byte_count;
+  RETURN_IF_ERROR(VisitChunks(pending.request.located, pending.request.chunk_mask,
+                              [&](size_t, uint64_t offset, const Chunk& chunk) {
+                                return ReceiveChunk(pending, offset, chunk);
+                              }));
+  reported_byte_count_ += progress_.finished_byte_count - start_count;
+  return {};
+}
+
+Result<> OriginSource::ReceiveChunk(const PendingRequest& pending, uint64_t offset,
+                                    const Chunk& chunk) {
+  IncomingFile& file = *pending.request.file;
+  ASSIGN_OR_RETURN(const Message message, messages_.Receive());
+  if (message.type == MessageType::kChunkError && !file.GetEntry().path.empty()) {
+    return file.Fail(AsText(message.payload));
+  }
+  Bytes patched_content;
+  if (message.type == MessageType::kDelta && pending.delta_basis) {
+    ASSIGN_OR_RETURN(patched_content, pending.delta_basis->ApplyDelta(message.payload));
+  } else if (message.type != MessageType::kChunk) {
+    return MakeProtocolError("unexpected message from the sender");
+  }
+  progress_.transferred_byte_count += message.payload.size();
+  ASSIGN_OR_RETURN(
+      const bool is_correct,
+      file.WriteChunk(offset, chunk,
+                      message.type == MessageType::kDelta ? patched_content : message.payload));
+  if (!is_correct) {
+    return MakeError(
+        ErrorCode::kIo,
+        "the source of {} changed during the transfer: wrong SHA-256 digest at offset={}",
+        QuoteText(file.GetDisplayPath()), offset);
+  }
+  return {};
+}
+
+}  // namespace vantage::transfer

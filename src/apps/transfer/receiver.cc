@@ -1,0 +1,185 @@
+#include "transfer/receiver.h"
+
+#include "transfer/manifest_reader.h"
+#include "transfer/origin_source.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Hashing less takes no longer than ChunkReader::kMinChangeAge.
+constexpr uint64_t kMinCachedTransferSize = uint64_t{16} << 20;
+
+}  // namespace
+
+Receiver::Receiver(Options options)
+    : options_(std::move(options)),
+      hasher_{options_.transaction.file_system, options_.cache,
+              fmt::format("{:x}", options_.transaction.file_system.DrawRandom())} {
+  options_.transaction.hash_file = [this](const Directory& root, const std::string& path) {
+    return HashFile(root, path);
+  };
+}
+
+Result<> Receiver::OpenTransaction(const std::string& transaction_id) {
+  is_registered_ = !transaction_id.empty();
+  ASSIGN_OR_RETURN(transaction_, is_registered_
+                                     ? Transaction::Resume(options_.transaction, transaction_id)
+                                     : Transaction::Begin(options_.transaction));
+  return {};
+}
+
+Result<> Receiver::Register(const std::function<Result<>(const std::string& reason)>& on_wait) {
+  if (options_.is_dry_run) {
+    return {};
+  }
+  RETURN_IF_ERROR(is_registered_ ? Result<>() : transaction_->Register(on_wait));
+  is_registered_ = true;
+  hasher_.command_id = transaction_->GetId();
+  return {};
+}
+
+Result<Header> Receiver::ReceiveHeader(MessageStream& messages) {
+  if (is_registered_) {
+    messages.SetInputCallback([weak_transaction = std::weak_ptr(transaction_)] {
+      if (const std::shared_ptr<Transaction> transaction = weak_transaction.lock()) {
+        transaction->ReportProgress();
+      }
+    });
+  }
+  return messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode);
+}
+
+Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header) {
+  options_.progress.SetTotals(header.file_count, header.byte_count);
+  snapshot_.header = header;
+  snapshot_.manifest = {};
+  snapshot_.segments = {};
+  RETURN_IF_ERROR(ReceiveManifest(messages));
+  while (true) {
+    ASSIGN_OR_RETURN(Summary plan, PlanFiles(messages));
+    if (options_.is_dry_run) {
+      return plan;
+    }
+    RETURN_IF_ERROR(FetchFiles(messages));
+    // The command of an upload may have been killed while this side was busy.
+    RETURN_IF_ERROR(options_.transaction.retention ? messages.CheckStream() : Result<>());
+    ASSIGN_OR_RETURN(std::optional<Summary> result, transaction_->Commit());
+    if (result) {
+      return std::move(*result);
+    }
+  }
+}
+
+Result<> Receiver::ReceiveManifest(MessageStream& messages) {
+  ManifestReader reader(snapshot_, options_.transaction.is_tree, options_.transaction.excludes);
+  for (bool is_complete = false; !is_complete;) {
+    ASSIGN_OR_RETURN(const Message message, messages.Receive());
+    ASSIGN_OR_RETURN(is_complete, reader.HandleMessage(message.type, message.payload));
+  }
+  ASSIGN_OR_RETURN(const std::optional<Entry> root, snapshot_.manifest.FindEntry(""));
+  has_pushed_chunks_ = root && IsPushed(*root);
+  return {};
+}
+
+Result<Sha256Digest> Receiver::HashFile(const Directory& root, const std::string& path) {
+  const auto count_segment = [this](uint64_t, const Segment& segment) {
+    options_.progress.compared_byte_count += segment.GetSize();
+    return planning_messages_ != nullptr ? planning_messages_->CheckStream() : Result<>();
+  };
+  return planning_messages_ != nullptr ? old_files_->IndexFile(root, path, count_segment)
+                                       : hasher_.HashFile(root, path, count_segment);
+}
+
+Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
+  old_files_.emplace(options_.transaction, transaction_->GetTargetPath(), hasher_);
+  missing_files_.RunStatement("DELETE FROM files");
+  missing_byte_count_ = 0;
+  planning_messages_ = &messages;
+  Result<Summary> plan = transaction_->Plan(snapshot_.manifest, [this](const Entry& file) {
+    missing_byte_count_ += file.size;
+    missing_files_.RunStatement("INSERT INTO files VALUES(?, ?, 0)", file.path, file.Encode());
+    return missing_files_.GetStatus();
+  });
+  planning_messages_ = nullptr;
+  return plan;
+}
+
+Result<> Receiver::FetchFiles(MessageStream& messages) {
+  const uint64_t byte_count = snapshot_.header.byte_count;
+  options_.progress.finished_byte_count = byte_count - std::min(byte_count, missing_byte_count_);
+  const IncomingFile::Context context{
+      *transaction_, snapshot_.manifest, snapshot_.segments, options_.progress,
+      options_.transaction.base->GetDisplayPath(transaction_->GetTargetPath())};
+  const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
+  PartialDataSource partial_data;
+  OriginSource origin(messages,
+                      options_.may_disclose_content && !is_pushed ? &*old_files_ : nullptr,
+                      is_pushed, options_.progress);
+  const std::vector<ChunkSource*> sources =
+      is_pushed ? std::vector<ChunkSource*>{&origin}
+                : std::vector<ChunkSource*>{&partial_data, &*old_files_, &origin};
+  for (Database::Cursor row = missing_files_.RunQuery("SELECT path, entry, rowid FROM files");
+       row.ReadRow();) {
+    ASSIGN_OR_RETURN(Entry entry, Entry::Decode(row.GetText(0), row.GetBlob(1)));
+    const auto file = std::make_shared<IncomingFile>(context, std::move(entry));
+    RETURN_IF_ERROR(file->Begin());
+    if (file->GetEntry().size >= ChunkReader::kMinCachedFileSize) {
+      missing_files_.RunStatement("UPDATE files SET inode = ? WHERE rowid = ?", file->GetInode(),
+                                  row.GetInteger(2));
+    }
+    const auto fetch_segment = [&](LocatedSegment located) -> Result<> {
+      const uint64_t chunk_mask = UINT64_MAX >> (64 - located.segment.chunks.size());
+      ChunkRequest request{file, std::move(located), chunk_mask};
+      for (ChunkSource* source : sources) {
+        RETURN_IF_ERROR(source->FetchChunks(request));
+      }
+      return {};
+    };
+    RETURN_IF_ERROR(snapshot_.segments.VisitSegments(file->GetEntry(), fetch_segment));
+    // A window holds more files than a process may keep open.
+    file->Close();
+  }
+  RETURN_IF_ERROR(missing_files_.GetStatus());
+  for (ChunkSource* source : sources) {
+    RETURN_IF_ERROR(source->Finish());
+  }
+  // NFS and FUSE would keep an open file under a hidden name.
+  old_files_.reset();
+  return {};
+}
+
+// The commit has synced each staged file and found it unchanged. Its rename has set the change
+// time, but any later write also sets the modification time.
+void Receiver::CacheReceivedHashes() {
+  if (options_.is_dry_run || missing_byte_count_ < kMinCachedTransferSize) {
+    return;
+  }
+  FileSystem& file_system = options_.transaction.file_system;
+  file_system.Sleep(ChunkReader::kMinChangeAge);
+  const auto cache_file = [&](const Database::Cursor& row) -> Result<> {
+    ASSIGN_OR_RETURN(const Entry entry, Entry::Decode(row.GetText(0), row.GetBlob(1)));
+    ASSIGN_OR_RETURN(FilePointer file,
+                     options_.transaction.base->OpenFile(
+                         JoinPath(transaction_->GetTargetPath(), entry.path), OpenMode::kRead));
+    ASSIGN_OR_RETURN(const ChunkReader reader,
+                     ChunkReader::Open(file_system, std::move(file), options_.cache));
+    const FileStatus& status = reader.GetStatus();
+    if (status.inode != static_cast<uint64_t>(row.GetInteger(2)) || status.size != entry.size ||
+        status.modification_time != FileTime{entry.time_s, entry.time_ns}) {
+      return {};
+    }
+    return reader.CacheSegments([&](const ChunkReader::Visitor& visit) {
+      return snapshot_.segments.VisitSegments(entry, [&](const LocatedSegment& located) {
+        return visit(located.offset, located.segment);
+      });
+    });
+  };
+  for (Database::Cursor row =
+           missing_files_.RunQuery("SELECT path, entry, inode FROM files WHERE inode != 0");
+       row.ReadRow();) {
+    static_cast<void>(cache_file(row));
+  }
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "transfer/message_stream.h"
+#include "transfer/old_file_source.h"
+#include "transfer/source.h"
+
+namespace vantage::transfer {
+
+// The receiving side of a `get` or `put`, which can outlive an attempt.
+class Receiver {
+ public:
+  struct Options {
+    // The receiver sets `hash_file`.
+    TransactionOptions transaction;
+    TransferCache& cache;
+    Progress& progress;
+    // Signatures reveal the destination's content.
+    bool may_disclose_content = true;
+    bool is_dry_run = false;
+  };
+
+  explicit Receiver(Options options);
+  Receiver(const Receiver&) = delete;
+  Receiver& operator=(const Receiver&) = delete;
+
+  // Observes the destination, or resumes the upload `transaction_id` unless that is empty.
+  Result<> OpenTransaction(const std::string& transaction_id = "");
+  // See Transaction::Register(). Does nothing for a dry run or a registered transaction.
+  Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait);
+  Transaction& GetTransaction() const { return *transaction_; }
+
+  // Waits for the sender to hash its source.
+  Result<Header> ReceiveHeader(MessageStream& messages);
+  // Receives the manifest that follows `header` and the missing chunks, and commits.
+  Result<Summary> Receive(MessageStream& messages, const Header& header);
+  // Saves a later transfer from this destination from hashing the files that Receive() committed.
+  void CacheReceivedHashes();
+
+ private:
+  Result<> ReceiveManifest(MessageStream& messages);
+  Result<Sha256Digest> HashFile(const Directory& root, const std::string& path);
+  Result<Summary> PlanFiles(MessageStream& messages);
+  Result<> FetchFiles(MessageStream& messages);
+
+  Options options_;
+  DestinationHasher hasher_;
+  std::shared_ptr<Transaction> transaction_;
+  bool is_registered_ = false;
+  // The remaining members belong to the current attempt.
+  Snapshot snapshot_;
+  std::optional<OldFileSource> old_files_;
+  // Set while the transaction compares the destination.
+  MessageStream* planning_messages_ = nullptr;
+  // The files that the last plan had to stage, and their total size.
+  Database missing_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry, inode)");
+  uint64_t missing_byte_count_ = 0;
+  // True while chunks that nobody has requested follow in the stream.
+  bool has_pushed_chunks_ = false;
+};
+
+}  // namespace vantage::transfer

@@ -1,0 +1,93 @@
+#include "transfer/remote_path.h"
+
+#include "base/text.h"
+#include "membership/name.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr size_t kMaxListingSize = size_t{512} << 20;
+
+// Collects the messages of `type` that answer `operation`.
+template <typename Item>
+Result<std::vector<Item>> ReceiveListing(const std::filesystem::path& socket_path,
+                                         const RemotePath& remote, Operation operation,
+                                         MessageType type, Result<Item> (*decode)(ByteView)) {
+  std::vector<Item> items;
+  const auto receive_items = [&](MessageStream& messages) -> Result<> {
+    for (size_t listing_size = 0; listing_size <= kMaxListingSize;) {
+      ASSIGN_OR_RETURN(const Message message, messages.Receive());
+      if (message.type != type) {
+        return message.type == MessageType::kEnd
+                   ? Result<>()
+                   : MakeProtocolError("unexpected message in a listing");
+      }
+      ASSIGN_OR_RETURN(items.emplace_back(), decode(message.payload));
+      listing_size += sizeof(Item) + message.payload.size();
+    }
+    return MakeError(ErrorCode::kIo, "the listing exceeds max_size={}", kMaxListingSize);
+  };
+  ASSIGN_OR_RETURN(client::Client client, client::Client::Open(socket_path));
+  RETURN_IF_ERROR(RunRequest(client, remote.node, {operation, remote.share, remote.path},
+                             kMinStallTimeout, receive_items));
+  return items;
+}
+
+}  // namespace
+
+Result<RemotePath> RemotePath::Parse(std::string_view text) {
+  const size_t colon = text.find(':');
+  if (colon == std::string_view::npos || text.size() > kMaxPathSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not NODE:SHARE/PATH of at most {} bytes",
+                     QuoteText(text), kMaxPathSize);
+  }
+  const size_t separator = std::min(text.find('/', colon), text.size());
+  const Result<std::string> node = ParseNodeName(text.substr(0, colon));
+  const Result<std::string> share = NormalizeName(text.substr(colon + 1, separator - colon - 1));
+  if (!node || !share) {
+    return MakeError(ErrorCode::kInvalidArgument, "NODE and SHARE must be DNS labels in {}",
+                     QuoteText(text));
+  }
+  // A retry must reach the node that holds the transfer's version, or the outcome of its put.
+  if (*node == kAnycastName) {
+    return MakeError(ErrorCode::kInvalidArgument, "a transfer needs the name of one node, not {}",
+                     QuoteText(kAnycastName));
+  }
+  const size_t path_start = std::min(text.find_first_not_of('/', separator), text.size());
+  return RemotePath{*node, *share, std::string(text.substr(path_start))};
+}
+
+Result<> RunRequest(client::Client& client, const std::string& node, const Request& request,
+                    client::Timeout stall_timeout,
+                    const std::function<Result<>(MessageStream& messages)>& exchange_messages) {
+  ASSIGN_OR_RETURN(client::Stream stream, client.Connect(fmt::format("{}.{}", kServiceName, node)));
+  MessageStream messages(stream, stall_timeout);
+  // Flushing now overlaps the rest of the setup with the first round trip.
+  Result<> status = messages.Send(MessageType::kRequest, request.Encode())
+                        .and_then([&] { return messages.Flush(); })
+                        .and_then([&] { return exchange_messages(messages); });
+  if (status) {
+    stream.Close();
+  } else if (status.error().code == ErrorCode::kUnknownService) {
+    status.error().message = fmt::format("node {} offers no share", QuoteText(node));
+  }
+  return status;
+}
+
+Result<std::vector<Entry>> ListRemotePath(const std::filesystem::path& socket_path,
+                                          const RemotePath& remote) {
+  return ReceiveListing<Entry>(socket_path, remote, Operation::kList, MessageType::kEntry,
+                               [](ByteView payload) {
+                                 return ListedEntry::Decode(payload).map(
+                                     [](ListedEntry listed) { return std::move(listed.entry); });
+                               });
+}
+
+Result<std::vector<HistoryEntry>> ListRemoteHistory(const std::filesystem::path& socket_path,
+                                                    const RemotePath& remote) {
+  return ReceiveListing(socket_path, remote, Operation::kHistory, MessageType::kCommit,
+                        DecodeHistoryEntry);
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,194 @@
+#include "transfer/request_handler.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "file_system/activity.h"
+#include "transfer/receiver.h"
+#include "transfer/result_macros.h"
+#include "transfer/sender.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr Duration kWaitingReportInterval = 1s;
+
+Result<> CheckNoReservedName(const std::filesystem::path& path, std::string_view display_path) {
+  if (std::ranges::any_of(path, [](const auto& name) { return IsReservedName(name.native()); })) {
+    return MakeError(ErrorCode::kDenied, "path {} names partial data", QuoteText(display_path));
+  }
+  return {};
+}
+
+// Returns the path of `entry` in the share. Fails if a symlink has led to staged or retained data.
+Result<std::string> ResolveInShare(const OpenShare& share, const FileHandle& entry) {
+  ASSIGN_OR_RETURN(const std::filesystem::path root_path, share.root->ResolvePath());
+  ASSIGN_OR_RETURN(const std::filesystem::path entry_path, entry.ResolvePath());
+  const std::filesystem::path path = entry_path.lexically_relative(root_path);
+  return CheckNoReservedName(path, entry.GetDisplayPath()).map([&] { return path.string(); });
+}
+
+// Checks the deepest existing directory of `path`. No transfer creates a symlink that names a
+// reserved entry, so a member cannot change the outcome afterwards.
+Result<> CheckDestinationPath(const OpenShare& share, std::string path) {
+  for (; !path.empty() && path != "/"; path = GetParentPath(path)) {
+    const Result<DirectoryPointer> directory = share.root->OpenDirectory(path);
+    if (directory) {
+      return ResolveInShare(share, **directory).map([](const std::string&) {});
+    }
+    if (directory.error().code != ErrorCode::kIo) {
+      return tl::unexpected(directory.error());
+    }
+  }
+  return {};
+}
+
+// Sets the fields of `accept` that describe the source.
+Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept& accept) {
+  accept.resolved_path = request.path;
+  if (!request.transaction_id.empty()) {
+    ASSIGN_OR_RETURN(const RetainedEntry retained,
+                     OpenRetainedEntry(share.file_system, *share.root, request.path,
+                                       share.retention, request.transaction_id));
+    return Source::Open(share.file_system, retained.root, retained.path);
+  }
+  ASSIGN_OR_RETURN(Source source, Source::Open(share.file_system, share.root, request.path));
+  ASSIGN_OR_RETURN(std::string resolved_path, ResolveInShare(share, source.GetRoot()));
+  if (resolved_path.size() <= kMaxPathSize) {
+    accept.resolved_path = std::move(resolved_path);
+  }
+  if (request.path.find("..") != std::string::npos) {
+    const Result<std::string> lexical_path =
+        share.root
+            ->OpenFile(std::filesystem::path(request.path).lexically_normal(), OpenMode::kRead)
+            .and_then([&](const FilePointer& file) { return ResolveInShare(share, *file); });
+    accept.matches_lexical_path = lexical_path == accept.resolved_path;
+  }
+  return source;
+}
+
+Result<Summary> HandleGet(MessageStream& messages, const Request& request, const OpenShare& share,
+                          Progress& progress) {
+  Accept accept;
+  ASSIGN_OR_RETURN(const Source source, OpenSource(request, share, accept));
+  accept.is_tree = source.IsTree();
+  RETURN_IF_ERROR(messages.Send(MessageType::kAccept, accept.Encode()));
+  RETURN_IF_ERROR(messages.Flush());
+  ASSIGN_OR_RETURN(const Snapshot snapshot,
+                   source.TakeSnapshot(ExcludeList(request.exclude_patterns), share.cache, [&] {
+                     messages.ReportWork();
+                     return messages.CheckStream();
+                   }));
+  return SendSource(messages, source, snapshot, progress);
+}
+
+Result<Summary> ReceiveUpload(MessageStream& messages, const Request& request, Receiver& receiver) {
+  Transaction& transaction = receiver.GetTransaction();
+  if (const std::optional<Summary>& result = transaction.GetResult()) {
+    return *result;
+  }
+  std::chrono::steady_clock::time_point report_time;
+  RETURN_IF_ERROR(receiver.Register([&](const std::string& reason) {
+    if (const auto now = std::chrono::steady_clock::now(); now >= report_time) {
+      report_time = now + kWaitingReportInterval;
+      return messages.Send(MessageType::kWaiting, AsBytes(reason)).and_then([&] {
+        return messages.Flush();
+      });
+    }
+    return messages.CheckStream();
+  }));
+  RETURN_IF_ERROR(messages.Send(MessageType::kAccept,
+                                Accept{request.is_dry_run ? "" : transaction.GetId()}.Encode()));
+  ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
+  if (header.is_late) {
+    transaction.DiscardObservation();
+  }
+  ASSIGN_OR_RETURN(Summary summary, receiver.Receive(messages, header));
+  receiver.CacheReceivedHashes();
+  return summary;
+}
+
+Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& authorized,
+                          const OpenShare& share, Progress& progress) {
+  const Request& request = authorized.request;
+  const std::string& member = messages.GetStream().GetPeer().name;
+  RETURN_IF_ERROR(CheckDestinationPath(share, JoinPath(request.path, request.source_name)));
+  Receiver receiver({.transaction = {.file_system = share.file_system,
+                                     .base = share.root,
+                                     .path = request.path,
+                                     .source_name = request.source_name,
+                                     .is_tree = request.is_tree,
+                                     .excludes = ExcludeList(request.exclude_patterns),
+                                     .deletes_extra_entries = request.deletes_extra_entries,
+                                     .precondition = request.precondition,
+                                     .expected_version = request.expected_version,
+                                     .retention = share.retention,
+                                     .member = member,
+                                     .origin = fmt::format("put {} {} {}", member,
+                                                           EncodeHex(request.source_path_digest),
+                                                           request.source_name)},
+                     .cache = share.cache,
+                     .progress = progress,
+                     .may_disclose_content = authorized.may_read,
+                     .is_dry_run = request.is_dry_run});
+  RETURN_IF_ERROR(receiver.OpenTransaction(request.is_dry_run ? "" : request.transaction_id));
+  return ReceiveUpload(messages, request, receiver).or_else([&](const Error& error) {
+    if (IsPermanentError(error)) {
+      receiver.GetTransaction().Abort();
+    }
+  });
+}
+
+// A member that may only write learns no name of the destination.
+Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& authorized,
+                          const OpenShare& share, Progress& progress) {
+  Result<Summary> summary = RunUpload(messages, authorized, share, progress);
+  if (!authorized.may_read && summary) {
+    summary->extra_paths.items.clear();
+    summary->unfinished_paths.items.clear();
+  } else if (!authorized.may_read && summary.error().code == ErrorCode::kConflict) {
+    summary.error().message = fmt::format("the precondition does not hold for {}; nothing changed",
+                                          QuoteText(authorized.request.path));
+  }
+  RETURN_IF_ERROR(summary);
+  RETURN_IF_ERROR(messages.Send(MessageType::kDone, summary->Encode()));
+  return messages.Flush().and_then([&] { return summary; });
+}
+
+Result<> SendListing(MessageStream& messages, const Request& request, const OpenShare& share) {
+  ASSIGN_OR_RETURN(const Source source, Source::Open(share.file_system, share.root, request.path));
+  RETURN_IF_ERROR(ResolveInShare(share, source.GetRoot()));
+  return source.VisitListing([&](const Entry& entry) {
+    return messages.Send(MessageType::kEntry, ListedEntry::FromEntry(entry).Encode());
+  });
+}
+
+Result<> SendHistory(MessageStream& messages, const Request& request, const OpenShare& share) {
+  ASSIGN_OR_RETURN(const std::vector<HistoryEntry> commits,
+                   ListHistory(share.file_system, *share.root, request.path, share.retention));
+  for (const HistoryEntry& commit : commits) {
+    RETURN_IF_ERROR(messages.Send(MessageType::kCommit, EncodeHistoryEntry(commit)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
+                              const OpenShare& share, Progress& progress) {
+  const Request& request = authorized.request;
+  RETURN_IF_ERROR(CheckNoReservedName(request.path, request.path));
+  const ActivityObserver observer([&] { messages.ReportWork(); });
+  if (request.operation == Operation::kGet) {
+    return HandleGet(messages, request, share, progress);
+  }
+  if (request.operation == Operation::kPut) {
+    return HandlePut(messages, authorized, share, progress);
+  }
+  RETURN_IF_ERROR(request.operation == Operation::kList ? SendListing(messages, request, share)
+                                                        : SendHistory(messages, request, share));
+  RETURN_IF_ERROR(messages.Send(MessageType::kEnd));
+  return messages.Flush().map([] { return Summary{}; });
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,199 @@
+#include "transfer/share_root.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <climits>
+#include <vector>
+
+#include "base/text.h"
+#include "file_system/posix_file_system.h"
+#include "io/durable_file.h"
+#include "io/mount_table.h"
+#include "transfer/result_macros.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+// The kernel's limit for one path.
+constexpr int kMaxSymlinkCount = 40;
+
+constexpr uint8_t kMountRecordVersion = 1;
+
+bool IsInodeAtPath(const struct stat& status, const std::filesystem::path& path) {
+  struct stat other;
+  return stat(path.c_str(), &other) == 0 && other.st_dev == status.st_dev &&
+         other.st_ino == status.st_ino;
+}
+
+// True if the directory with `status` is at or above `path` in any mount.
+bool ContainsPath(const struct stat& status, const std::filesystem::path& path) {
+  for (const std::filesystem::path& alias : ListPathAliases(path)) {
+    std::filesystem::path ancestor;
+    for (const std::filesystem::path& component : alias) {
+      if (IsInodeAtPath(status, ancestor /= component)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// An unmounted disk leaves an ordinary directory, so only a record tells it from an empty share.
+// `root_path` is that of the share without symlinks.
+Result<> CheckAndRecordMount(const ShareConfig& share, const Config& config,
+                             const std::filesystem::path& root_path) {
+  const std::filesystem::path record_path = config.state_directory / "share-mounts" / share.name;
+  ASSIGN_OR_RETURN(const std::filesystem::path mount_point, FindMountPoint(root_path));
+  ASSIGN_OR_RETURN(const Bytes old_record, IsMissingPath(record_path)
+                                               ? Bytes()
+                                               : ReadBoundedFile(record_path, 4 * PATH_MAX));
+  ByteReader reader(old_record);
+  const bool has_same_path =
+      reader.ReadU8() == kMountRecordVersion && reader.ReadText() == root_path.native();
+  const std::filesystem::path old_mount_point = has_same_path ? reader.ReadText() : "/";
+  if (mount_point == old_mount_point) {
+    return {};
+  }
+  // Both are at or above `root_path`.
+  if (mount_point.native().size() < old_mount_point.native().size()) {
+    spdlog::warn("share {}: {} is not mounted; if the share has moved, delete {}",
+                 QuoteText(share.name), old_mount_point.string(), record_path.string());
+    return MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
+                     QuoteText(share.name));
+  }
+  Bytes record;
+  ByteWriter writer(record);
+  writer.WriteU8(kMountRecordVersion);
+  writer.WriteText(root_path.native());
+  writer.WriteText(mount_point.native());
+  // The share is mounted now, and the next request tries again.
+  if (const Result<> status = WriteDurableFile(record_path, record, ExistingFile::kReplace);
+      !status) {
+    spdlog::warn("{}", status.error().message);
+  }
+  return {};
+}
+
+// Resolves a share's path one component at a time, so that it can inspect each symlink.
+class RootResolver {
+ public:
+  RootResolver(const ShareConfig& share, const Config& config, PathInspector& inspector)
+      : share_(share), config_(config), inspector_(inspector) {}
+
+  // Moves to `path`, which is absolute or relative to the current directory.
+  Result<> EnterPath(const std::filesystem::path& path) {
+    for (const std::filesystem::path& name : path) {
+      RETURN_IF_ERROR(name.empty() ? Result<>() : EnterChild(name));
+    }
+    return {};
+  }
+
+  // Fails if the current directory contains `path`.
+  Result<> CheckExcludesPath(const std::filesystem::path& path, std::string_view name) const {
+    return ContainsPath(status_, path) ? MakeDeniedError(fmt::format("contains {}", name))
+                                       : Result<>();
+  }
+
+  Result<DirectoryPointer> TakeMountedDirectory() {
+    DirectoryPointer root =
+        AdoptDirectory(std::move(descriptor_), share_.name, Confinement::kBeneath);
+    ASSIGN_OR_RETURN(const std::string root_path, root->ResolvePath());
+    RETURN_IF_ERROR(CheckAndRecordMount(share_, config_, root_path));
+    // The check applies to the opened directory only if no mount has come or gone meanwhile.
+    if (!IsInodeAtPath(status_, root_path)) {
+      return MakeError(ErrorCode::kOverloaded, "the path of share {} is changing",
+                       QuoteText(share_.name));
+    }
+    return root;
+  }
+
+ private:
+  Result<> EnterChild(const std::filesystem::path& name) {
+    // O_PATH, because the directory need not be readable. O_DIRECTORY triggers an automount.
+    constexpr int kFlags = O_PATH | O_NOFOLLOW | O_CLOEXEC;
+    Descriptor child(openat(descriptor_.Get(), name.c_str(), kFlags | O_DIRECTORY));
+    if (!child.IsOpen() && errno == ENOTDIR) {
+      child = Descriptor(openat(descriptor_.Get(), name.c_str(), kFlags));
+    }
+    struct stat status;
+    if (!child.IsOpen() || fstat(child.Get(), &status) != 0) {
+      return MakeOpenError(errno);
+    }
+    if (S_ISLNK(status.st_mode)) {
+      return FollowSymlink(child, status.st_uid);
+    }
+    if (!S_ISDIR(status.st_mode)) {
+      return MakeOpenError(ENOTDIR);
+    }
+    descriptor_ = std::move(child);
+    status_ = status;
+    return {};
+  }
+
+  Result<> FollowSymlink(const Descriptor& link, uid_t owner) {
+    RETURN_IF_ERROR(CheckOutsideWritableShares());
+    if (++symlink_count_ > kMaxSymlinkCount) {
+      return MakeOpenError(ELOOP);
+    }
+    std::string target(PATH_MAX, '\0');
+    const ssize_t target_size = readlinkat(link.Get(), "", target.data(), target.size());
+    if (target_size < 0) {
+      return MakeOpenError(errno);
+    }
+    RETURN_IF_ERROR(EnterPath(target.substr(0, target_size)));
+    if (owner != 0 && owner != geteuid() && owner != status_.st_uid) {
+      return MakeDeniedError(fmt::format(
+          "passes through a symlink of uid={} to a directory of uid={}", owner, status_.st_uid));
+    }
+    return {};
+  }
+
+  Result<> CheckOutsideWritableShares() const {
+    for (const ShareConfig& other : config_.shares) {
+      ASSIGN_OR_RETURN(
+          const std::optional<struct stat> status,
+          other.allow_write.empty() ? std::nullopt : inspector_.InspectPath(other.path));
+      if (status && ContainsPath(*status, fmt::format("/proc/self/fd/{}", descriptor_.Get()))) {
+        return MakeDeniedError(fmt::format("passes through a symlink in the writable share {}",
+                                           QuoteText(other.name)));
+      }
+    }
+    return {};
+  }
+
+  tl::unexpected<Error> MakeOpenError(int error_number) const {
+    return MakeSystemError("cannot open " + QuoteText(share_.name), error_number);
+  }
+
+  tl::unexpected<Error> MakeDeniedError(std::string_view problem) const {
+    return MakeError(ErrorCode::kDenied, "the path of share {} {}", QuoteText(share_.name),
+                     problem);
+  }
+
+  const ShareConfig& share_;
+  const Config& config_;
+  PathInspector& inspector_;
+  // The current directory.
+  Descriptor descriptor_;
+  struct stat status_{};
+  int symlink_count_ = 0;
+};
+
+}  // namespace
+
+Result<DirectoryPointer> OpenShareRoot(const ShareConfig& share, const Config& config,
+                                       PathInspector& inspector) {
+  RootResolver resolver(share, config, inspector);
+  RETURN_IF_ERROR(resolver.EnterPath(share.path));
+  RETURN_IF_ERROR(resolver.CheckExcludesPath(config.state_directory, "state_dir"));
+  if (!share.allow_write.empty()) {
+    RETURN_IF_ERROR(resolver.CheckExcludesPath(config.file_path, "the configuration file"));
+    RETURN_IF_ERROR(resolver.CheckExcludesPath(config.socket_path, "the daemon's socket"));
+  }
+  return resolver.TakeMountedDirectory();
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "config/config.h"
+#include "file_system/file_system.h"
+#include "transfer/path_inspector.h"
+
+namespace vantage::transfer {
+
+// Opens the directory of `share` for one request. Fails with kDenied if its path passes through a
+// symlink that a member or an unprivileged user could have aimed at another's files, or if the
+// opened directory violates the conditions of CheckShares(). Fails with kIo while the file system
+// that last held the share is not mounted.
+Result<DirectoryPointer> OpenShareRoot(const ShareConfig& share, const Config& config,
+                                       PathInspector& inspector);
+
+}  // namespace vantage::transfer

@@ -1,0 +1,267 @@
+#include "transfer/share_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "file_system/posix_file_system.h"
+#include "io/system.h"
+#include "transfer/result_macros.h"
+#include "transfer/share_root.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Each transfer has a thread.
+constexpr size_t kMaxTransferCount = 1024;
+constexpr size_t kMaxPeerTransferCount = 64;
+// Per share. These count towards no other limit, so that a stalled share does not block the others.
+constexpr size_t kMaxAbandonedTransferCount = 64;
+constexpr Duration kRequestTimeout = 30s;
+constexpr Duration kMaintenanceInterval = 6h;
+constexpr const char* kUnknownRequest = "operation=unknown";
+
+bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
+  return IsAllowed(rules, {.name = peer.name, .groups = peer.groups});
+}
+
+Duration GetRetention(const ShareConfig& share) { return Scale(24h, share.retention_days); }
+
+std::string DescribeRequest(const Request& request) {
+  constexpr std::array kOperationNames = {"get", "put", "ls", "history"};
+  std::string description =
+      fmt::format("operation={} path={}", kOperationNames[static_cast<size_t>(request.operation)],
+                  QuoteText(JoinPath(request.share, request.path), kMaxPathSize));
+  if (request.operation == Operation::kPut) {
+    description +=
+        fmt::format(" source_name={} delete={}", QuoteText(request.source_name, kMaxPathSize),
+                    request.deletes_extra_entries);
+  }
+  if (request.operation == Operation::kGet && !request.transaction_id.empty()) {
+    description += " before=" + request.transaction_id;
+  }
+  return request.is_dry_run ? description + " dry_run=true" : description;
+}
+
+void LogAttempt(const client::Stream& stream, std::string_view description,
+                const Progress& progress, const Result<>& result) {
+  spdlog::info("transfer: member={} {} file_count={} transferred_bytes={} result={}",
+               stream.GetPeer().name, description, progress.total_file_count.load(),
+               progress.transferred_byte_count.load(),
+               result ? "ok" : QuoteText(result.error().ToString()));
+}
+
+// Does not wait for the request.
+void RefuseStream(client::Stream& stream, const Error& error) {
+  MessageStream messages(stream);
+  const Result<Request> request =
+      messages.ReceivePayload(MessageType::kRequest, 0s).and_then(Request::Decode);
+  LogAttempt(stream, request.map(DescribeRequest).value_or(kUnknownRequest), Progress{},
+             tl::unexpected(error));
+  messages.CloseWithError(error);
+}
+
+}  // namespace
+
+ShareServer::ShareServer(const Config& config)
+    : socket_path_(config.socket_path), cache_(config.state_directory) {
+  Reconfigure(config);
+}
+
+ShareServer::~ShareServer() = default;
+
+void ShareServer::Reconfigure(const Config& config) {
+  const std::lock_guard lock(mutex_);
+  config_ = std::make_shared<const Config>(config);
+  if (!config.shares.empty() && !accept_thread_.joinable()) {
+    accept_thread_ = TryStartThread([this](const std::stop_token& stop) {
+      AcceptTransfers(stop);
+      accept_thread_ended_.release();
+    });
+    if (!accept_thread_.joinable()) {
+      spdlog::error("cannot serve shares until a reload: the process is at its thread limit");
+    }
+  }
+  StartMaintenance();
+  for (Worker& worker : workers_) {
+    if (worker.request && !worker.is_finished &&
+        AuthorizeRequest(worker.request->request, worker.stream.GetPeer()) != *worker.request) {
+      worker.stream.Reset("the share's configuration changed");
+    }
+  }
+}
+
+bool ShareServer::Stop(Duration timeout) {
+  accept_thread_.request_stop();
+  return !accept_thread_.joinable() || accept_thread_ended_.try_acquire_for(timeout);
+}
+
+void ShareServer::StartMaintenance() {
+  const std::lock_guard lock(shared_state_->mutex);
+  for (const ShareConfig& share : config_->shares) {
+    if (shared_state_->maintained_paths.contains(share.path)) {
+      continue;
+    }
+    std::jthread thread = TryStartThread([state = shared_state_, config = config_,
+                                          &share](const std::stop_token&) {
+      LowerThreadPriority();
+      const Result<DirectoryPointer> root = OpenShareRoot(share, *config, state->path_inspector);
+      if (root && !share.allow_write.empty()) {
+        if (const Result<> status = SweepShare(GetPosixFileSystem(), **root, GetRetention(share));
+            !status) {
+          spdlog::warn("cannot delete expired data: {}", status.error().message);
+        }
+      }
+      const std::lock_guard end_lock(state->mutex);
+      state->maintained_paths.erase(share.path);
+    });
+    if (thread.joinable()) {
+      shared_state_->maintained_paths.insert(share.path);
+      thread.detach();
+    }
+  }
+}
+
+void ShareServer::AcceptTransfers(const std::stop_token& stop) {
+  Result<client::Listener> listener =
+      client::Client::Open(socket_path_).and_then([](client::Client client) {
+        return client.Listen(kServiceName, {"*"});
+      });
+  if (!listener) {
+    spdlog::error("cannot serve shares: {}", listener.error().ToString());
+    return;
+  }
+  const std::stop_callback close_listener(stop, [&] { listener->Close(); });
+  for (Instant maintenance_time = ReadMonotonicClock() + kMaintenanceInterval;;) {
+    Result<client::Stream> stream = listener->Accept(kMaintenanceInterval);
+    if (!stream && stream.error().code != ErrorCode::kTimeout) {
+      break;
+    }
+    std::unique_lock lock(mutex_);
+    if (const Instant now = ReadMonotonicClock(); now >= maintenance_time) {
+      maintenance_time = now + kMaintenanceInterval;
+      StartMaintenance();
+    }
+    workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
+    if (!stream) {
+      continue;
+    }
+    const Result<> admission = AdmitPeer(stream->GetPeer());
+    Worker* worker = admission ? &workers_.emplace_back(std::move(*stream)) : nullptr;
+    lock.unlock();
+    if (worker != nullptr) {
+      StartWorker(*worker);
+    } else {
+      RefuseStream(*stream, admission.error());
+    }
+  }
+  for (Worker& worker : workers_) {
+    worker.stream.Reset("the peer's daemon is stopping");
+  }
+  for (Worker& worker : workers_) {
+    worker.thread = {};
+  }
+}
+
+void ShareServer::StartWorker(Worker& worker) {
+  worker.thread = TryStartThread([this, &worker](const std::stop_token&) {
+    ServeStream(worker);
+    worker.is_finished = true;
+  });
+  if (!worker.thread.joinable()) {
+    RefuseStream(worker.stream, {ErrorCode::kOverloaded, "cannot start a thread"});
+    worker.is_finished = true;
+  }
+}
+
+Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
+  const std::lock_guard lock(mutex_);
+  ASSIGN_OR_RETURN(AuthorizedRequest authorized,
+                   AuthorizeRequest(request, worker.stream.GetPeer()));
+  const size_t abandoned_count = std::ranges::count_if(workers_, [&](const Worker& other) {
+    return other.IsAbandoned() && other.request->share_path == authorized.share_path;
+  });
+  if (abandoned_count >= kMaxAbandonedTransferCount) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "the file system of share {} does not answer: blocked_transfer_count={}",
+                     QuoteText(request.share), abandoned_count);
+  }
+  worker.request = std::move(authorized);
+  worker.config = config_;
+  return {};
+}
+
+Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
+  if (std::ranges::none_of(config_->shares, [&](const ShareConfig& share) {
+        return IsPeerAllowed(share.allow, peer) || IsPeerAllowed(share.allow_write, peer);
+      })) {
+    return MakeError(ErrorCode::kDenied, "no share allows {}", QuoteText(peer.name));
+  }
+  size_t transfer_count = 0;
+  size_t peer_transfer_count = 0;
+  for (const Worker& worker : workers_) {
+    if (!worker.IsAbandoned()) {
+      ++transfer_count;
+      peer_transfer_count += worker.stream.GetPeer().name == peer.name ? 1 : 0;
+    }
+  }
+  if (transfer_count >= kMaxTransferCount || peer_transfer_count >= kMaxPeerTransferCount) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "too many transfers: max_transfers={}, max_transfers_per_peer={}",
+                     kMaxTransferCount, kMaxPeerTransferCount);
+  }
+  return {};
+}
+
+void ShareServer::ServeStream(Worker& worker) {
+  client::Stream& stream = worker.stream;
+  MessageStream messages(stream);
+  std::string description = kUnknownRequest;
+  Progress& progress = worker.progress;
+  Summary summary;
+  const Result<> status = CatchThreadFailure([&]() -> Result<> {
+    ASSIGN_OR_RETURN(
+        const Request request,
+        messages.ReceivePayload(MessageType::kRequest, kRequestTimeout).and_then(Request::Decode));
+    description = DescribeRequest(request);
+    ASSIGN_OR_RETURN(summary, ServeRequest(worker, messages, request));
+    return {};
+  });
+  LogAttempt(stream, description, progress,
+             status.and_then([&] { return CheckFailures(summary); }));
+  if (status) {
+    stream.Close();
+  } else {
+    messages.CloseWithError(status.error());
+  }
+}
+
+Result<Summary> ShareServer::ServeRequest(Worker& worker, MessageStream& messages,
+                                          const Request& request) {
+  RETURN_IF_ERROR(AuthorizeWorker(worker, request));
+  const Config& config = *worker.config;
+  const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
+  ASSIGN_OR_RETURN(DirectoryPointer root,
+                   OpenShareRoot(share, config, shared_state_->path_inspector));
+  return HandleRequest(messages, *worker.request,
+                       {GetPosixFileSystem(), std::move(root), GetRetention(share), cache_},
+                       worker.progress);
+}
+
+Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,
+                                                        const client::Peer& peer) const {
+  const auto share = std::ranges::find(config_->shares, request.share, &ShareConfig::name);
+  if (share == config_->shares.end()) {
+    return MakeError(ErrorCode::kIo, "share {} does not exist", QuoteText(request.share));
+  }
+  const bool is_read = request.operation != Operation::kPut;
+  if (!IsPeerAllowed(is_read ? share->allow : share->allow_write, peer)) {
+    return MakeError(ErrorCode::kDenied, "{} is not in the {} list of share {}",
+                     QuoteText(peer.name), is_read ? "allow" : "allow_write",
+                     QuoteText(share->name));
+  }
+  return AuthorizedRequest{request, share->path, IsPeerAllowed(share->allow, peer)};
+}
+
+}  // namespace vantage::transfer

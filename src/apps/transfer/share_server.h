@@ -1,0 +1,85 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <semaphore>
+#include <set>
+#include <thread>
+
+#include "client/client.h"
+#include "config/config.h"
+#include "transfer/message_stream.h"
+#include "transfer/path_inspector.h"
+#include "transfer/request_handler.h"
+
+namespace vantage::transfer {
+
+// Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
+// daemon's local API, with one thread per transfer, so disk I/O and hashing never run on the event
+// loop. Without shares it has no thread and offers no service.
+class ShareServer {
+ public:
+  // The LocalApiServer must already listen.
+  explicit ShareServer(const Config& config);
+  // Resets the running transfers and waits for their threads. Destroy the LocalApiServer first.
+  ~ShareServer();
+
+  // Resets the running transfers that `config` does not allow.
+  void Reconfigure(const Config& config);
+  // As the destructor, but returns false after `timeout`. Destruction may then block for ever.
+  bool Stop(Duration timeout);
+
+ private:
+  struct Worker {
+    client::Stream stream;
+    std::atomic<bool> is_finished = false;
+    // Set once the request is authorized.
+    std::optional<AuthorizedRequest> request;
+    std::shared_ptr<const Config> config;
+    Progress progress;
+    std::jthread thread;
+
+    // True if it outlives its stream, as when it is blocked in a stalled file system.
+    bool IsAbandoned() const { return !is_finished && request && stream.GetError(); }
+  };
+
+  // Outlives the server, because its detached threads can be blocked in a stalled file system.
+  struct SharedState {
+    PathInspector path_inspector;
+    std::mutex mutex;
+    // Those that have a thread.
+    std::set<std::filesystem::path> maintained_paths;
+  };
+
+  void AcceptTransfers(const std::stop_token& stop);
+  // Records the mount of each share and deletes its expired data. Requires `mutex_`.
+  void StartMaintenance();
+  void StartWorker(Worker& worker);
+  // Fails unless `peer` may use some share and is within the limits. Requires `mutex_`.
+  Result<> AdmitPeer(const client::Peer& peer) const;
+  // Serves one request, logs its result and closes the stream.
+  void ServeStream(Worker& worker);
+  Result<Summary> ServeRequest(Worker& worker, MessageStream& messages, const Request& request);
+  Result<> AuthorizeWorker(Worker& worker, const Request& request);
+  // Requires `mutex_`.
+  Result<AuthorizedRequest> AuthorizeRequest(const Request& request,
+                                             const client::Peer& peer) const;
+
+  const std::filesystem::path socket_path_;
+  TransferCache cache_;
+  const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
+  // Guards `config_`, Worker::request and changes to `workers_`.
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Config> config_;
+  // Changed by `accept_thread_` only.
+  std::list<Worker> workers_;
+  // Released when `accept_thread_` has joined the workers.
+  std::binary_semaphore accept_thread_ended_{0};
+  std::jthread accept_thread_;
+};
+
+}  // namespace vantage::transfer

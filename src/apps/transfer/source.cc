@@ -1,0 +1,393 @@
+#include "transfer/source.h"
+
+#include "base/text.h"
+#include "file_system/activity.h"
+#include "transfer/chunk_reader.h"
+#include "transfer/marker.h"
+#include "transfer/result_macros.h"
+#include "transfer/task_queue.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Excluded files can keep a directory changing for ever. An entry that keeps moving would have to
+// escape each of this many walks.
+constexpr int kMaxFinalWalkCount = 24;
+// One task hashes files up to these totals. A larger file has tasks of its own.
+constexpr size_t kMaxBatchFileCount = 256;
+constexpr uint64_t kMaxBatchSize = uint64_t{8} << 20;
+
+// Returns `name`, or a distinct substitute if it is too long, as it can be on exFAT and NTFS.
+std::string ShortenName(const std::string& name) {
+  if (name.size() <= kMaxNameSize) {
+    return name;
+  }
+  const std::string suffix = fmt::format("...{:016x}", ComputeFingerprint(AsBytes(name)));
+  return name.substr(0, kMaxNameSize - suffix.size()) + suffix;
+}
+
+Entry MakeFailedEntry(std::string path, EntryType type, const Error& error) {
+  return {.path = std::move(path), .type = type, .text = error.message.substr(0, kMaxPathSize)};
+}
+
+// An entry without its digest, and the status from which it was made.
+struct InspectedEntry {
+  Entry entry;
+  FileStatus status;
+};
+
+InspectedEntry MakeEntry(std::string path, EntryType type, const FileStatus& status) {
+  return {{.path = std::move(path),
+           .type = type,
+           .mode = static_cast<uint16_t>(status.mode & 0777),
+           .time_s = status.modification_time.seconds,
+           .time_ns = status.modification_time.nanoseconds,
+           .size = type == EntryType::kFile ? status.size : 0},
+          status};
+}
+
+Result<InspectedEntry> InspectChild(const Directory& parent, const std::string& name,
+                                    const std::string& path) {
+  ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
+  if (status.type == FileType::kSpecial) {
+    return InspectedEntry{{.path = path,
+                           .type = EntryType::kUnsupported,
+                           .text = fmt::format("{} is not a regular file, directory or symlink",
+                                               QuoteText(parent.GetDisplayPath(name)))}};
+  }
+  if (status.type != FileType::kSymlink) {
+    return MakeEntry(
+        path, status.type == FileType::kFile ? EntryType::kFile : EntryType::kDirectory, status);
+  }
+  InspectedEntry link = MakeEntry(path, EntryType::kSymlink, status);
+  ASSIGN_OR_RETURN(link.entry.text, parent.ReadSymlink(name));
+  return link;
+}
+
+// One depth-first pass over the metadata of a tree. Follows no symlink.
+class TreeWalk {
+ public:
+  using Visitor = std::function<Result<>(const InspectedEntry& item)>;
+
+  struct Digests {
+    // Of all paths and types, and of the stamps of files and symlinks.
+    Sha256Digest entries{};
+    // Of the directories' stamps. A walk can miss an entry that is being moved, unless the next
+    // walk finds the same digest.
+    Sha256Digest directories{};
+  };
+
+  TreeWalk(FileSystem& file_system, const ExcludeList& excludes, Visitor visit)
+      : file_system_(file_system), excludes_(excludes), visit_(std::move(visit)) {}
+
+  Result<Digests> Run(const Directory& root) {
+    has_stable_inodes_ = root.GetVolumeTraits().is_native;
+    ASSIGN_OR_RETURN(const FileStatus status, root.GetStatus());
+    ASSIGN_OR_RETURN(const auto children, ListSourceDirectory(file_system_, root));
+    RETURN_IF_ERROR(AddEntry(MakeEntry("", EntryType::kDirectory, status)));
+    RETURN_IF_ERROR(WalkChildren(root, "", children, /*depth=*/1));
+    return Digests{entry_hasher_.Finish(), directory_hasher_.Finish()};
+  }
+
+ private:
+  struct Child {
+    InspectedEntry item;
+    // Set for a directory.
+    DirectoryPointer directory;
+    std::vector<DirectoryEntry> children;
+  };
+
+  Result<> WalkChildren(const Directory& directory, const std::string& directory_path,
+                        const std::vector<DirectoryEntry>& children, size_t depth) {
+    for (const auto& [name, is_directory] : children) {
+      const std::string path = JoinPath(directory_path, name);
+      if (excludes_.IsExcluded(path, is_directory)) {
+        continue;
+      }
+      const Result<Child> child = OpenChild(directory, name, path, depth);
+      if (!child) {
+        RETURN_IF_ERROR(AddFailure(JoinPath(directory_path, ShortenName(name)), child.error()));
+        continue;
+      }
+      RETURN_IF_ERROR(AddEntry(child->item));
+      if (child->directory) {
+        RETURN_IF_ERROR(WalkChildren(*child->directory, path, child->children, depth + 1));
+      }
+    }
+    return {};
+  }
+
+  Result<Child> OpenChild(const Directory& parent, const std::string& name, const std::string& path,
+                          size_t depth) {
+    if (name.size() > kMaxNameSize) {
+      return MakeError(ErrorCode::kIo, "the name of {} exceeds max_name_size={}",
+                       QuoteText(parent.GetDisplayPath(name)), kMaxNameSize);
+    }
+    if (path.size() > kMaxPathSize || depth > kMaxDirectoryDepth) {
+      return MakeError(ErrorCode::kIo, "path {} exceeds max_path_size={} or max_depth={}",
+                       QuoteText(path), kMaxPathSize, kMaxDirectoryDepth);
+    }
+    Child child;
+    ASSIGN_OR_RETURN(child.item, InspectChild(parent, name, path));
+    if (child.item.entry.type == EntryType::kDirectory) {
+      ASSIGN_OR_RETURN(child.directory, parent.OpenDirectory(name));
+      ASSIGN_OR_RETURN(child.children, ListSourceDirectory(file_system_, *child.directory));
+    } else if (child.item.entry.type == EntryType::kSymlink) {
+      if (const Result<> status = CheckSymlinkTarget(path, child.item.entry.text); !status) {
+        child.item.entry = MakeFailedEntry(path, EntryType::kUnsupported, status.error());
+      }
+    }
+    return child;
+  }
+
+  // A shortage of descriptors or a running commit is no property of an entry.
+  Result<> AddFailure(std::string path, const Error& error) {
+    return error.code == ErrorCode::kOverloaded
+               ? tl::unexpected(error)
+               : AddEntry({MakeFailedEntry(std::move(path), EntryType::kUnavailable, error)});
+  }
+
+  Result<> AddEntry(const InspectedEntry& item) {
+    entry_hasher_.Update(AsBytes(item.entry.path));
+    entry_hasher_.Update(std::array<uint8_t, 2>{0, static_cast<uint8_t>(item.entry.type)});
+    FileStatus status = item.status;
+    // Some file systems number an inode anew whenever the kernel has dropped it.
+    status.inode = 0;
+    (item.entry.type == EntryType::kDirectory ? directory_hasher_ : entry_hasher_)
+        .Update(AsBytes(EncodeStamp(has_stable_inodes_ ? item.status : status)));
+    return visit_(item);
+  }
+
+  FileSystem& file_system_;
+  const ExcludeList& excludes_;
+  const Visitor visit_;
+  bool has_stable_inodes_ = false;
+  Sha256Hasher entry_hasher_;
+  Sha256Hasher directory_hasher_;
+};
+
+}  // namespace
+
+// Hashes each file during a first walk. If every entry is unchanged between that and a later check,
+// the manifest describes the source as it was when the first walk ended.
+class Source::Scanner {
+ public:
+  Scanner(const Source& source, const ExcludeList& excludes, TransferCache& cache,
+          const std::function<Result<>()>& check_cancellation)
+      : source_(source),
+        excludes_(excludes),
+        cache_(cache),
+        check_cancellation_(check_cancellation) {}
+
+  Result<Snapshot> Run() {
+    const auto add_entry = [this](const InspectedEntry& item) {
+      return item.entry.type == EntryType::kFile ? AddFile(item.entry)
+                                                 : snapshot_.manifest.PutEntry(item.entry);
+    };
+    ASSIGN_OR_RETURN(TreeWalk::Digests digests, WalkSource(add_entry));
+    RETURN_IF_ERROR(FinishBatches());
+    is_rehashing_ = true;
+    for (Database::Cursor row = unreliable_files_.RunQuery("SELECT path, entry FROM files");
+         row.ReadRow();) {
+      ASSIGN_OR_RETURN(const Entry file, Entry::Decode(row.GetText(0), row.GetBlob(1)));
+      RETURN_IF_ERROR(AddFile(file));
+    }
+    RETURN_IF_ERROR(unreliable_files_.GetStatus());
+    RETURN_IF_ERROR(FinishBatches());
+    for (int walk_count = 0; walk_count < kMaxFinalWalkCount; ++walk_count) {
+      ASSIGN_OR_RETURN(const TreeWalk::Digests next,
+                       WalkSource([](const InspectedEntry&) { return Result<>(); }));
+      if (next.entries != digests.entries) {
+        return MakeChangedFileError(source_.GetRoot().GetDisplayPath());
+      }
+      if (std::exchange(digests, next).directories == next.directories) {
+        break;
+      }
+    }
+    ASSIGN_OR_RETURN(snapshot_.header.version, snapshot_.manifest.ComputeVersion());
+    return std::move(snapshot_);
+  }
+
+ private:
+  struct HashedFile {
+    Entry entry;
+    Result<Sha256Digest> digest;
+    bool is_status_reliable = false;
+    // Those that are not yet in the snapshot.
+    std::vector<Segment> segments;
+    FileNode node;
+  };
+  using Batch = std::vector<HashedFile>;
+
+  Result<TreeWalk::Digests> WalkSource(const TreeWalk::Visitor& visit) const {
+    if (!source_.IsTree()) {
+      ASSIGN_OR_RETURN(const FileStatus status, source_.file_->GetStatus());
+      RETURN_IF_ERROR(visit(MakeEntry("", EntryType::kFile, status)));
+      return TreeWalk::Digests{ComputeSha256(AsBytes(EncodeStamp(status)))};
+    }
+    RETURN_IF_ERROR(CheckEnclosingTrees(*source_.file_system_, *source_.tree_));
+    const auto check_and_visit = [&](const InspectedEntry& item) {
+      return check_cancellation_().and_then([&] { return visit(item); });
+    };
+    return TreeWalk(*source_.file_system_, excludes_, check_and_visit).Run(*source_.tree_);
+  }
+
+  Result<> AddFile(const Entry& entry) {
+    if (entry.size > kMaxBatchSize) {
+      HashedFile file{entry};
+      Result<> status;
+      HashFile(file, [&](uint64_t offset, const Segment& segment) {
+        return status = AddSegment(file, offset, segment).and_then(check_cancellation_);
+      });
+      return status.and_then([&] { return FinishFile(file); });
+    }
+    batch_.push_back({entry});
+    batch_size_ += entry.size;
+    return batch_.size() < kMaxBatchFileCount && batch_size_ < kMaxBatchSize
+               ? Result<>()
+               : batches_.AddTask(TakeBatch());
+  }
+
+  Result<> FinishBatches() { return batches_.Finish(TakeBatch()); }
+
+  // The result may run on any thread.
+  std::function<Batch()> TakeBatch() {
+    batch_size_ = 0;
+    return [this, batch = std::exchange(batch_, {})]() mutable {
+      for (HashedFile& file : batch) {
+        HashFile(file, [&](uint64_t, const Segment& segment) {
+          file.segments.push_back(segment);
+          return Result<>();
+        });
+      }
+      return std::move(batch);
+    };
+  }
+
+  void HashFile(HashedFile& file, const ChunkReader::Visitor& visit) const {
+    file.digest = [&]() -> Result<Sha256Digest> {
+      ASSIGN_OR_RETURN(FilePointer handle, source_.ReopenFile(file.entry.path));
+      ASSIGN_OR_RETURN(ChunkReader reader,
+                       ChunkReader::Open(*source_.file_system_, std::move(handle), cache_));
+      file.is_status_reliable = reader.IsStatusReliable();
+      if (reader.GetStatus().size != file.entry.size) {
+        return MakeChangedFileError(source_.GetRoot().GetDisplayPath(file.entry.path));
+      }
+      return reader.VisitSegments(visit);
+    }();
+  }
+
+  Result<> FinishBatch(Batch batch) {
+    ReportActivity();
+    for (HashedFile& file : batch) {
+      for (uint64_t offset = 0; const Segment& segment : file.segments) {
+        RETURN_IF_ERROR(AddSegment(file, offset, segment));
+        offset += segment.GetSize();
+      }
+      RETURN_IF_ERROR(FinishFile(file));
+    }
+    return check_cancellation_();
+  }
+
+  Result<> AddSegment(HashedFile& file, uint64_t offset, const Segment& segment) {
+    if (!IsSmallFile(file.entry.size)) {
+      file.node.AddSegment(segment);
+    }
+    return is_rehashing_ ? Result<>()
+                         : snapshot_.segments.AddSegment(file.entry.path, offset, segment);
+  }
+
+  Result<> FinishFile(HashedFile& file) {
+    Entry& entry = file.entry;
+    if (!file.digest) {
+      const Error& error = file.digest.error();
+      if (is_rehashing_ || entry.path.empty() || error.code != ErrorCode::kIo ||
+          error.file_error == FileError::kNotFound) {
+        return tl::unexpected(error);
+      }
+      return snapshot_.manifest.PutEntry(
+          MakeFailedEntry(entry.path, EntryType::kUnavailable, error));
+    }
+    if (is_rehashing_) {
+      return entry.digest == *file.digest
+                 ? Result<>()
+                 : MakeChangedFileError(source_.GetRoot().GetDisplayPath(entry.path));
+    }
+    entry.digest = *file.digest;
+    ++snapshot_.header.file_count;
+    snapshot_.header.byte_count += entry.size;
+    if (!file.is_status_reliable) {
+      unreliable_files_.RunStatement("INSERT INTO files VALUES(?, ?)", entry.path, entry.Encode());
+    }
+    RETURN_IF_ERROR(IsSmallFile(entry.size) ? Result<>()
+                                            : snapshot_.segments.AddFileNode(file.node));
+    return snapshot_.manifest.PutEntry(entry);
+  }
+
+  const Source& source_;
+  const ExcludeList& excludes_;
+  TransferCache& cache_;
+  const std::function<Result<>()>& check_cancellation_;
+  Snapshot snapshot_;
+  // The files that can change without a change of their status. They are hashed twice.
+  Database unreliable_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry)");
+  bool is_rehashing_ = false;
+  Batch batch_;
+  uint64_t batch_size_ = 0;
+  TaskQueue<Batch> batches_{[this](Batch batch) { return FinishBatch(std::move(batch)); }};
+};
+
+Result<Source> Source::Open(FileSystem& file_system, DirectoryPointer base,
+                            const std::string& path) {
+  Source source(file_system, std::move(base), path);
+  ASSIGN_OR_RETURN(source.file_, source.base_->OpenFile(path, OpenMode::kRead));
+  ASSIGN_OR_RETURN(const FileStatus status, source.file_->GetStatus());
+  if (status.type == FileType::kDirectory) {
+    source.file_ = nullptr;
+    ASSIGN_OR_RETURN(source.tree_, source.base_->OpenDirectory(path));
+  } else if (status.type != FileType::kFile) {
+    return MakeError(ErrorCode::kIo, "{} is not a regular file or directory",
+                     QuoteText(source.file_->GetDisplayPath()));
+  }
+  return source;
+}
+
+Result<FilePointer> Source::OpenFile(const std::string& path) const {
+  return IsTree() ? tree_->OpenFile(path, OpenMode::kRead) : file_;
+}
+
+// A remote file system revalidates its caches at most when a file is opened.
+Result<FilePointer> Source::ReopenFile(const std::string& path) const {
+  ASSIGN_OR_RETURN(FilePointer file, OpenFile(path));
+  if (file->GetVolumeTraits().is_remote) {
+    if (!IsTree()) {
+      static_cast<void>(base_->OpenFile(path_, OpenMode::kRead));
+    }
+    RETURN_IF_ERROR(file->FlushWrites(/*evicts_cache=*/true));
+  }
+  return file;
+}
+
+Result<Snapshot> Source::TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
+                                      const std::function<Result<>()>& check_cancellation) const {
+  return Scanner(*this, excludes, cache, check_cancellation).Run();
+}
+
+Result<> Source::VisitListing(const Manifest::Visitor& visit) const {
+  if (!IsTree()) {
+    ASSIGN_OR_RETURN(const FileStatus status, file_->GetStatus());
+    return visit(MakeEntry(ShortenName(GetFileName(path_)), EntryType::kFile, status).entry);
+  }
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, tree_->ListChildren());
+  for (const DirectoryEntry& child : children) {
+    if (!IsReservedName(child.name)) {
+      const std::string name = ShortenName(child.name);
+      const Result<InspectedEntry> item = InspectChild(*tree_, child.name, name);
+      RETURN_IF_ERROR(
+          visit(item ? item->entry : MakeFailedEntry(name, EntryType::kUnavailable, item.error())));
+    }
+  }
+  return {};
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "file_system/file_system.h"
+#include "transfer/exclude_list.h"
+#include "transfer/messages.h"
+#include "transfer/segment_store.h"
+#include "transfer/transfer_cache.h"
+
+namespace vantage::transfer {
+
+// Everything that identifies one version of a file or tree, except the chunks' content.
+struct Snapshot {
+  Header header;
+  Manifest manifest;
+  SegmentStore segments;
+};
+
+// The file or tree that a transfer sends. Its path is resolved once, by Open().
+class Source {
+ public:
+  static Result<Source> Open(FileSystem& file_system, DirectoryPointer base,
+                             const std::string& path);
+
+  bool IsTree() const { return tree_ != nullptr; }
+  const FileHandle& GetRoot() const {
+    return IsTree() ? static_cast<const FileHandle&>(*tree_) : *file_;
+  }
+  // Opens the file with this Entry::path for reading.
+  Result<FilePointer> OpenFile(const std::string& path) const;
+
+  // Hashes the source as it is at one instant of this call, or fails if it changes. An error of
+  // `check_cancellation`, which runs often, ends the call.
+  Result<Snapshot> TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
+                                const std::function<Result<>()>& check_cancellation) const;
+  // Visits the children of a tree, or a lone file, with names as paths and without digests.
+  Result<> VisitListing(const Manifest::Visitor& visit) const;
+
+ private:
+  class Scanner;
+
+  Source(FileSystem& file_system, DirectoryPointer base, std::string path)
+      : file_system_(&file_system), base_(std::move(base)), path_(std::move(path)) {}
+  // As OpenFile(), but reads also show what another machine has written since the last open.
+  Result<FilePointer> ReopenFile(const std::string& path) const;
+
+  FileSystem* file_system_;
+  DirectoryPointer base_;
+  std::string path_;
+  // One of these two is set.
+  DirectoryPointer tree_;
+  FilePointer file_;
+};
+
+}  // namespace vantage::transfer

@@ -1,0 +1,416 @@
+#include "transfer/transfer_client.h"
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "base/text.h"
+#include "file_system/activity.h"
+#include "file_system/posix_file_system.h"
+#include "io/system.h"
+#include "transfer/receiver.h"
+#include "transfer/result_macros.h"
+#include "transfer/sender.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr Duration kInitialRetryDelay = 200ms;
+constexpr Duration kMaxRetryDelay = 4s;
+// An upload that has had no answer for this long before its destination was observed may have
+// missed a later one, so it replaces nothing.
+constexpr Duration kMaxObservationDelay = 10s;
+// A download waits this long to learn that its source is a file, and so need not observe a tree.
+constexpr Duration kSourceTypeTimeout = 300ms;
+
+// True if the last component of `path` other than "." is "..".
+bool EndsWithParent(const std::filesystem::path& path) {
+  bool is_parent = false;
+  for (const std::filesystem::path& name : path) {
+    is_parent = name == ".." || (is_parent && (name.empty() || name == "."));
+  }
+  return is_parent;
+}
+
+// Returns the source's path without "." and "..", and without a final "/". That of a download
+// starts with its share, and that of an upload is absolute.
+std::string DescribeSourcePath(const TransferOptions& options) {
+  std::error_code error;
+  const std::filesystem::path path =
+      (options.operation == Operation::kGet
+           ? std::filesystem::path(JoinPath(options.remote.share, options.remote.path))
+           : std::filesystem::absolute(options.local_path, error))
+          .lexically_normal();
+  // After a symlink, ".." is the parent of its target.
+  if (options.operation == Operation::kPut && EndsWithParent(options.local_path) &&
+      !std::filesystem::equivalent(path, options.local_path, error)) {
+    if (std::string resolved_path = std::filesystem::canonical(options.local_path, error); !error) {
+      return resolved_path;
+    }
+  }
+  return path.has_filename() ? path : path.parent_path();
+}
+
+// Returns an empty path if the cache is inside the local tree, which using it would change.
+std::filesystem::path SelectCacheDirectory(const TransferOptions& options) {
+  std::error_code error;
+  std::filesystem::path tree = options.local_path;
+  if (options.operation == Operation::kGet && !IsValidName(GetFileName(options.local_path))) {
+    tree /= GetFileName(DescribeSourcePath(options));
+  }
+  std::filesystem::path ancestor;
+  for (const auto& name : std::filesystem::weakly_canonical(options.cache_directory, error)) {
+    ancestor /= name;
+    if (std::filesystem::equivalent(ancestor, tree, error)) {
+      return {};
+    }
+  }
+  return options.cache_directory;
+}
+
+// What the attempts of one command share.
+struct Command {
+  const TransferOptions& options;
+  FileSystem& file_system;
+  DirectoryPointer working_directory;
+  std::string source_name;
+  Progress& progress;
+  TransferCache cache{SelectCacheDirectory(options)};
+  // That of the next attempt.
+  Request request{options.operation, options.remote.share, options.remote.path,
+                  options.exclude_patterns, options.commit_id};
+  TransferResult result;
+  std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
+
+  // Fails with `error` if the retry timeout has expired.
+  Result<> AnnounceRetry(const Error& error) const {
+    if (std::chrono::steady_clock::now() - progress_time >= options.retry_timeout) {
+      return tl::unexpected(error);
+    }
+    options.retry_callback(error);
+    return {};
+  }
+};
+
+// Repeats a request until `exchange_messages` succeeds or fails permanently. A retry is safe even
+// if the peer has seen data: a download only reads there, and a transaction commits at most once.
+class RetryLoop {
+ public:
+  using Exchange = std::function<Result<>(MessageStream& messages)>;
+
+  RetryLoop(Command& command, Exchange exchange_messages)
+      : command_(command), exchange_messages_(std::move(exchange_messages)) {}
+
+  // `prepare_retry` runs after each transient failure.
+  Result<> Run(const std::function<void()>& prepare_retry = [] {}) {
+    Progress& progress = command_.progress;
+    std::random_device random;
+    Duration retry_delay = kInitialRetryDelay;
+    uint64_t max_compared_byte_count = 0;
+    while (true) {
+      const uint64_t previous_byte_count = progress.transferred_byte_count;
+      progress.compared_byte_count = 0;
+      progress.finished_byte_count = 0;
+      Result<> status = RunAttempt();
+      if (status || !may_retry_) {
+        return status;
+      }
+      prepare_retry();
+      // Each attempt compares the same data again, which is progress only beyond the earlier ones.
+      const uint64_t compared_byte_count =
+          progress.compared_byte_count + progress.finished_byte_count;
+      if (progress.transferred_byte_count != previous_byte_count ||
+          compared_byte_count > max_compared_byte_count) {
+        max_compared_byte_count = std::max(max_compared_byte_count, compared_byte_count);
+        command_.progress_time = std::chrono::steady_clock::now();
+        retry_delay = kInitialRetryDelay;
+      }
+      RETURN_IF_ERROR(command_.AnnounceRetry(status.error()));
+      // Jitter keeps the clients of a restarted office from returning together.
+      std::this_thread::sleep_for(Scale(retry_delay, std::uniform_real_distribution(0.5)(random)));
+      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+    }
+  }
+
+ private:
+  Result<> RunAttempt() {
+    const TransferOptions& options = command_.options;
+    Result<client::Client> client = client::Client::Open(options.socket_path);
+    if (!client) {
+      may_retry_ = has_reached_daemon_ || client.error().code == ErrorCode::kOverloaded;
+      return tl::unexpected(client.error());
+    }
+    has_reached_daemon_ = true;
+    bool is_final = false;
+    const auto exchange_messages = [&](MessageStream& messages) {
+      const ActivityObserver observer([&] { messages.ReportWork(); });
+      Result<> status = exchange_messages_(messages);
+      has_peer_answered_ |= messages.HasReceivedMessage();
+      // A stream's unknown outcome does not matter, unlike that of a transaction.
+      is_final =
+          messages.HasStalled() || (!status && status.error().code == ErrorCode::kOutcomeUnknown &&
+                                    (messages.HasPeerFailed() || !messages.GetStream().GetError()));
+      return status;
+    };
+    Result<> status =
+        RunRequest(*client, options.remote.node, command_.request,
+                   std::max(options.retry_timeout, kMinStallTimeout), exchange_messages);
+    may_retry_ = !status && !is_final && IsTransient(status.error());
+    return status;
+  }
+
+  bool IsTransient(const Error& error) const {
+    // Before any answer, the likely cause of other errors is a wrong name or a node that is off.
+    return error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kPeerRestarted ||
+           error.code == ErrorCode::kOutcomeUnknown ||
+           (has_peer_answered_ && !IsPermanentError(error));
+  }
+
+  Command& command_;
+  const Exchange exchange_messages_;
+  bool may_retry_ = false;
+  bool has_reached_daemon_ = false;
+  bool has_peer_answered_ = false;
+};
+
+class Download {
+ public:
+  explicit Download(Command& command) : command_(command) {}
+
+  Result<> Run() {
+    Result<> status = RetryLoop(command_, [this](MessageStream& messages) {
+                        return ExchangeMessages(messages);
+                      }).Run([this] { ObserveEitherType(); });
+    for (const std::unique_ptr<Receiver>& receiver : receivers_) {
+      if (!status && receiver) {
+        receiver->GetTransaction().Abort();
+      }
+    }
+    return status;
+  }
+
+ private:
+  Result<> ExchangeMessages(MessageStream& messages) {
+    if (!is_tree_ && !messages.PollInput(kSourceTypeTimeout)) {
+      ObserveEitherType();
+    }
+    ASSIGN_OR_RETURN(const Accept accept,
+                     messages.ReceivePayload(MessageType::kAccept).and_then(Accept::Decode));
+    RETURN_IF_ERROR(CheckSourceName(accept));
+    if (is_tree_.value_or(accept.is_tree) != accept.is_tree) {
+      return MakeChangedFileError(DescribeSourcePath(command_.options));
+    }
+    is_tree_ = accept.is_tree;
+    // A retry continues this version even if a symlink such as `latest` has moved.
+    command_.request.path = accept.resolved_path;
+    receivers_[accept.is_tree ? 0 : 1].reset();
+    RETURN_IF_ERROR(ObserveDestination(accept.is_tree));
+    Receiver& receiver = *receivers_[accept.is_tree ? 1 : 0];
+    RETURN_IF_ERROR(receiver.Register([this](const std::string& reason) {
+      return command_.AnnounceRetry({ErrorCode::kOverloaded, reason});
+    }));
+    ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
+    if (std::exchange(has_version_, true) && header.version != command_.result.version) {
+      return MakeChangedFileError(DescribeSourcePath(command_.options));
+    }
+    command_.result.version = header.version;
+    ASSIGN_OR_RETURN(command_.result.summary, receiver.Receive(messages, header));
+    // The server only logs the result, so it gets no local path and need not receive it.
+    const Summary report{.failures = {command_.result.summary.failures.total_count}};
+    static_cast<void>(messages.Send(MessageType::kDone, report.Encode()).and_then([&] {
+      return messages.Flush();
+    }));
+    return {};
+  }
+
+  // A change of the destination while the source does not answer must be a conflict.
+  void ObserveEitherType() {
+    if (!is_tree_) {
+      static_cast<void>(ObserveDestination(/*is_tree=*/false));
+      static_cast<void>(ObserveDestination(/*is_tree=*/true));
+    }
+  }
+
+  Result<> ObserveDestination(bool is_tree) {
+    std::unique_ptr<Receiver>& receiver = receivers_[is_tree ? 1 : 0];
+    if (receiver) {
+      return {};
+    }
+    const TransferOptions& options = command_.options;
+    receiver = std::make_unique<Receiver>(
+        Receiver::Options{.transaction = {.file_system = command_.file_system,
+                                          .base = command_.working_directory,
+                                          .path = options.local_path,
+                                          .source_name = command_.source_name,
+                                          .is_tree = is_tree,
+                                          .excludes = ExcludeList(options.exclude_patterns),
+                                          .deletes_extra_entries = options.deletes_extra_entries,
+                                          .precondition = options.precondition,
+                                          .origin = fmt::format("get {} {}", options.remote.node,
+                                                                DescribeSourcePath(options))},
+                          .cache = command_.cache,
+                          .progress = command_.progress,
+                          .is_dry_run = options.is_dry_run});
+    return receiver->OpenTransaction().or_else([&](const Error&) { receiver.reset(); });
+  }
+
+  // The copy must not get the name of another directory, which ".." after a symlink can suggest.
+  Result<> CheckSourceName(const Accept& accept) const {
+    const TransferOptions& options = command_.options;
+    const std::string name =
+        accept.resolved_path == "." ? options.remote.share : GetFileName(accept.resolved_path);
+    if (accept.matches_lexical_path || !EndsWithParent(options.remote.path) ||
+        IsValidName(GetFileName(options.local_path)) || name == command_.source_name) {
+      return {};
+    }
+    return MakeError(
+        ErrorCode::kIo,
+        "the source is {} and not {}, because \"..\" follows a symlink; name the destination",
+        QuoteText(name), QuoteText(command_.source_name));
+  }
+
+  Command& command_;
+  // For a file and for a tree. Only one remains once the source's type is known.
+  std::array<std::unique_ptr<Receiver>, 2> receivers_;
+  std::optional<bool> is_tree_;
+  bool has_version_ = false;
+};
+
+class Upload {
+ public:
+  Upload(Command& command, Source source) : command_(command), source_(std::move(source)) {
+    const TransferOptions& options = command.options;
+    Request& request = command.request;
+    request.source_name = command.source_name;
+    request.source_path_digest = ComputeSha256(AsBytes(DescribeSourcePath(options)));
+    request.is_tree = source_.IsTree();
+    request.deletes_extra_entries = options.deletes_extra_entries;
+    request.is_dry_run = options.is_dry_run;
+    request.precondition = options.precondition;
+    request.expected_version = options.expected_version;
+  }
+
+  Result<> Run() {
+    Result<> status = RetryLoop(command_, [this](MessageStream& messages) {
+                        return ExchangeMessages(messages).or_else([&](const Error& error) {
+                          // This lets the server abort the transaction. It gets no local path.
+                          if (IsPermanentError(error) && !messages.HasPeerFailed()) {
+                            messages.CloseWithError({error.code, "the upload's command failed"});
+                          }
+                        });
+                      }).Run();
+    if (!status && may_have_committed_ && !IsPermanentError(status.error()) &&
+        status.error().code != ErrorCode::kOutcomeUnknown) {
+      return MakeError(ErrorCode::kOutcomeUnknown, "the upload may have taken effect: {}",
+                       status.error().ToString());
+    }
+    return status;
+  }
+
+ private:
+  Result<> ExchangeMessages(MessageStream& messages) {
+    ASSIGN_OR_RETURN(const Message reply, WaitForObservation(messages));
+    if (reply.type == MessageType::kDone && snapshot_) {
+      ASSIGN_OR_RETURN(command_.result.summary, Summary::Decode(reply.payload));
+      return {};
+    }
+    if (reply.type != MessageType::kAccept) {
+      return MakeProtocolError("unexpected answer to the request");
+    }
+    ASSIGN_OR_RETURN(const Accept accept, Accept::Decode(reply.payload));
+    command_.request.transaction_id = accept.transaction_id;
+    command_.result.commit_id = accept.transaction_id;
+    if (!snapshot_) {
+      // The snapshot outlives this attempt, so a failure of the stream does not end it.
+      ASSIGN_OR_RETURN(
+          snapshot_,
+          source_.TakeSnapshot(ExcludeList(command_.options.exclude_patterns), command_.cache, [&] {
+            messages.ReportWork();
+            return Result<>();
+          }));
+      command_.result.version = snapshot_->header.version;
+      command_.progress_time = std::chrono::steady_clock::now();
+    }
+    snapshot_->header.is_late = is_late_;
+    may_have_committed_ = !command_.options.is_dry_run;
+    ASSIGN_OR_RETURN(command_.result.summary,
+                     SendSource(messages, source_, *snapshot_, command_.progress));
+    return {};
+  }
+
+  // Returns the first message other than kWaiting. A server that is busy with this request shows
+  // that every second, which postpones the deadline.
+  Result<Message> WaitForObservation(MessageStream& messages) {
+    if (!command_.request.transaction_id.empty()) {
+      return messages.Receive();
+    }
+    Instant deadline = observation_deadline_;
+    messages.SetInputCallback([&deadline] {
+      if (const Instant now = ReadMonotonicClock(); now <= deadline) {
+        deadline = now + kMaxObservationDelay;
+      }
+    });
+    Result<Message> reply = messages.Receive();
+    while (reply && reply->type == MessageType::kWaiting) {
+      observation_deadline_ = deadline;
+      reply =
+          command_.AnnounceRetry({ErrorCode::kOverloaded, MaskUnprintable(AsText(reply->payload))})
+              .and_then([&] { return messages.Receive(); });
+    }
+    messages.SetInputCallback(nullptr);
+    is_late_ = ReadMonotonicClock() > deadline;
+    return reply;
+  }
+
+  Command& command_;
+  const Source source_;
+  std::optional<Snapshot> snapshot_;
+  // On a clock that counts a suspend.
+  Instant observation_deadline_ = ReadMonotonicClock() + kMaxObservationDelay;
+  bool is_late_ = false;
+  bool may_have_committed_ = false;
+};
+
+Result<> CheckOptions(const TransferOptions& options) {
+  if (options.local_path.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the local path is empty");
+  }
+  if (!IsValidId(options.commit_id)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not the ID of a commit",
+                     QuoteText(options.commit_id));
+  }
+  for (const std::string& pattern : options.exclude_patterns) {
+    if (pattern.starts_with("+ ")) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "--exclude does not support the include rule {}; the prefix \"- \" makes it literal",
+          QuoteText(pattern));
+    }
+  }
+  return CheckExcludePatterns(options.exclude_patterns);
+}
+
+}  // namespace
+
+Result<TransferResult> RunTransfer(const TransferOptions& options, Progress& progress) {
+  RETURN_IF_ERROR(CheckOptions(options));
+  const std::string source_name = GetFileName(DescribeSourcePath(options));
+  if (!IsValidName(source_name)) {
+    return MakeError(ErrorCode::kDenied, "the source path leaves the share or has no name");
+  }
+  FileSystem& file_system = GetPosixFileSystem();
+  // Under `sudo -u`, the working directory may be inaccessible.
+  ASSIGN_OR_RETURN(const DirectoryPointer directory,
+                   file_system.OpenRoot(options.local_path.starts_with('/') ? "/" : ".", "",
+                                        Confinement::kNone));
+  Command command{options, file_system, directory, source_name, progress};
+  if (options.operation == Operation::kGet) {
+    RETURN_IF_ERROR(Download(command).Run());
+  } else {
+    ASSIGN_OR_RETURN(Source source, Source::Open(file_system, directory, options.local_path));
+    RETURN_IF_ERROR(Upload(command, std::move(source)).Run());
+  }
+  return std::move(command.result);
+}
+
+}  // namespace vantage::transfer
