@@ -12,7 +12,7 @@ namespace vantage::transfer {
 class ManifestReader {
  public:
   // `snapshot` must have its header, and nothing else.
-  ManifestReader(Snapshot& snapshot, bool is_tree, const ExcludeList& excludes)
+  ManifestReader(SourceSnapshot& snapshot, bool is_tree, const ExcludeList& excludes)
       : snapshot_(snapshot), is_tree_(is_tree), excludes_(excludes) {}
 
   // Returns true after kEnd, once the snapshot is complete and has the header's version.
@@ -29,7 +29,7 @@ class ManifestReader {
   Result<> LocateEntry(ListedEntry& listed);
   Result<> HandleSegment(const Segment& segment);
 
-  Snapshot& snapshot_;
+  SourceSnapshot& snapshot_;
   const bool is_tree_;
   const ExcludeList& excludes_;
   bool has_root_ = false;

@@ -46,7 +46,6 @@ Result<Request> Request::Decode(ByteView payload) {
   }
   request.transaction_id = reader.ReadText();
   request.source_name = reader.ReadText();
-  request.source_path_digest = reader.ReadArray<sizeof(Sha256Digest)>();
   request.is_tree = ReadFlag(reader);
   request.deletes_extra_entries = ReadFlag(reader);
   request.is_dry_run = ReadFlag(reader);
@@ -75,7 +74,6 @@ Bytes Request::Encode() const {
   }
   writer.WriteText(transaction_id);
   writer.WriteText(source_name);
-  writer.WriteBytes(source_path_digest);
   WriteFlags({is_tree, deletes_extra_entries, is_dry_run}, writer);
   writer.WriteU8(static_cast<uint8_t>(precondition));
   writer.WriteBytes(expected_version);

@@ -63,8 +63,6 @@ struct Request {
 
   // The remaining fields are for kPut.
   std::string source_name;
-  // A digest of the source's absolute path.
-  Sha256Digest source_path_digest{};
   bool is_tree = false;
   bool deletes_extra_entries = false;
   bool is_dry_run = false;

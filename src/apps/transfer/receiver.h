@@ -51,7 +51,7 @@ class Receiver {
   std::shared_ptr<Transaction> transaction_;
   bool is_registered_ = false;
   // The remaining members belong to the current attempt.
-  Snapshot snapshot_;
+  SourceSnapshot snapshot_;
   std::optional<OldFileSource> old_files_;
   // Set while the transaction compares the destination.
   MessageStream* planning_messages_ = nullptr;

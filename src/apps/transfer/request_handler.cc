@@ -28,21 +28,6 @@ Result<std::string> ResolveInShare(const OpenShare& share, const FileHandle& ent
   return CheckNoReservedName(path, entry.GetDisplayPath()).map([&] { return path.string(); });
 }
 
-// Checks the deepest existing directory of `path`. No transfer creates a symlink that names a
-// reserved entry, so a member cannot change the outcome afterwards.
-Result<> CheckDestinationPath(const OpenShare& share, std::string path) {
-  for (; !path.empty() && path != "/"; path = GetParentPath(path)) {
-    const Result<DirectoryPointer> directory = share.root->OpenDirectory(path);
-    if (directory) {
-      return ResolveInShare(share, **directory).map([](const std::string&) {});
-    }
-    if (directory.error().code != ErrorCode::kIo) {
-      return tl::unexpected(directory.error());
-    }
-  }
-  return {};
-}
-
 // Sets the fields of `accept` that describe the source.
 Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept& accept) {
   accept.resolved_path = request.path;
@@ -74,7 +59,7 @@ Result<Summary> HandleGet(MessageStream& messages, const Request& request, const
   accept.is_tree = source.IsTree();
   RETURN_IF_ERROR(messages.Send(MessageType::kAccept, accept.Encode()));
   RETURN_IF_ERROR(messages.Flush());
-  ASSIGN_OR_RETURN(const Snapshot snapshot,
+  ASSIGN_OR_RETURN(const SourceSnapshot snapshot,
                    source.TakeSnapshot(ExcludeList(request.exclude_patterns), share.cache, [&] {
                      messages.ReportWork();
                      return messages.CheckStream();
@@ -112,26 +97,29 @@ Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& auth
                           const OpenShare& share, Progress& progress) {
   const Request& request = authorized.request;
   const std::string& member = messages.GetStream().GetPeer().name;
-  RETURN_IF_ERROR(CheckDestinationPath(share, JoinPath(request.path, request.source_name)));
-  Receiver receiver({.transaction = {.file_system = share.file_system,
-                                     .base = share.root,
-                                     .path = request.path,
-                                     .source_name = request.source_name,
-                                     .is_tree = request.is_tree,
-                                     .excludes = ExcludeList(request.exclude_patterns),
-                                     .deletes_extra_entries = request.deletes_extra_entries,
-                                     .precondition = request.precondition,
-                                     .expected_version = request.expected_version,
-                                     .retention = share.retention,
-                                     .member = member,
-                                     .origin = fmt::format("put {} {} {}", member,
-                                                           EncodeHex(request.source_path_digest),
-                                                           request.source_name)},
+  Receiver receiver({.transaction =
+                         {
+                             .file_system = share.file_system,
+                             .base = share.root,
+                             .path = request.path,
+                             .source_name = request.source_name,
+                             .is_tree = request.is_tree,
+                             .excludes = ExcludeList(request.exclude_patterns),
+                             .deletes_extra_entries = request.deletes_extra_entries,
+                             .precondition = request.precondition,
+                             .expected_version = request.expected_version,
+                             .retention = share.retention,
+                             .member = member,
+                         },
                      .cache = share.cache,
                      .progress = progress,
                      .may_disclose_content = authorized.may_read,
                      .is_dry_run = request.is_dry_run});
   RETURN_IF_ERROR(receiver.OpenTransaction(request.is_dry_run ? "" : request.transaction_id));
+  // No transfer creates a symlink to a reserved name, so a member cannot change this outcome.
+  if (!receiver.GetTransaction().GetResult()) {
+    RETURN_IF_ERROR(ResolveSharePath(*share.root, receiver.GetTransaction().GetTargetPath()));
+  }
   return ReceiveUpload(messages, request, receiver).or_else([&](const Error& error) {
     if (IsPermanentError(error)) {
       receiver.GetTransaction().Abort();

@@ -9,7 +9,7 @@ namespace {
 
 class Sender {
  public:
-  Sender(MessageStream& messages, const Source& source, const Snapshot& snapshot,
+  Sender(MessageStream& messages, const Source& source, const SourceSnapshot& snapshot,
          Progress& progress)
       : messages_(messages), source_(source), snapshot_(snapshot), progress_(progress) {}
 
@@ -87,7 +87,7 @@ class Sender {
 
   MessageStream& messages_;
   const Source& source_;
-  const Snapshot& snapshot_;
+  const SourceSnapshot& snapshot_;
   Progress& progress_;
   const std::unique_ptr<uint8_t[]> buffer_ =
       std::make_unique_for_overwrite<uint8_t[]>(kMaxChunkSize);
@@ -95,8 +95,8 @@ class Sender {
 
 }  // namespace
 
-Result<Summary> SendSource(MessageStream& messages, const Source& source, const Snapshot& snapshot,
-                           Progress& progress) {
+Result<Summary> SendSource(MessageStream& messages, const Source& source,
+                           const SourceSnapshot& snapshot, Progress& progress) {
   return Sender(messages, source, snapshot, progress).Run();
 }
 

@@ -179,7 +179,7 @@ class Source::Scanner {
         cache_(cache),
         check_cancellation_(check_cancellation) {}
 
-  Result<Snapshot> Run() {
+  Result<SourceSnapshot> Run() {
     const auto add_entry = [this](const InspectedEntry& item) {
       return item.entry.type == EntryType::kFile ? AddFile(item.entry)
                                                  : snapshot_.manifest.PutEntry(item.entry);
@@ -328,7 +328,7 @@ class Source::Scanner {
   const ExcludeList& excludes_;
   TransferCache& cache_;
   const std::function<Result<>()>& check_cancellation_;
-  Snapshot snapshot_;
+  SourceSnapshot snapshot_;
   // The files that can change without a change of their status. They are hashed twice.
   Database unreliable_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry)");
   bool is_rehashing_ = false;
@@ -368,8 +368,9 @@ Result<FilePointer> Source::ReopenFile(const std::string& path) const {
   return file;
 }
 
-Result<Snapshot> Source::TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
-                                      const std::function<Result<>()>& check_cancellation) const {
+Result<SourceSnapshot> Source::TakeSnapshot(
+    const ExcludeList& excludes, TransferCache& cache,
+    const std::function<Result<>()>& check_cancellation) const {
   return Scanner(*this, excludes, cache, check_cancellation).Run();
 }
 

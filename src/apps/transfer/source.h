@@ -12,7 +12,7 @@
 namespace vantage::transfer {
 
 // Everything that identifies one version of a file or tree, except the chunks' content.
-struct Snapshot {
+struct SourceSnapshot {
   Header header;
   Manifest manifest;
   SegmentStore segments;
@@ -33,8 +33,8 @@ class Source {
 
   // Hashes the source as it is at one instant of this call, or fails if it changes. An error of
   // `check_cancellation`, which runs often, ends the call.
-  Result<Snapshot> TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
-                                const std::function<Result<>()>& check_cancellation) const;
+  Result<SourceSnapshot> TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
+                                      const std::function<Result<>()>& check_cancellation) const;
   // Visits the children of a tree, or a lone file, with names as paths and without digests.
   Result<> VisitListing(const Manifest::Visitor& visit) const;
 

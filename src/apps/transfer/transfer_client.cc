@@ -238,16 +238,17 @@ class Download {
     }
     const TransferOptions& options = command_.options;
     receiver = std::make_unique<Receiver>(
-        Receiver::Options{.transaction = {.file_system = command_.file_system,
-                                          .base = command_.working_directory,
-                                          .path = options.local_path,
-                                          .source_name = command_.source_name,
-                                          .is_tree = is_tree,
-                                          .excludes = ExcludeList(options.exclude_patterns),
-                                          .deletes_extra_entries = options.deletes_extra_entries,
-                                          .precondition = options.precondition,
-                                          .origin = fmt::format("get {} {}", options.remote.node,
-                                                                DescribeSourcePath(options))},
+        Receiver::Options{.transaction =
+                              {
+                                  .file_system = command_.file_system,
+                                  .base = command_.working_directory,
+                                  .path = options.local_path,
+                                  .source_name = command_.source_name,
+                                  .is_tree = is_tree,
+                                  .excludes = ExcludeList(options.exclude_patterns),
+                                  .deletes_extra_entries = options.deletes_extra_entries,
+                                  .precondition = options.precondition,
+                              },
                           .cache = command_.cache,
                           .progress = command_.progress,
                           .is_dry_run = options.is_dry_run});
@@ -282,7 +283,6 @@ class Upload {
     const TransferOptions& options = command.options;
     Request& request = command.request;
     request.source_name = command.source_name;
-    request.source_path_digest = ComputeSha256(AsBytes(DescribeSourcePath(options)));
     request.is_tree = source_.IsTree();
     request.deletes_extra_entries = options.deletes_extra_entries;
     request.is_dry_run = options.is_dry_run;
@@ -364,7 +364,7 @@ class Upload {
 
   Command& command_;
   const Source source_;
-  std::optional<Snapshot> snapshot_;
+  std::optional<SourceSnapshot> snapshot_;
   // On a clock that counts a suspend.
   Instant observation_deadline_ = ReadMonotonicClock() + kMaxObservationDelay;
   bool is_late_ = false;

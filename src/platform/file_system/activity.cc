@@ -2,7 +2,7 @@
 
 #include <utility>
 
-namespace vantage {
+namespace vantage::transfer {
 namespace {
 
 thread_local const ActivityObserver* innermost_observer = nullptr;
@@ -22,4 +22,4 @@ void ReportActivity() {
   innermost_observer = first;
 }
 
-}  // namespace vantage
+}  // namespace vantage::transfer

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-namespace vantage {
+namespace vantage::transfer {
 
 // While it exists, `callback` runs after each step of file I/O that this thread completes. This
 // tells long local work from a stalled disk. Observers nest, and a callback's own I/O is no step.
@@ -22,4 +22,4 @@ class ActivityObserver {
 
 void ReportActivity();
 
-}  // namespace vantage
+}  // namespace vantage::transfer

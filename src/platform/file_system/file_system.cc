@@ -1,6 +1,6 @@
 #include "file_system/file_system.h"
 
-namespace vantage {
+namespace vantage::transfer {
 
 std::string FileHandle::GetDisplayPath(std::string_view path) const {
   const bool needs_separator =
@@ -8,4 +8,4 @@ std::string FileHandle::GetDisplayPath(std::string_view path) const {
   return fmt::format("{}{}{}", display_path_, needs_separator ? "/" : "", path);
 }
 
-}  // namespace vantage
+}  // namespace vantage::transfer

@@ -14,7 +14,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 
-namespace vantage {
+namespace vantage::transfer {
 
 enum class FileType : uint8_t { kFile, kDirectory, kSymlink, kSpecial };
 
@@ -217,4 +217,4 @@ Result<std::optional<T>> AllowMissing(Result<T> result) {
   return std::move(result).map([](T value) { return std::optional(std::move(value)); });
 }
 
-}  // namespace vantage
+}  // namespace vantage::transfer

@@ -30,7 +30,7 @@
 #include "base/units.h"
 #include "file_system/activity.h"
 
-namespace vantage {
+namespace vantage::transfer {
 namespace {
 
 // The kernel gives up on a confined ".." if any rename happened meanwhile.
@@ -523,4 +523,4 @@ DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
                                           confinement);
 }
 
-}  // namespace vantage
+}  // namespace vantage::transfer

@@ -5,7 +5,7 @@
 #include "file_system/file_system.h"
 #include "io/descriptor.h"
 
-namespace vantage {
+namespace vantage::transfer {
 
 // The file system of this Linux process.
 FileSystem& GetPosixFileSystem();
@@ -14,4 +14,4 @@ FileSystem& GetPosixFileSystem();
 DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
                                 Confinement confinement);
 
-}  // namespace vantage
+}  // namespace vantage::transfer
