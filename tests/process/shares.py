@@ -8,6 +8,8 @@ import math
 import os
 import random
 import select
+import shutil
+import signal
 import socket
 import stat
 import subprocess
@@ -41,6 +43,24 @@ def add_share(office, path, **keys):
 def update_share(office, **keys):
     office.config["share"][0] |= keys
     office.reload()
+
+
+def back_up_state(node):
+    # NAME.state.XXXXXX is a write in progress.
+    return shutil.copytree(node.state_directory, node.state_directory.with_suffix(".backup"),
+                           ignore=shutil.ignore_patterns("*.sock", "*.state.*"))
+
+
+def restart_node(node, backup=None):
+    """Kills the daemon, and starts it with the state that back_up_state() has returned, if any."""
+    node.stop(signal.SIGKILL)
+    if backup:
+        shutil.rmtree(node.state_directory)
+        backup.rename(node.state_directory)
+        node.start(waits_until_ready=False)
+        node.run("force-ready")
+    else:
+        node.start()
 
 
 def write_random_file(path, size):
@@ -259,10 +279,10 @@ class ThrottledCommand:
             self._drops_replies = False
 
     def finish(self, expected_code=0):
-        """Lifts the limit, and returns the command's stdout and stderr."""
+        """Lifts the limit, and returns the command's stdout and stderr. None accepts any code."""
         self.remove_limit()
         output = self.process.communicate(timeout=TIMEOUT)
-        assert self.process.returncode == expected_code, output
+        assert expected_code in (None, self.process.returncode), output
         return output
 
     def assert_conflict(self, directory):

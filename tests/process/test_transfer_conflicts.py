@@ -4,17 +4,16 @@ import contextlib
 import json
 import os
 import shutil
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from cluster import VANTAGE
+from cluster import VANTAGE, wait_until
 from disks import mount_directory, requires_loop_devices
 from shares import (LARGE_SIZE, PROGRESS_TIMEOUT_S, WITHOUT_CAPABILITIES, Transfer, add_share,
-                    allow_group_access, describe_tree, make_user_wrapper, read_texts, requires_root,
-                    write_random_file, write_texts)
+                    allow_group_access, back_up_state, describe_tree, make_user_wrapper, read_texts,
+                    requires_root, restart_node, write_random_file, write_texts)
 
 requires_fuse = pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")
 
@@ -24,11 +23,6 @@ def write_versions(transfer):
     write_texts(transfer.destination, {"data/asset": "old"})
     write_random_file(transfer.source / "data/asset", LARGE_SIZE)
     write_texts(transfer.source_directory, {"later/game/data/asset": "later"})
-
-
-def restart_node(node):
-    node.stop(signal.SIGKILL)
-    node.start()
 
 
 @pytest.mark.parametrize("first_path, second_path", [
@@ -147,12 +141,32 @@ def test_force_replaces_a_change_and_a_share_retains_it(transfer):
         assert read_texts(transfer.get_before(transfer.list_commits()[0]["id"])) == edits
 
 
+@contextlib.contextmanager
+def start_unanswered_get(download, source):
+    """Yields a `get` to "game" that has listed its destination, but has not heard from its peer."""
+    last_directory = download.destination / "zz"
+    last_directory.mkdir()
+    os.utime(last_directory, (0, 0))
+    with download.start_paused(0, "--quiet", paths=[source, "game"]) as command:
+        wait_until(lambda: last_directory.stat().st_atime, "the get has listed its destination")
+        yield command
+
+
 def test_get_observes_its_destination_before_its_source_answers(download):
     write_versions(download)
-    with download.start_paused(0, "--quiet") as command:
-        command.wait_for_connection()
+    with start_unanswered_get(download, "game") as command:
         write_texts(download.destination, {"data/asset": "edit"})
         command.assert_conflict(download.destination)
+
+
+def test_unanswered_get_behind_another_transfer_does_not_undo_a_later_put(home, share, upload):
+    write_versions(upload)
+    write_texts(share, {"build/data/asset": "earlier"})
+    with upload.start_staging() as first, \
+            start_unanswered_get(Transfer("get", home, share, share), "build") as command:
+        first.finish()
+        upload.run("later/game")
+        command.assert_conflict(upload.destination)
 
 
 @pytest.mark.parametrize("path", ["game", "game/data/asset"])
@@ -246,24 +260,16 @@ def test_put_that_replaces_a_symlink_keeps_what_was_written_through_it(upload, s
 
 @pytest.mark.parametrize("restores_state", [False, True])
 def test_interrupted_transfers_do_not_undo_a_later_put_across_restarts(office, home, share, upload,
-                                                                       tmp_path, restores_state):
-    backup = shutil.copytree(office.state_directory, tmp_path / "backup",
-                             ignore=shutil.ignore_patterns("*.sock"))
+                                                                       restores_state):
+    backup = back_up_state(office) if restores_state else None
     write_versions(upload)
-    write_random_file(share / "build/data/asset", LARGE_SIZE)
-    download = Transfer("get", home, share, share)
-    with download.start_paused(0, "--quiet", paths=["build", "game"]) as get:
-        get.wait_for_connection()
-        with upload.start_staging() as put:
-            restart_node(office)
-            upload.run("later/game")
-            office.stop(signal.SIGKILL)
-            if restores_state:
-                shutil.rmtree(office.state_directory)
-                backup.rename(office.state_directory)
-            office.start(waits_until_ready=False)
-            office.run("force-ready")
-            put.assert_conflict(upload.destination)
+    write_texts(share, {"build/data/asset": "earlier"})
+    with start_unanswered_get(Transfer("get", home, share, share), "build") as get, \
+            upload.start_staging() as put:
+        restart_node(office)
+        upload.run("later/game")
+        restart_node(office, backup)
+        put.assert_conflict(upload.destination)
         get.assert_conflict(upload.destination)
 
 

@@ -53,8 +53,8 @@ def test_retained_data_survives_power_loss(cluster, office, home, disk, tmp_path
     upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
     cluster.start()
     for text in ("old", "new"):
-        write_texts(upload.source, {"asset": text, f"data/{text}": text})
-        commit_id = upload.run(options=["--delete"])["commit_id"]
+        write_texts(upload.source_directory / text, {"asset": text, f"data/{text}": text})
+        commit_id = upload.run(text, options=["--delete"])["commit_id"]
     with mount_after_power_loss(disk) as recovered:
         update_share(office, path=str(recovered))
         assert read_texts(upload.get_before(commit_id)) == {"asset": "old", "data/old": "old"}

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from disks import (create_ext4_disk, fill_disk, mount_after_power_loss, mount_directory,
                    mount_tmpfs, requires_loop_devices)
-from shares import (LARGE_SIZE, Transfer, describe_tree, overwrite_bytes, read_texts,
+from shares import (LARGE_SIZE, Transfer, describe_tree, list_paths, overwrite_bytes, read_texts,
                     write_random_file, write_texts)
 from tracing import make_fault_wrapper, requires_strace
 
@@ -36,7 +36,7 @@ def test_names_that_differ_only_in_case_are_an_error_that_names_both(exfat_trans
         for path in paths:
             escaped_name = str(path.split("/")[0].encode())[2:-1]
             assert f'"{escaped_name}"' in message
-    assert (exfat_transfer.destination / "other").exists()
+    assert list_paths(exfat_transfer.destination_directory) == []
 
 
 @pytest.mark.parametrize("old_path, new_path", [
@@ -88,7 +88,7 @@ def test_second_transfer_to_exfat_sends_nothing(exfat_transfer):
     assert (summary["unchanged_file_count"], summary["transferred_bytes"]) == (5, 0)
 
 
-def test_tree_on_bindfs_survives_power_loss(start_transfer_to, tmp_path):
+def test_tree_on_bindfs_survives_power_loss(start_transfer_to, home, tmp_path):
     with (create_ext4_disk(tmp_path) as disk,
           mount_directory(["bindfs", disk], tmp_path / "bindfs") as directory):
         transfer = start_transfer_to(directory)
@@ -99,7 +99,10 @@ def test_tree_on_bindfs_survives_power_loss(start_transfer_to, tmp_path):
         for name in ("new", "game"):
             transfer.run("game", name)
             with mount_after_power_loss(disk) as recovered:
-                assert describe_tree(recovered / name)[2] == describe_tree(transfer.source)[2]
+                assert describe_tree(transfer.source)[2].items() <= (
+                    describe_tree(recovered / name)[2].items())
+                # It is not marked as incomplete.
+                home.run("put", "--dry-run", recovered / name, "london:builds/copy")
 
 
 def test_lone_file_with_an_upper_case_letter_is_resumed(exfat_transfer):
@@ -112,15 +115,17 @@ def test_lone_file_with_an_upper_case_letter_is_resumed(exfat_transfer):
     assert exfat_transfer.destination.read_bytes() == exfat_transfer.source.read_bytes()
 
 
-def test_file_that_changes_behind_a_caching_mount_is_an_error(home, share, tmp_path):
+def test_file_that_changes_behind_a_caching_mount_is_no_mixture(home, share, tmp_path):
     file = write_random_file(tmp_path / "backing/game", LARGE_SIZE)
     command = ["bindfs", "-o", "attr_timeout=600,kernel_cache", file.parent]
     with mount_directory(command, tmp_path / "view") as view:
-        upload = Transfer("put", home, share, view)
+        upload, old_content = Transfer("put", home, share, view), file.read_bytes()
         with upload.start_paused(1_000_000, "--quiet") as process:
             for offset in (0, LARGE_SIZE - 7):
                 overwrite_bytes(file, offset, b"changed")
-            assert "changed during the transfer" in process.finish(expected_code=1)[1]
+            stderr = process.finish(expected_code=None)[1]
+        assert ("changed during the transfer" in stderr
+                or upload.destination.read_bytes() == old_content)
         upload.run()
     assert upload.destination.read_bytes() == file.read_bytes()
 

@@ -3,13 +3,13 @@
 import datetime
 import os
 import shutil
-import signal
 
 import pytest
 from cluster import wait_until
 from disks import create_ext4_disk, requires_loop_devices
-from shares import (RESERVED_PREFIX, Transfer, add_share, describe_tree, is_public, list_files,
-                    list_paths, read_texts, update_share, write_random_file, write_texts)
+from shares import (RESERVED_PREFIX, Transfer, add_share, back_up_state, describe_tree, is_public,
+                    list_files, list_paths, read_texts, restart_node, update_share,
+                    write_random_file, write_texts)
 
 SECRET = "displaced secret"
 
@@ -68,15 +68,11 @@ def test_get_before_returns_exactly_what_the_commit_displaced(upload):
 
 
 def test_every_version_of_a_file_is_retained_without_the_state_directory(office, upload):
-    commit_ids = []
+    backup, commit_ids = back_up_state(office), []
     for index in range(4):
         upload.source.write_text(str(index))
         commit_ids.append(upload.run()["commit_id"])
-    office.stop(signal.SIGKILL)
-    for path in office.state_directory.iterdir():
-        if path.is_dir():
-            shutil.rmtree(path)
-    office.start()
+    restart_node(office, backup)
     assert [upload.get_before(commit_id).read_text() for commit_id in commit_ids[1:]] == list("012")
 
 
@@ -90,12 +86,13 @@ def test_get_before_fails_for_an_unknown_commit_or_an_untouched_path(home, uploa
     assert read_texts(tmp_path / "copy") == {"saves": "saves"}
 
 
-def test_transfers_of_a_whole_share_leave_its_retained_data_alone(home, upload, download, tmp_path):
+def test_transfers_of_a_whole_share_leave_its_retained_data_alone(share, upload, download):
     commit_id = displace_secret(upload)
     download.run("", "game")
     assert list_files(download.destination) == [download.destination / "game/asset"]
-    (tmp_path / "empty").mkdir()
-    home.run("put", "--delete", tmp_path / "empty", "london:builds")
+    (upload.source_directory / "empty").mkdir()
+    (share / "root").symlink_to(".")
+    upload.run("empty", "root", options=["--delete"])
     assert list_paths(upload.destination_directory) == []
     assert read_texts(upload.get_before(commit_id)) == {"asset": SECRET}
 

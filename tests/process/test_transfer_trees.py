@@ -91,7 +91,7 @@ def test_excluded_directory_is_not_replaced_by_a_file_or_symlink(transfer):
     write_files(transfer.destination, "saves/slot", "cache/shader")
     message = transfer.run_failing(
         options=["--delete", "--exclude", "saves/", "--exclude", "/cache/***"])
-    assert 'saves" is an excluded directory' in message and "2 entries failed" in message
+    assert 'saves" is excluded' in message and "2 entries failed" in message
     assert list_paths(transfer.destination) == [
         "asset", "cache", "cache/shader", "saves", "saves/slot"]
 
@@ -218,10 +218,11 @@ def test_directory_that_cannot_be_replaced_keeps_all_its_files(transfer):
     assert list_paths(transfer.destination) == ["data", "data/asset", "data/slot.sav"]
 
 
-def test_extra_directory_that_is_too_deep_to_delete_is_an_error(transfer):
+def test_extra_directory_beyond_the_depth_limit_is_deleted(transfer):
     write_files(transfer.source, "asset")
     write_files(transfer.destination, "d/" * 130 + "file")
-    assert "cannot delete" in transfer.run_failing(options=["--delete"])
+    transfer.run(options=["--delete"])
+    transfer.assert_copied()
 
 
 def test_ls_describes_an_unreadable_directory(office, home, tmp_path):
@@ -257,7 +258,8 @@ def test_parent_of_a_directory_keeps_the_name_of_a_symlink_above_it(transfer):
     write_texts(transfer.source, {"bin/tool": "tool"})
     (transfer.source_directory / "latest").symlink_to("game")
     transfer.run("latest/bin/..", "")
-    assert os.listdir(transfer.destination_directory) == ["latest"]
+    assert list_paths(transfer.destination_directory) == [
+        "latest", "latest/bin", "latest/bin/tool"]
 
 
 def test_include_rule_is_a_usage_error(transfer, home):

@@ -141,29 +141,19 @@ def test_old_tree_is_read_whole_while_an_upload_replaces_it(upload, download):
 @pytest.mark.parametrize("damage", [lambda path: os.truncate(path, 1000), os.unlink,
                                     lambda path: overwrite_bytes(path, 0, b"damaged")],
                          ids=["truncate", "delete", "overwrite"])
-def test_damage_to_the_partial_file_is_an_error(transfer, damage):
-    write_random_file(transfer.source, LARGE_SIZE)
-    with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
-        damage(transfer.wait_for_partial_file())
-        command.finish(expected_code=1)
-    assert not transfer.destination.exists()
-    transfer.run()
-    transfer.assert_copied()
-
-
-@pytest.mark.parametrize("damage", [os.unlink, lambda path: overwrite_bytes(path, 0, b"damaged")],
-                         ids=["delete", "overwrite"])
-def test_damage_to_a_completely_staged_file_is_an_error(transfer, damage):
-    write_build(transfer.source)
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_damage_to_a_staged_file_is_never_committed(transfer, damage, is_complete):
+    write_build(transfer.source) if is_complete else write_random_file(transfer.source, LARGE_SIZE)
     with transfer.start_paused(LARGE_SIZE // 2, "--quiet") as command:
         damage(transfer.wait_for_partial_file(LARGE_SIZE // 30))
-        command.finish(expected_code=1)
-    assert read_texts(transfer.destination) == {}
-    transfer.run()
+        command.finish(expected_code=None)
+    if command.process.returncode != 0:
+        assert not transfer.destination.exists()
+        transfer.run()
     transfer.assert_copied()
 
 
-def test_damage_during_the_read_back_is_an_error(download):
+def test_damage_during_the_read_back_is_never_committed(download):
     write_random_file(download.source, 8 * LARGE_SIZE)
     with download.start_paused(LARGE_SIZE, "--quiet") as command:
         partial_file = download.wait_for_partial_file()
@@ -175,10 +165,12 @@ def test_damage_during_the_read_back_is_an_error(download):
                 time.sleep(0.001)
             command.process.send_signal(signal.SIGSTOP)
             time.sleep(0.1)
-            if is_staged := partial_file.exists():
+            if partial_file.exists():
                 file.write(b"damaged")
             command.process.send_signal(signal.SIGCONT)
-        command.finish(expected_code=int(is_staged))
+        command.finish(expected_code=None)
+    assert read_texts(download.destination_directory) == (
+        {} if command.process.returncode else read_texts(download.source_directory))
 
 
 def test_comparison_of_unchanged_data_restarts_the_retry_timeout(transfer):

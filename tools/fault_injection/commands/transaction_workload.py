@@ -204,6 +204,7 @@ class TransactionWorkload:
                                      destination)
             get.files = compute_digests(destination, "") if get.succeeded else {}
             shutil.rmtree(destination, ignore_errors=True)
-            if not self._record_transfer(get, "").succeeded:
+            self._record_transfer(get, "")
+            if not get.succeeded and "replaced and deleted nothing" not in get.message:
                 return False
         return listing.succeeded
