@@ -16,7 +16,7 @@ struct Progress {
   std::atomic<bool> has_totals = false;
   std::atomic<uint64_t> total_file_count = 0;
   std::atomic<uint64_t> total_byte_count = 0;
-  // Bytes of the destination's files whose digests the current attempt has found.
+  // Bytes of the manifest, and of the destination's hashed files, in the current attempt.
   std::atomic<uint64_t> compared_byte_count = 0;
   // Transferred, resumed or unchanged, in the current attempt.
   std::atomic<uint64_t> finished_byte_count = 0;

@@ -1,5 +1,6 @@
 #include "transfer/receiver.h"
 
+#include "base/text.h"
 #include "transfer/manifest_reader.h"
 #include "transfer/origin_source.h"
 #include "transfer/result_macros.h"
@@ -9,6 +10,9 @@ namespace {
 
 // Hashing less takes no longer than ChunkReader::kMinChangeAge.
 constexpr uint64_t kMinCachedTransferSize = uint64_t{16} << 20;
+
+// A commit needs a further plan if a staged or kept file has changed.
+constexpr int kMaxPlanCount = 8;
 
 }  // namespace
 
@@ -56,7 +60,7 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
   snapshot_.manifest = {};
   snapshot_.segments = {};
   RETURN_IF_ERROR(ReceiveManifest(messages));
-  while (true) {
+  for (int plan_count = 0; plan_count < kMaxPlanCount; ++plan_count) {
     ASSIGN_OR_RETURN(Summary plan, PlanFiles(messages));
     if (options_.is_dry_run) {
       return plan;
@@ -69,12 +73,20 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
       return std::move(*result);
     }
   }
+  return MakeError(ErrorCode::kIo,
+                   "{} or its partial data changed during the transfer, max_count={} times",
+                   QuoteText(GetDisplayPath()), kMaxPlanCount);
+}
+
+std::string Receiver::GetDisplayPath() const {
+  return options_.transaction.base->GetDisplayPath(transaction_->GetTargetPath());
 }
 
 Result<> Receiver::ReceiveManifest(MessageStream& messages) {
   ManifestReader reader(snapshot_, options_.transaction.is_tree, options_.transaction.excludes);
   for (bool is_complete = false; !is_complete;) {
     ASSIGN_OR_RETURN(const Message message, messages.Receive());
+    options_.progress.compared_byte_count += message.payload.size();
     ASSIGN_OR_RETURN(is_complete, reader.HandleMessage(message.type, message.payload));
   }
   ASSIGN_OR_RETURN(const std::optional<Entry> root, snapshot_.manifest.FindEntry(""));
@@ -110,7 +122,7 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
   options_.progress.finished_byte_count = byte_count - std::min(byte_count, missing_byte_count_);
   const IncomingFile::Context context{
       *transaction_, snapshot_.manifest, snapshot_.segments, options_.progress,
-      options_.transaction.base->GetDisplayPath(transaction_->GetTargetPath())};
+      GetDisplayPath()};
   const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
   PartialDataSource partial_data;
   OriginSource origin(messages,

@@ -41,6 +41,7 @@ class Receiver {
   void CacheReceivedHashes();
 
  private:
+  std::string GetDisplayPath() const;
   Result<> ReceiveManifest(MessageStream& messages);
   Result<Sha256Digest> HashFile(const Directory& root, const std::string& path);
   Result<Summary> PlanFiles(MessageStream& messages);

@@ -39,9 +39,9 @@ class Sender {
       if (entry.path.empty() && IsPushed(entry)) {
         pushed_file = entry;
       }
-      RETURN_IF_ERROR(messages_.Send(MessageType::kEntry, ListedEntry::FromEntry(entry).Encode()));
+      RETURN_IF_ERROR(SendNode(MessageType::kEntry, ListedEntry::FromEntry(entry).Encode()));
       const auto send_segment = [this](const LocatedSegment& located) {
-        return messages_.Send(MessageType::kSegment, located.segment.Encode());
+        return SendNode(MessageType::kSegment, located.segment.Encode());
       };
       return IsSmallFile(entry.size) ? Result<>()
                                      : snapshot_.segments.VisitSegments(entry, send_segment);
@@ -51,6 +51,11 @@ class Sender {
       return SendChunks(located, {.chunk_mask = UINT64_MAX});
     };
     return pushed_file ? snapshot_.segments.VisitSegments(*pushed_file, push_segment) : Result<>();
+  }
+
+  Result<> SendNode(MessageType type, ByteView payload) {
+    progress_.compared_byte_count += payload.size();
+    return messages_.Send(type, payload);
   }
 
   // The receiver verifies each chunk, so a change of the source since the snapshot is harmless
