@@ -6,7 +6,9 @@
 #include "fuzz/fuzz_target.h"
 #include "transfer/delta.h"
 #include "transfer/exclude_list.h"
+#include "transfer/manifest_reader.h"
 #include "transfer/messages.h"
+#include "wire/byte_io.h"
 
 namespace vantage::fuzz {
 namespace {
@@ -53,29 +55,78 @@ void CheckExcludePattern(std::string_view input) {
                  "wildcards match a name as in fnmatch()");
 }
 
+// `input` is the messages of a tree's manifest, each as a type and a blob.
+void CheckManifest(ByteView input) {
+  transfer::SourceSnapshot snapshot;
+  const transfer::ExcludeList excludes({"excluded"});
+  transfer::ManifestReader manifest_reader(snapshot, /*is_tree=*/true, excludes);
+  for (ByteReader reader(input); !reader.IsEmpty();) {
+    const auto type = static_cast<transfer::MessageType>(reader.ReadU8());
+    if (!manifest_reader.HandleMessage(type, reader.ReadBlob())) {
+      break;
+    }
+  }
+  const auto check_entry = [&](const transfer::Entry& entry) {
+    const std::filesystem::path path(entry.path);
+    CheckInvariant(path.is_relative() && path == path.lexically_normal() &&
+                       std::ranges::count(path, "..") == 0 &&
+                       std::ranges::count(path, "excluded") == 0,
+                   "an entry is in the tree and is not excluded");
+    return Result<>();
+  };
+  CheckInvariant(snapshot.manifest.VisitEntries(check_entry).has_value(), "a manifest is readable");
+}
+
+Bytes EncodeManifest(const std::vector<transfer::Entry>& entries,
+                     const transfer::Segment& segment) {
+  Bytes messages;
+  ByteWriter writer(messages);
+  for (const transfer::Entry& entry : entries) {
+    writer.WriteU8(static_cast<uint8_t>(transfer::MessageType::kEntry));
+    writer.WriteBlob(transfer::ListedEntry::FromEntry(entry).Encode());
+  }
+  writer.WriteU8(static_cast<uint8_t>(transfer::MessageType::kSegment));
+  writer.WriteBlob(segment.Encode());
+  return messages;
+}
+
 }  // namespace
 
 std::vector<Bytes> ListSeedInputs() {
-  return {transfer::Request{transfer::Operation::kPut, "builds", "a/b", "c", std::string(32, '0')}
-              .Encode(),
-          transfer::Entry{.name = "file", .mode = 0644, .size = 100}.Encode(),
-          transfer::Entry{transfer::EntryType::kSymlink, "link", 0777, {}, 0, "../a"}.Encode(),
-          transfer::Header{}.Encode(),
-          transfer::Segment{{{.size = 1}}}.Encode(),
-          transfer::Summary{1, {1, {"extra"}}}.Encode(),
-          CopyBytes(AsBytes("../a/b")),
-          transfer::Need{1, {.piece_hashes = std::vector<uint64_t>(500, 1)}}.Encode(),
-          CopyBytes(AsBytes("/a/**/[![:digit:]]?*\na/b/cd"))};
+  using transfer::EntryType;
+  const transfer::Segment segment{{{.size = 40'000}}};
+  transfer::FileNode node;
+  node.AddSegment(segment);
+  const std::vector<transfer::Entry> entries = {
+      {.type = EntryType::kDirectory},
+      {.path = "a", .type = EntryType::kDirectory},
+      {.path = "a/link", .type = EntryType::kSymlink, .text = "../b"},
+      {.path = "b", .mode = 0644, .size = 40'000, .digest = node.ComputeDigest()}};
+  return {
+      transfer::Request{transfer::Operation::kPut, "builds", "a/b", {"*.o"}, "1f", "c"}.Encode(),
+      transfer::Accept{"1f", "a/b"}.Encode(),
+      transfer::ListedEntry::FromEntry(entries.back()).Encode(),
+      transfer::Header{}.Encode(),
+      segment.Encode(),
+      EncodeManifest(entries, segment),
+      transfer::EncodeHistoryEntry({.id = "1f", .member = "home"}),
+      transfer::Summary{1, {1, {"extra"}}}.Encode(),
+      CopyBytes(AsBytes("../a/b")),
+      transfer::Need{.signature = {.piece_hashes = std::vector<uint64_t>(500, 1)}}.Encode(),
+      CopyBytes(AsBytes("/a/**/[![:digit:]]?*\na/b/cd"))};
 }
 
 void RunInput(ByteView input) {
   CheckCodec<transfer::Request>(input);
-  CheckCodec<transfer::UploadAge>(input);
-  CheckCodec<transfer::Entry>(input);
+  CheckCodec<transfer::Accept>(input);
+  CheckCodec<transfer::ListedEntry>(input);
   CheckCodec<transfer::Header>(input);
   CheckCodec<transfer::Segment>(input);
   CheckCodec<transfer::Need>(input);
   CheckCodec<transfer::Summary>(input);
+  CheckCodec<transfer::FileNode>(input);
+  std::ignore = transfer::DecodeHistoryEntry(input);
+  CheckManifest(input);
   CheckDelta(input);
   CheckExcludePattern(AsText(input));
 

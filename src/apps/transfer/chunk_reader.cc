@@ -64,8 +64,10 @@ Result<ChunkReader> ChunkReader::Open(FileSystem& file_system, FilePointer file,
   const auto age = file_system.GetTime().time_since_epoch() -
                    std::chrono::duration<double>(change_time.seconds) -
                    Duration(change_time.nanoseconds);
-  if (age >= (change_time.nanoseconds == 0 ? 2s : kMinChangeAge) &&
-      file->GetVolumeTraits().is_native) {
+  const VolumeTraits traits = file->GetVolumeTraits();
+  // Another machine may have written the file since its pages were cached.
+  reader.bypasses_cached_pages_ = traits.is_remote;
+  if (traits.is_native && age >= (change_time.nanoseconds == 0 ? 2s : kMinChangeAge)) {
     const WriterPresence writers = file->DetectWriters();
     reader.is_status_reliable_ =
         writers == WriterPresence::kAbsent ||

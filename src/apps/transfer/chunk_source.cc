@@ -56,8 +56,12 @@ Result<bool> IncomingFile::KeepPartialChunk(uint64_t offset, const Chunk& chunk)
 }
 
 Result<> IncomingFile::Fail(std::string_view message) {
+  if (std::exchange(has_failed_, true)) {
+    return {};
+  }
+  // Later files may need its space.
+  static_cast<void>(Open().and_then([this] { return file_->Truncate(0); }));
   Close();
-  has_failed_ = true;
   return context_.manifest.PutEntry({.path = entry_.path,
                                      .type = EntryType::kUnavailable,
                                      .text = std::string(message.substr(0, kMaxPathSize))});

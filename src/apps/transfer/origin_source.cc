@@ -96,10 +96,8 @@ Result<> OriginSource::ReceiveChunk(const PendingRequest& pending, uint64_t offs
       file.WriteChunk(offset, chunk,
                       message.type == MessageType::kDelta ? patched_content : message.payload));
   if (!is_correct) {
-    return MakeError(
-        ErrorCode::kIo,
-        "the source of {} changed during the transfer: wrong SHA-256 digest at offset={}",
-        QuoteText(file.GetDisplayPath()), offset);
+    return MakeError(ErrorCode::kIo, "the source of {} changed during the transfer",
+                     QuoteText(file.GetDisplayPath()));
   }
   return {};
 }

@@ -13,9 +13,9 @@ class Sender {
          Progress& progress)
       : messages_(messages), source_(source), snapshot_(snapshot), progress_(progress) {}
 
-  Result<Summary> Run() {
+  Result<Summary> Run(const std::function<void()>& on_manifest_end) {
     progress_.SetTotals(snapshot_.header.file_count, snapshot_.header.byte_count);
-    RETURN_IF_ERROR(SendManifest());
+    RETURN_IF_ERROR(SendManifest(on_manifest_end));
     while (true) {
       ASSIGN_OR_RETURN(const Message message, messages_.Receive());
       if (message.type == MessageType::kDone) {
@@ -32,7 +32,7 @@ class Sender {
   }
 
  private:
-  Result<> SendManifest() {
+  Result<> SendManifest(const std::function<void()>& on_manifest_end) {
     RETURN_IF_ERROR(messages_.Send(MessageType::kHeader, snapshot_.header.Encode()));
     std::optional<Entry> pushed_file;
     RETURN_IF_ERROR(snapshot_.manifest.VisitEntries([&](const Entry& entry) -> Result<> {
@@ -46,6 +46,7 @@ class Sender {
       return IsSmallFile(entry.size) ? Result<>()
                                      : snapshot_.segments.VisitSegments(entry, send_segment);
     }));
+    on_manifest_end();
     RETURN_IF_ERROR(messages_.Send(MessageType::kEnd));
     const auto push_segment = [this](const LocatedSegment& located) {
       return SendChunks(located, {.chunk_mask = UINT64_MAX});
@@ -101,8 +102,9 @@ class Sender {
 }  // namespace
 
 Result<Summary> SendSource(MessageStream& messages, const Source& source,
-                           const SourceSnapshot& snapshot, Progress& progress) {
-  return Sender(messages, source, snapshot, progress).Run();
+                           const SourceSnapshot& snapshot, Progress& progress,
+                           const std::function<void()>& on_manifest_end) {
+  return Sender(messages, source, snapshot, progress).Run(on_manifest_end);
 }
 
 }  // namespace vantage::transfer

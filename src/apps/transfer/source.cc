@@ -358,14 +358,10 @@ Result<FilePointer> Source::OpenFile(const std::string& path) const {
 
 // A remote file system revalidates its caches at most when a file is opened.
 Result<FilePointer> Source::ReopenFile(const std::string& path) const {
-  ASSIGN_OR_RETURN(FilePointer file, OpenFile(path));
-  if (file->GetVolumeTraits().is_remote) {
-    if (!IsTree()) {
-      static_cast<void>(base_->OpenFile(path_, OpenMode::kRead));
-    }
-    RETURN_IF_ERROR(file->FlushWrites(/*evicts_cache=*/true));
+  if (!IsTree() && file_->GetVolumeTraits().is_remote) {
+    static_cast<void>(base_->OpenFile(path_, OpenMode::kRead));
   }
-  return file;
+  return OpenFile(path);
 }
 
 Result<SourceSnapshot> Source::TakeSnapshot(

@@ -43,7 +43,7 @@ class Source {
 
   Source(FileSystem& file_system, DirectoryPointer base, std::string path)
       : file_system_(&file_system), base_(std::move(base)), path_(std::move(path)) {}
-  // As OpenFile(), but reads also show what another machine has written since the last open.
+  // As OpenFile(), but makes a remote file system revalidate a lone file too.
   Result<FilePointer> ReopenFile(const std::string& path) const;
 
   FileSystem* file_system_;

@@ -17,9 +17,6 @@ namespace {
 
 constexpr Duration kInitialRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 4s;
-// An upload that has had no answer for this long before its destination was observed may have
-// missed a later one, so it replaces nothing.
-constexpr Duration kMaxObservationDelay = 10s;
 // A download waits this long to learn that its source is a file, and so need not observe a tree.
 constexpr Duration kSourceTypeTimeout = 300ms;
 
@@ -68,6 +65,24 @@ std::filesystem::path SelectCacheDirectory(const TransferOptions& options) {
   return options.cache_directory;
 }
 
+// A transfer that was held up for long before it observed its destination may have missed a later
+// one, so it replaces nothing. The clock counts a suspend, and is compared with no other.
+class ObservationDeadline {
+ public:
+  bool HasExpired() const { return ReadMonotonicClock() > time_; }
+  // Call it when the observation, or the wait for an earlier transfer, advances.
+  void Postpone() {
+    if (const Instant now = ReadMonotonicClock(); now <= time_) {
+      time_ = now + kMaxDelay;
+    }
+  }
+
+ private:
+  static constexpr Duration kMaxDelay = 10s;
+
+  Instant time_ = ReadMonotonicClock() + kMaxDelay;
+};
+
 // What the attempts of one command share.
 struct Command {
   const TransferOptions& options;
@@ -80,6 +95,7 @@ struct Command {
   Request request{options.operation, options.remote.share, options.remote.path,
                   options.exclude_patterns, options.commit_id};
   TransferResult result;
+  ObservationDeadline observation_deadline;
   std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
 
   // Fails with `error` if the retry timeout has expired.
@@ -206,9 +222,7 @@ class Download {
     receivers_[accept.is_tree ? 0 : 1].reset();
     RETURN_IF_ERROR(ObserveDestination(accept.is_tree));
     Receiver& receiver = *receivers_[accept.is_tree ? 1 : 0];
-    RETURN_IF_ERROR(receiver.Register([this](const std::string& reason) {
-      return command_.AnnounceRetry({ErrorCode::kOverloaded, reason});
-    }));
+    RETURN_IF_ERROR(WaitForTurn(receiver));
     ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
     if (std::exchange(has_version_, true) && header.version != command_.result.version) {
       return MakeChangedFileError(DescribeSourcePath(command_.options));
@@ -220,6 +234,21 @@ class Download {
     static_cast<void>(messages.Send(MessageType::kDone, report.Encode()).and_then([&] {
       return messages.Flush();
     }));
+    return {};
+  }
+
+  // A transaction that has waited observes its destination again.
+  Result<> WaitForTurn(Receiver& receiver) {
+    ObservationDeadline& deadline = command_.observation_deadline;
+    const ActivityObserver observer([&] { deadline.Postpone(); });
+    bool has_waited = false;
+    RETURN_IF_ERROR(receiver.Register([&](const std::string& reason) {
+      has_waited = true;
+      return command_.AnnounceRetry({ErrorCode::kOverloaded, reason});
+    }));
+    if (is_late_ || (has_waited && deadline.HasExpired())) {
+      receiver.GetTransaction().DiscardObservation();
+    }
     return {};
   }
 
@@ -252,7 +281,10 @@ class Download {
                           .cache = command_.cache,
                           .progress = command_.progress,
                           .is_dry_run = options.is_dry_run});
-    return receiver->OpenTransaction().or_else([&](const Error&) { receiver.reset(); });
+    const ActivityObserver observer([this] { command_.observation_deadline.Postpone(); });
+    return receiver->OpenTransaction()
+        .map([this] { is_late_ |= command_.observation_deadline.HasExpired(); })
+        .or_else([&](const Error&) { receiver.reset(); });
   }
 
   // The copy must not get the name of another directory, which ".." after a symlink can suggest.
@@ -275,6 +307,7 @@ class Download {
   std::array<std::unique_ptr<Receiver>, 2> receivers_;
   std::optional<bool> is_tree_;
   bool has_version_ = false;
+  bool is_late_ = false;
 };
 
 class Upload {
@@ -332,9 +365,9 @@ class Upload {
       command_.progress_time = std::chrono::steady_clock::now();
     }
     snapshot_->header.is_late = is_late_;
-    may_have_committed_ = !command_.options.is_dry_run;
     ASSIGN_OR_RETURN(command_.result.summary,
-                     SendSource(messages, source_, *snapshot_, command_.progress));
+                     SendSource(messages, source_, *snapshot_, command_.progress,
+                                [this] { may_have_committed_ = !command_.options.is_dry_run; }));
     return {};
   }
 
@@ -344,29 +377,23 @@ class Upload {
     if (!command_.request.transaction_id.empty()) {
       return messages.Receive();
     }
-    Instant deadline = observation_deadline_;
-    messages.SetInputCallback([&deadline] {
-      if (const Instant now = ReadMonotonicClock(); now <= deadline) {
-        deadline = now + kMaxObservationDelay;
-      }
-    });
+    ObservationDeadline deadline = command_.observation_deadline;
+    messages.SetInputCallback([&deadline] { deadline.Postpone(); });
     Result<Message> reply = messages.Receive();
     while (reply && reply->type == MessageType::kWaiting) {
-      observation_deadline_ = deadline;
+      command_.observation_deadline = deadline;
       reply =
           command_.AnnounceRetry({ErrorCode::kOverloaded, MaskUnprintable(AsText(reply->payload))})
               .and_then([&] { return messages.Receive(); });
     }
     messages.SetInputCallback(nullptr);
-    is_late_ = ReadMonotonicClock() > deadline;
+    is_late_ = deadline.HasExpired();
     return reply;
   }
 
   Command& command_;
   const Source source_;
   std::optional<SourceSnapshot> snapshot_;
-  // On a clock that counts a suspend.
-  Instant observation_deadline_ = ReadMonotonicClock() + kMaxObservationDelay;
   bool is_late_ = false;
   bool may_have_committed_ = false;
 };
