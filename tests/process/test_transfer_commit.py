@@ -5,11 +5,12 @@ import itertools
 import os
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import TIMEOUT, wait_until
-from disks import mount_directory, requires_loop_devices
+from disks import create_ext4_disk, mount_directory, requires_loop_devices
 from shares import (Transfer, back_up_state, describe_tree, list_files, list_paths, read_texts,
                     restart_node, write_random_file, write_texts)
 from tracing import inject_fault, make_fault_wrapper, requires_strace, stop_before_rename
@@ -53,6 +54,17 @@ def test_fault_at_any_call_leaves_one_version_or_a_marked_tree(home, share, tmp_
         assert texts in ([OLD_TEXTS] if is_definite else [OLD_TEXTS, NEW_TEXTS, None]), name
         home.run("get", "--delete", "london:builds/new", share / name)
         assert describe_tree(share / name) == describe_tree(share / "new"), name
+
+
+@requires_loop_devices
+def test_file_that_cannot_be_replaced_is_named_and_nothing_changes(start_transfer_to, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        transfer = start_transfer_to(disk)
+        write_texts(transfer.source, NEW_TEXTS)
+        write_texts(transfer.destination, OLD_TEXTS)
+        subprocess.run(["chattr", "+i", transfer.destination / "data/asset"], check=True)
+        assert 'game/data/asset"' in transfer.run_failing(options=["--delete"])
+        assert read_texts(transfer.destination) == OLD_TEXTS
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 from cluster import wait_until
-from disks import create_ext4_disk, requires_loop_devices
+from disks import create_ext4_disk, mount_tmpfs, requires_loop_devices
 from shares import (RESERVED_PREFIX, Transfer, add_share, back_up_state, describe_tree, is_public,
                     list_files, list_paths, read_texts, restart_node, update_share,
                     write_random_file, write_texts)
@@ -190,3 +190,19 @@ def test_full_disk_deletes_the_oldest_retained_data_first(cluster, office, home,
         write_random_file(upload.source, 80_000_000)
         assert "No space left on device" in upload.run_failing()
         assert os.path.getsize(upload.destination) == 8_000_000
+
+
+@requires_loop_devices
+def test_full_disk_deletes_abandoned_partial_data_before_retained_data(cluster, office, home,
+                                                                       tmp_path):
+    with mount_tmpfs(tmp_path / "disk", "16M") as disk:
+        upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
+        cluster.start()
+        write_random_file(upload.destination, 4_000_000)
+        upload.source.write_text("new")
+        commit_id = upload.run()["commit_id"]
+        for name, size in [("large", 20_000_000), ("small", 2_000_000)]:
+            write_random_file(upload.source_directory / name, size)
+        assert "No space left on device" in upload.run_failing("large", "large")
+        upload.run("small", "small")
+        assert upload.get_before(commit_id).stat().st_size == 4_000_000

@@ -327,8 +327,10 @@ def test_upload_with_a_failed_entry_leaves_no_readable_mixture(upload, download)
     write_texts(upload.destination, {"data/asset": "old", "data/engine": "old", "docs/a": "old"})
     (write_texts(upload.source, {"data/asset": "new"}) / "data/engine").mkdir()
     assert "1 entry failed" in upload.run_failing()
+    write_texts(download.destination, {"docs/a": "older"})
     for path in ("game", "game/data"):
         assert "is incomplete" in download.run_failing(path)
+    assert read_texts(download.destination) == {"docs/a": "older"}
     assert download.run("game/docs", "docs")["file_count"] == 1
     write_texts(upload.source_directory, {"other/data/note": "note"})
     upload.run("other", "game")
