@@ -65,6 +65,7 @@ add_subdirectory(tools/fault_simulation)
 # Tests that span directories. Unit tests sit beside their sources.
 add_subdirectory(tests/simulation)
 add_subdirectory(tests/faults)
+add_subdirectory(tests/transactions)
 add_subdirectory(tests/compatibility)
 add_subdirectory(tests/fuzz)
 add_subdirectory(tests/noise_driver)

@@ -1,0 +1,1 @@
+vantage_add_library(transaction_simulation DEPENDS vantage_transfer)
