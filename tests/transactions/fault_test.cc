@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <thread>
 
 #include "transactions/simulation.h"
 #include "transfer/file_operations.h"
@@ -97,7 +98,8 @@ std::optional<std::string> RunWithFault(const Scenario& scenario, const RunOptio
     }
     if (options.fault == Fault::kSuspension) {
       simulation.GetDisk().time += 11s;
-      run_second();
+      // Activity in this thread would count as progress of `first`.
+      std::thread(run_second).join();
     } else if (options.fault == Fault::kPowerLoss) {
       simulation.LosePower();
     } else if (options.fault == Fault::kCrash) {

@@ -10,9 +10,6 @@
 namespace vantage::transfer {
 namespace {
 
-// Up to this many stages are synced one by one, which does not wait for other programs' writes.
-constexpr size_t kMaxSingleSyncCount = 8;
-
 FileTime GetTime(const Entry& entry) { return {entry.time_s, entry.time_ns}; }
 
 // Syncs everything in `directory` that `manifest` has, unless a sync of the file system of `home`

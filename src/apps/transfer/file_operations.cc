@@ -100,17 +100,18 @@ Result<> RemoveTree(const Directory& parent, const std::string& name) {
   return RemoveEntry(parent, name, directory.has_value());
 }
 
-Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::string& path) {
+Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::string& path, bool is_synced) {
   Result<DirectoryPointer> directory = base.OpenDirectory(path);
   if (!HasFileError(directory, FileError::kNotFound) || GetParentPath(path) == path) {
     return directory;
   }
-  ASSIGN_OR_RETURN(const DirectoryPointer parent, CreateDirectories(base, GetParentPath(path)));
+  ASSIGN_OR_RETURN(const DirectoryPointer parent, CreateDirectories(base, GetParentPath(path), is_synced));
   if (const std::string name = GetFileName(path); !name.empty()) {
     const Result<> result = parent->CreateDirectory(name, std::nullopt);
     RETURN_IF_ERROR(HasFileError(result, FileError::kExists) ? Result<>() : result);
   }
-  return parent->Sync().and_then([&] { return base.OpenDirectory(path); });
+  RETURN_IF_ERROR(is_synced ? parent->Sync() : Result<>());
+  return base.OpenDirectory(path);
 }
 
 Result<DirectoryPointer> OpenNearestDirectory(const Directory& base, const std::string& path) {

@@ -93,8 +93,8 @@ Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::
   return marker;
 }
 
-Result<std::vector<Marker>> ReadMarkers(const Directory& directory,
-                                        const std::vector<DirectoryEntry>& children) {
+Result<std::vector<Marker>> ReadMarkers(const Directory& directory) {
+  ASSIGN_OR_RETURN(const auto children, directory.ListChildren());
   std::vector<Marker> markers;
   for (const DirectoryEntry& child : children) {
     ASSIGN_OR_RETURN(std::optional<Marker> marker, ReadMarker(directory, child.name));
@@ -140,9 +140,9 @@ Result<> ClearMarker(FileSystem& file_system, const Directory& directory, const 
   if (!renamed) {
     return HasFileError(renamed, FileError::kNotFound) ? Result<>() : renamed;
   }
-  const auto entries =
-      directory.OpenDirectory(JoinPath(name, marker.stage_name)).and_then(&Directory::ListChildren);
-  if (marker.kind == ContainerKind::kOld || (entries && entries->size() <= 1)) {
+  const auto stage = directory.OpenDirectory(JoinPath(name, marker.stage_name));
+  const auto entries = stage.and_then(&Directory::ListChildren);
+  if (marker.kind == ContainerKind::kOld || (entries && entries->size() <= 1 && (*stage)->Sync())) {
     // Only the container's owner may be able to.
     static_cast<void>(RemoveTree(directory, name));
   }

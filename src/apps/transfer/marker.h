@@ -63,8 +63,7 @@ bool IsStalled(FileSystem& file_system, const FileStatus& status, Duration timeo
 
 // Returns nothing unless `name` is a container.
 Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::string& name);
-Result<std::vector<Marker>> ReadMarkers(const Directory& directory,
-                                        const std::vector<DirectoryEntry>& children);
+Result<std::vector<Marker>> ReadMarkers(const Directory& directory);
 // Returns the paths in `directory` that the marker's owner may have changed, if they are known.
 Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
                                                                 const Marker& marker);

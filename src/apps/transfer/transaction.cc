@@ -163,16 +163,19 @@ class FileTransaction final : public Transaction {
     }
   }
 
+  // Errors only leave more to the next transfer.
   void Abort() override {
-    if (!directory_ || result_ || IsRecovering()) {
+    if (!directory_ || result_) {
       return;
     }
-    // Nothing can resume a download, so the next transfer takes or deletes its files.
     TransactionRecord record = directory_->GetRecord();
-    record.is_upload = false;
-    if (!directory_->CollectStages(*destination_.home, /*keeps_markers=*/false) ||
-        staging_->HasFiles().value_or(true) || !directory_->Remove()) {
-      static_cast<void>(options_.retention ? directory_->WriteRecord(record) : Result<>());
+    const Directory* share = options_.retention ? options_.base.get() : nullptr;
+    const bool is_clean = directory_->CollectStages(*destination_.home, IsRecovering()) == false;
+    if (IsRecovering()) {
+      static_cast<void>(is_clean && !directory_->IsInHistory() ? directory_->Retire(share) : Result<>());
+    } else if (!is_clean || staging_->HasFiles() != false || directory_->Remove() != true) {
+      // Nothing can resume a download, so the next transfer takes or deletes its files.
+      static_cast<void>(std::exchange(record.is_upload, false) ? directory_->WriteRecord(record) : Result<>());
     }
     staging_.reset();
     directory_.reset();
@@ -523,7 +526,7 @@ class FileTransaction final : public Transaction {
   // Leaving the home sets its time, so the root's attributes follow.
   Result<> FinishUpload(const TransactionRecord& record) {
     RETURN_IF_ERROR(RetryWithSpace([this] {
-      return CreateDirectories(directory_->GetDirectory(), kDisplacedName).and_then([this](auto) {
+      return CreateDirectories(directory_->GetDirectory(), kDisplacedName, /*is_synced=*/false).and_then([this](auto) {
         return directory_->MoveToHistory(*options_.base);
       });
     }));

@@ -210,33 +210,39 @@ Result<> TransactionDirectory::AddExpectedEntries(const SnapshotTable& expected)
 }
 
 Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool keeps_markers) const {
-  bool has_markers = false;
+  const bool syncs_volume = record_.staged_directories.size() > kMaxSingleSyncCount &&
+                            directory_->GetVolumeTraits().is_native;
+  std::vector<std::pair<std::string, Marker>> collected;
   for (const std::string& path : record_.staged_directories) {
-    ASSIGN_OR_RETURN(const auto found, AllowMissing(home.OpenDirectory(path)));
-    if (!found) {
-      continue;
-    }
-    const Directory& parent = **found;
-    ASSIGN_OR_RETURN(const auto children, parent.ListChildren());
-    ASSIGN_OR_RETURN(std::vector<Marker> markers, ReadMarkers(parent, children));
+    ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));
+    ASSIGN_OR_RETURN(auto markers, parent ? ReadMarkers(**parent) : std::vector<Marker>());
     for (Marker& marker : markers) {
       if (marker.GetOwner() != id_ && !marker.name.ends_with(id_)) {
         continue;
       }
-      const bool keeps_marker = keeps_markers && marker.IsActive();
       // A stalled owner that looks dead from here can no longer reach its stage.
       if (marker.kind == ContainerKind::kLock || marker.name.ends_with(id_)) {
-        RETURN_IF_ERROR(RevokeMarker(*file_system_, parent, marker));
+        RETURN_IF_ERROR(RevokeMarker(*file_system_, **parent, marker));
       }
-      ASSIGN_OR_RETURN(
-          const auto stage,
-          AllowMissing(parent.OpenDirectory(JoinPath(marker.name, marker.stage_name))));
-      RETURN_IF_ERROR(stage && !marker.stage_name.empty() ? CollectStage(parent, path, **stage)
-                                                          : Result<>());
-      RETURN_IF_ERROR(keeps_marker        ? Result<>()
-                      : marker.IsActive() ? ClearMarker(*file_system_, parent, marker)
-                                          : RemoveTree(parent, marker.name));
-      has_markers |= keeps_marker;
+      ASSIGN_OR_RETURN(const auto stage, AllowMissing((*parent)->OpenDirectory(
+                                             JoinPath(marker.name, marker.stage_name))));
+      if (stage && !marker.stage_name.empty()) {
+        RETURN_IF_ERROR(CollectStage(**parent, path, **stage));
+        RETURN_IF_ERROR(syncs_volume ? Result<>() : (*stage)->Sync());
+      }
+      collected.emplace_back(path, std::move(marker));
+    }
+  }
+  // An entry that a power loss returns to its stage needs the names there.
+  RETURN_IF_ERROR(syncs_volume && !collected.empty() ? directory_->Sync(SyncScope::kVolume) : Result<>());
+  bool has_markers = false;
+  for (const auto& [path, marker] : collected) {
+    ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));
+    if (marker.IsActive() && keeps_markers) {
+      has_markers = true;
+    } else if (parent) {
+      RETURN_IF_ERROR(marker.IsActive() ? ClearMarker(*file_system_, **parent, marker)
+                                        : RemoveTree(**parent, marker.name));
     }
   }
   return has_markers;
@@ -296,7 +302,7 @@ Result<> TransactionDirectory::CollectOldEntry(const Directory& stage, const std
                GetDisplacedPath(path));
   const std::string new_name = GetFileName(new_path);
   const Result<> moved =
-      CreateDirectories(*directory_, GetParentPath(new_path)).and_then([&](auto parent) {
+      CreateDirectories(*directory_, GetParentPath(new_path), /*is_synced=*/false).and_then([&](auto parent) {
         Result<> result = RenameEntry(stage, name, *parent, new_name);
         if (!HasFileError(result, FileError::kCrossVolume)) {
           return result;
@@ -306,7 +312,7 @@ Result<> TransactionDirectory::CollectOldEntry(const Directory& stage, const std
         return RemoveTree(*directory_, copy_name)
             .and_then([&] { return CopyTree(stage, name, *directory_, copy_name); })
             .and_then([&] { return RenameEntry(*directory_, copy_name, *parent, new_name); })
-            .and_then([&] { return parent->Sync(); })
+            .and_then([&] { return parent->Sync(SyncScope::kPath); })
             .and_then([&] { return RemoveTree(stage, name); });
       });
   // An earlier attempt has displaced an entry at or above that path.

@@ -18,6 +18,9 @@ inline constexpr const char* kDisplacedName = "old";
 // Partial data, and the result of an upload, are kept for this long after the last progress.
 inline constexpr Duration kAbandonedAge = 7 * 24h;
 
+// Up to this many stages are synced one by one, which does not wait for other programs' writes.
+inline constexpr size_t kMaxSingleSyncCount = 8;
+
 // The name of a stage's entry is the index of its name and one of these suffixes. That of a new
 // entry continues with its inode number if an exchange can put the old entry in its position.
 inline constexpr std::string_view kNewSuffix = ".new";
