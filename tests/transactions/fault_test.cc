@@ -247,7 +247,7 @@ TEST(PlantedFaultTest, CheckersDetectEach) {
   using testing::HasSubstr;
   EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kSyncHasNoEffect), HasSubstr("not linearizable"));
   EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kExchangeDestroysOldEntry), HasSubstr("lost tree/"));
-  EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kMarkersAreHidden), HasSubstr("not linearizable"));
+  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kMarkersAreHidden), HasSubstr("not linearizable"));
   EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kRevocationDoesNotFence), HasSubstr("not linearizable"));
   EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kLocksAreNotShared), HasSubstr("not linearizable"));
 }

@@ -10,8 +10,8 @@
 namespace vantage::transfer {
 namespace {
 
-// Model states of an entry that an unfinished write may have changed. After a later write that
-// lacks it, the entry may also turn out to be absent.
+// An entry that an unfinished write may have changed has the state "?OLD|NEW". After a later write
+// that lacks it, the entry may also turn out to be absent.
 constexpr const char* kUnreadable = "?";
 constexpr const char* kUnreadableOrAbsent = "??";
 
@@ -37,16 +37,38 @@ Tree ApplyRequest(const Request& request, Tree state, bool is_partial) {
   for (const std::string& path : GetScope(request, state)) {
     const std::string content = GetContent(request.source, path);
     if (content != GetContent(state, path)) {
-      state[path] = is_partial ? kUnreadable : content;
+      state[path] = is_partial ? fmt::format("{}{}|{}", kUnreadable, GetContent(state, path), content) : content;
     }
   }
   std::erase_if(state, [](const auto& entry) { return entry.second.empty(); });
   for (auto& [path, content] : state) {
-    if (!is_partial && content == kUnreadable && GetRelativePath(path, request.path)) {
-      content = kUnreadableOrAbsent;
+    if (!is_partial && IsUncertain(content) && GetRelativePath(path, request.path)) {
+      content.insert(0, kUnreadable);
     }
   }
+  for (std::string path = GetParentPath(request.path); !path.empty(); path = GetParentPath(path)) {
+    state[path] = kDirectoryContent;
+  }
   return state;
+}
+
+// A directory is created or deleted with everything in it, so it is whole while it exists, even if
+// its parent is not.
+bool IsReadable(Tree subtree, const Tree& result) {
+  if (subtree.empty() || !IsUncertain(subtree.begin()->second)) {
+    std::erase_if(subtree, [](const auto& entry) { return entry.second.starts_with(kUnreadableOrAbsent); });
+    return subtree == result;
+  }
+  return std::ranges::any_of(std::array{false, true}, [&](bool is_new) {
+    Tree version = subtree;
+    for (auto& [path, content] : version) {
+      const size_t start = content.find_first_not_of(kUnreadable);
+      content = is_new ? content.substr(content.rfind('|') + 1)
+                       : content.substr(start, content.find('|') - start);
+    }
+    std::erase_if(version, [](const auto& entry) { return entry.second.empty(); });
+    return version == result;
+  });
 }
 
 class Search {
@@ -77,10 +99,9 @@ class Search {
     const Operation& operation = operations_[index];
     const Request& request = operation.request;
     if (request.source.empty()) {
-      Tree expected = GetSubtree(state, request.path);
-      std::erase_if(expected, [](const auto& entry) { return entry.second == kUnreadableOrAbsent; });
       remaining.erase(index);
-      return expected == operation.read_result && FindOrder(state, remaining);
+      return IsReadable(GetSubtree(state, request.path), operation.read_result) &&
+             FindOrder(state, remaining);
     }
     if (!HasPrecondition(operation, state)) {
       return false;

@@ -56,7 +56,7 @@ Result<> ReadEntry(FileSystem& file_system, const Directory& parent, const std::
   stamps[path] = Snapshot::FromStatus(status, parent.GetVolumeTraits());
   if (status.type == FileType::kSymlink) {
     return parent.ReadSymlink(name).map(
-        [&](const std::string& target) { tree[path] = std::string(kSymlinkPrefix) + target; });
+        [&](const std::string& target) { tree[path] = fmt::format("{}{}", kSymlinkPrefix, target); });
   }
   if (status.type == FileType::kFile) {
     return ReadFile(parent, name).map([&](const Bytes& content) { tree[path] = AsText(content); });

@@ -362,7 +362,7 @@ class Planner {
       const bool has_digest = observed && observed->digest && observed->HasEqualStamp(*current);
       ASSIGN_OR_RETURN(current->digest, has_digest && !is_rehashed
                                             ? observed->digest
-                                            : ComputeDigest(parent, name, status->type));
+                                            : ComputeDigest(parent, name, *status));
     }
     // The caller compares the whole destination with a version, or with nothing.
     if (options_.precondition == Precondition::kUnchanged && !IsSameContent(observed, current) &&
@@ -376,20 +376,26 @@ class Planner {
 
   // A file that cannot be read is identified by its stamp, and is replaced.
   Result<std::optional<Sha256Digest>> ComputeDigest(const Parent& parent, const std::string& name,
-                                                    FileType type) const {
-    if (type == FileType::kSymlink) {
-      return parent.directory->ReadSymlink(name).map(
-          [](const std::string& target) { return std::optional(ComputeSha256(AsBytes(target))); });
-    }
-    if (type != FileType::kFile) {
+                                                    const FileStatus& status) const {
+    if (status.type != FileType::kFile && status.type != FileType::kSymlink) {
       return std::nullopt;
     }
-    const auto digest =
-        destination_.options.hash_file(*destination_.home, JoinPath(parent.old_path, name));
-    if (!digest && digest.error().code == ErrorCode::kOverloaded) {
-      return tl::unexpected(digest.error());
+    const Result<Sha256Digest> digest =
+        status.type == FileType::kFile
+            ? destination_.options.hash_file(*destination_.home, JoinPath(parent.old_path, name))
+            : parent.directory->ReadSymlink(name).map(
+                  [](const std::string& target) { return ComputeSha256(AsBytes(target)); });
+    if (!digest) {
+      const bool is_final = digest.error().code != ErrorCode::kOverloaded && status.type == FileType::kFile;
+      return is_final ? Result<std::optional<Sha256Digest>>() : tl::unexpected(digest.error());
     }
-    return digest ? std::optional(*digest) : std::nullopt;
+    // The digest must be that of the inspected entry. OpenMode::kReadOwn can set the change time.
+    ASSIGN_OR_RETURN(FileStatus later_status, parent.directory->GetChildStatus(name));
+    later_status.change_time = (status.mode & 0400) == 0 ? status.change_time : later_status.change_time;
+    if (Snapshot::FromStatus(later_status, parent.traits) != Snapshot::FromStatus(status, parent.traits)) {
+      return MakeBusyError(parent.directory->GetDisplayPath(name));
+    }
+    return *digest;
   }
 
   // True if this commit determines the entry at `path`, whatever the marker's owner did to it.
@@ -413,7 +419,7 @@ class Planner {
         destination_.options.excludes.IsEmpty() && plan_.failed_names.empty() &&
         (destination_.options.deletes_extra_entries || summary.extra_paths.total_count == 0);
     for (const auto& [directory_path, marker, paths] : markers_) {
-      if (marker.GetOwner() == options_.transaction_id) {
+      if (paths && marker.GetOwner() == options_.transaction_id) {
         plan_.marked_directories.insert(directory_path);
       }
       std::optional<std::string> remaining_path;
@@ -446,7 +452,12 @@ class Planner {
 
 Result<CommitPlan> ComputePlan(Destination& destination, const Manifest& manifest,
                                const PlanOptions& options) {
-  return Planner(destination, manifest, options).Run();
+  Result<CommitPlan> plan = Planner(destination, manifest, options).Run();
+  // An entry has vanished during the walk. The next one tells whether that is a conflict.
+  if (HasFileError(plan, FileError::kNotFound)) {
+    plan.error().code = ErrorCode::kOverloaded;
+  }
+  return plan;
 }
 
 Result<> VisitNewEntries(const Destination& destination, const Manifest& manifest,

@@ -93,16 +93,29 @@ Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::
   return marker;
 }
 
-Result<std::vector<Marker>> ReadMarkers(const Directory& directory) {
-  ASSIGN_OR_RETURN(const auto children, directory.ListChildren());
-  std::vector<Marker> markers;
-  for (const DirectoryEntry& child : children) {
-    ASSIGN_OR_RETURN(std::optional<Marker> marker, ReadMarker(directory, child.name));
-    if (marker) {
-      markers.push_back(std::move(*marker));
+// A lock that is revoked meanwhile could be missed under both of its names.
+Result<Listing> ListWithMarkers(FileSystem& file_system, const Directory& directory) {
+  ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, directory));
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
+    Listing listing;
+    ASSIGN_OR_RETURN(listing.children, directory.ListChildren());
+    std::optional<Marker> listed_lock;
+    bool has_vanished = false;
+    for (const DirectoryEntry& child : listing.children) {
+      ASSIGN_OR_RETURN(const std::optional<Marker> marker, ReadMarker(directory, child.name));
+      if (marker) {
+        listing.markers.push_back(*marker);
+      }
+      if (child.name == lock_name && child.is_directory) {
+        listed_lock = marker;
+        has_vanished = !marker;
+      }
+    }
+    if (lock == listed_lock && !has_vanished) {
+      return listing;
     }
   }
-  return markers;
 }
 
 Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
@@ -126,67 +139,64 @@ Result<bool> IsLockStalled(FileSystem& file_system, const Directory& directory,
   });
 }
 
-Result<> RevokeMarker(FileSystem& file_system, const Directory& directory, Marker& marker) {
-  const std::string name = GenerateContainerName(file_system, ContainerKind::kRevoked);
-  return RenameEntry(directory, marker.name, directory, name).map([&] {
-    marker.name = name;
-    marker.kind = ContainerKind::kRevoked;
-  });
+Result<> RevokeMarker(FileSystem& file_system, const Directory& directory, const std::string& name) {
+  const Result<> result = RenameEntry(directory, name, directory,
+                                      GenerateContainerName(file_system, ContainerKind::kRevoked));
+  return HasFileError(result, FileError::kNotFound) ? Result<>() : result;
 }
 
-Result<> ClearMarker(FileSystem& file_system, const Directory& directory, const Marker& marker) {
-  const std::string name = GenerateContainerName(file_system, ContainerKind::kIdle);
-  const Result<> renamed = RenameEntry(directory, marker.name, directory, name);
+Result<> ClearMarker(FileSystem& file_system, const Directory& directory, Marker marker) {
+  const std::string old_name =
+      std::exchange(marker.name, GenerateContainerName(file_system, ContainerKind::kIdle));
+  const Result<> renamed = RenameEntry(directory, old_name, directory, marker.name);
   if (!renamed) {
     return HasFileError(renamed, FileError::kNotFound) ? Result<>() : renamed;
   }
-  const auto stage = directory.OpenDirectory(JoinPath(name, marker.stage_name));
-  const auto entries = stage.and_then(&Directory::ListChildren);
-  if (marker.kind == ContainerKind::kOld || (entries && entries->size() <= 1 && (*stage)->Sync())) {
-    // Only the container's owner may be able to.
-    static_cast<void>(RemoveTree(directory, name));
-  }
+  RETURN_IF_ERROR(directory.Sync());
+  // Only the container's owner may be able to.
+  static_cast<void>(marker.kind == ContainerKind::kOld ? RemoveTree(directory, marker.name)
+                                                       : DeleteContainer(directory, marker, true));
   return {};
+}
+
+Result<> DeleteContainer(const Directory& directory, const Marker& marker, bool needs_sync) {
+  ASSIGN_OR_RETURN(const auto container, AllowMissing(directory.OpenDirectory(marker.name)));
+  if (container && !marker.stage_name.empty()) {
+    ASSIGN_OR_RETURN(const DirectoryPointer stage, (*container)->OpenDirectory(marker.stage_name));
+    ASSIGN_OR_RETURN(const auto entries, stage->ListChildren());
+    if (!std::ranges::all_of(entries, [](const auto& entry) { return entry.name.starts_with(kNamesFile); })) {
+      return {};
+    }
+    RETURN_IF_ERROR(needs_sync ? stage->Sync().and_then([&] { return (*container)->Sync(); }) : Result<>());
+    RETURN_IF_ERROR(RemoveTree(**container, marker.stage_name));
+  }
+  return RemoveEntry(directory, marker.name, /*is_directory=*/true);
 }
 
 Result<> MarkFailures(FileSystem& file_system, const Directory& directory,
                       const std::vector<std::string>& names) {
-  Marker marker{GenerateContainerName(file_system, ContainerKind::kIdle)};
+  const std::string name = GenerateContainerName(file_system, ContainerKind::kIdle);
   ASSIGN_OR_RETURN(const auto container,
-                   CreateDirectory(directory, marker.name, kPublicDirectoryMode));
+                   CreateDirectory(directory, name, kPublicDirectoryMode));
   ASSIGN_OR_RETURN(const auto stage,
                    CreateDirectory(*container, fmt::format("{}{}", kFailureOwner, kApplyingSuffix),
                                    kPublicDirectoryMode));
   RETURN_IF_ERROR(WriteFile(*stage, kNamesFile, EncodeNames(names)));
   RETURN_IF_ERROR(container->Sync());
-  return RevokeMarker(file_system, directory, marker).and_then([&] { return directory.Sync(); });
+  return RevokeMarker(file_system, directory, name).and_then([&] { return directory.Sync(); });
 }
 
 Result<std::vector<DirectoryEntry>> ListSourceDirectory(FileSystem& file_system,
                                                         const Directory& directory) {
-  // A listing can miss a lock that is being revoked under both of its names.
-  ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, directory));
-  ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
-  ASSIGN_OR_RETURN(std::vector<DirectoryEntry> children, directory.ListChildren());
-  std::vector<Marker> markers;
-  for (const DirectoryEntry& child : children) {
-    ASSIGN_OR_RETURN(const std::optional<Marker> marker, ReadMarker(directory, child.name));
-    // A marker that has vanished since the listing may have been revoked.
-    if (const auto kind = GetContainerKind(child.name);
-        !marker && child.is_directory && kind == ContainerKind::kLock) {
-      return MakeBusyError(directory.GetDisplayPath());
-    }
-    markers.push_back(marker.value_or(Marker{}));
-    std::erase_if(markers, std::not_fn(&Marker::IsIncomplete));
-  }
-  if (lock && lock->IsIncomplete()) {
-    markers.insert(markers.begin(), *lock);
-  }
+  ASSIGN_OR_RETURN(Listing listing, ListWithMarkers(file_system, directory));
+  auto& [children, markers] = listing;
+  std::erase_if(markers, std::not_fn(&Marker::IsIncomplete));
+  std::ranges::sort(markers, {}, &Marker::kind);
   // A retained directory keeps the markers that it had when it was displaced.
   if (markers.empty() ||
       directory.ResolvePath().value_or("").find(kReservedPrefix) != std::string::npos) {
     std::erase_if(children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
-    return children;
+    return std::move(children);
   }
   if (markers.front().kind == ContainerKind::kLock) {
     ASSIGN_OR_RETURN(const bool is_stalled, IsLockStalled(file_system, directory, markers.front()));

@@ -45,6 +45,12 @@ struct Marker {
   // It has changed, or may be changing, its directory.
   bool IsActive() const { return kind != ContainerKind::kIdle && stage_name != GetOwner(); }
   bool IsIncomplete() const { return IsActive() && stage_name.ends_with(kApplyingSuffix); }
+  bool operator==(const Marker&) const = default;
+};
+
+struct Listing {
+  std::vector<DirectoryEntry> children;
+  std::vector<Marker> markers;
 };
 
 std::optional<ContainerKind> GetContainerKind(std::string_view name);
@@ -63,17 +69,20 @@ bool IsStalled(FileSystem& file_system, const FileStatus& status, Duration timeo
 
 // Returns nothing unless `name` is a container.
 Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::string& name);
-Result<std::vector<Marker>> ReadMarkers(const Directory& directory);
+Result<Listing> ListWithMarkers(FileSystem& file_system, const Directory& directory);
 // Returns the paths in `directory` that the marker's owner may have changed, if they are known.
 Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
                                                                 const Marker& marker);
 // True if the owner of the kLock `marker` has made no progress for kProgressTimeout.
 Result<bool> IsLockStalled(FileSystem& file_system, const Directory& directory,
                            const Marker& marker);
-// Renames the container, which ends its owner's ability to change `directory`.
-Result<> RevokeMarker(FileSystem& file_system, const Directory& directory, Marker& marker);
+// Renames the container `name` if it exists, which ends its owner's ability to change `directory`.
+Result<> RevokeMarker(FileSystem& file_system, const Directory& directory, const std::string& name);
 // Ends the meaning of a revoked marker, and deletes it unless it holds displaced entries.
-Result<> ClearMarker(FileSystem& file_system, const Directory& directory, const Marker& marker);
+Result<> ClearMarker(FileSystem& file_system, const Directory& directory, Marker marker);
+// Deletes an inactive container if its stage has only its list of names. A power loss must not then
+// bring back the stage's entries or its suffix, so that `needs_sync` unless the caller has synced.
+Result<> DeleteContainer(const Directory& directory, const Marker& marker, bool needs_sync);
 // Durably marks `directory` as incomplete, because its entries `names` were not transferred.
 Result<> MarkFailures(FileSystem& file_system, const Directory& directory,
                       const std::vector<std::string>& names);

@@ -298,7 +298,7 @@ class FileTransaction final : public Transaction {
                      const std::string& name = "") {
     ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system_, directory));
     while (directory_) {
-      ASSIGN_OR_RETURN(std::optional<Marker> lock, ReadMarker(directory, lock_name));
+      ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
       if (!lock || (name.empty() && lock->GetOwner() == id_ && committer_ != nullptr &&
                     committer_->HoldsLock(path))) {
         break;
@@ -314,8 +314,7 @@ class FileTransaction final : public Transaction {
       }
       ASSIGN_OR_RETURN(const bool is_stalled, IsLockStalled(file_system_, directory, *lock));
       if (is_stalled) {
-        const Result<> result = RevokeMarker(file_system_, directory, *lock);
-        RETURN_IF_ERROR(HasFileError(result, FileError::kNotFound) ? Result<>() : result);
+        RETURN_IF_ERROR(RevokeMarker(file_system_, directory, lock_name));
       } else if (!may_wait) {
         return MakeBusyError(directory.GetDisplayPath());
       } else {

@@ -209,47 +209,56 @@ Result<> TransactionDirectory::AddExpectedEntries(const SnapshotTable& expected)
   return WriteFile(*directory_, kExpectedName, content);
 }
 
+// A stalled owner that looks dead from here can no longer reach a revoked container.
+Result<std::vector<Marker>> TransactionDirectory::RevokeMarkers(const Directory& parent) const {
+  while (true) {
+    ASSIGN_OR_RETURN(Listing listing, ListWithMarkers(*file_system_, parent));
+    std::erase_if(listing.markers, [this](const Marker& marker) {
+      return marker.GetOwner() != id_ && !marker.name.ends_with(id_);
+    });
+    const auto reachable = std::ranges::find_if(listing.markers, [this](const Marker& marker) {
+      return marker.kind == ContainerKind::kLock || marker.name.ends_with(id_);
+    });
+    if (reachable == listing.markers.end()) {
+      return listing.markers;
+    }
+    // The lock may be another transaction's by now, so only the next listing counts.
+    RETURN_IF_ERROR(RevokeMarker(*file_system_, parent, reachable->name));
+  }
+}
+
 Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool keeps_markers) const {
-  const bool syncs_volume = record_.staged_directories.size() > kMaxSingleSyncCount &&
-                            directory_->GetVolumeTraits().is_native;
   std::vector<std::pair<std::string, Marker>> collected;
   for (const std::string& path : record_.staged_directories) {
     ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));
-    ASSIGN_OR_RETURN(auto markers, parent ? ReadMarkers(**parent) : std::vector<Marker>());
-    for (Marker& marker : markers) {
-      if (marker.GetOwner() != id_ && !marker.name.ends_with(id_)) {
-        continue;
-      }
-      // A stalled owner that looks dead from here can no longer reach its stage.
-      if (marker.kind == ContainerKind::kLock || marker.name.ends_with(id_)) {
-        RETURN_IF_ERROR(RevokeMarker(*file_system_, **parent, marker));
-      }
-      ASSIGN_OR_RETURN(const auto stage, AllowMissing((*parent)->OpenDirectory(
-                                             JoinPath(marker.name, marker.stage_name))));
-      if (stage && !marker.stage_name.empty()) {
-        RETURN_IF_ERROR(CollectStage(**parent, path, **stage));
-        RETURN_IF_ERROR(syncs_volume ? Result<>() : (*stage)->Sync());
-      }
-      collected.emplace_back(path, std::move(marker));
+    ASSIGN_OR_RETURN(const auto markers, parent ? RevokeMarkers(**parent) : std::vector<Marker>());
+    for (const Marker& marker : markers) {
+      RETURN_IF_ERROR(marker.stage_name.empty() ? Result<>() : CollectStage(**parent, path, marker));
+      collected.emplace_back(path, marker);
     }
   }
-  // An entry that a power loss returns to its stage needs the names there.
-  RETURN_IF_ERROR(syncs_volume && !collected.empty() ? directory_->Sync(SyncScope::kVolume) : Result<>());
+  ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
+  const bool syncs_volume =
+      collected.size() > kMaxSingleSyncCount && directory_->GetVolumeTraits().is_native;
+  RETURN_IF_ERROR(syncs_volume ? directory_->Sync(SyncScope::kVolume) : Result<>());
   bool has_markers = false;
   for (const auto& [path, marker] : collected) {
-    ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));
-    if (marker.IsActive() && keeps_markers) {
-      has_markers = true;
-    } else if (parent) {
-      RETURN_IF_ERROR(marker.IsActive() ? ClearMarker(*file_system_, **parent, marker)
-                                        : RemoveTree(**parent, marker.name));
+    ASSIGN_OR_RETURN(const DirectoryPointer parent, home.OpenDirectory(path));
+    ASSIGN_OR_RETURN(const FileStatus parent_status, parent->GetStatus());
+    if (!marker.IsActive()) {
+      RETURN_IF_ERROR(DeleteContainer(*parent, marker, !syncs_volume || parent_status.device != status.device));
+    } else if (!keeps_markers) {
+      RETURN_IF_ERROR(ClearMarker(*file_system_, *parent, marker));
     }
+    has_markers |= marker.IsActive() && keeps_markers;
   }
   return has_markers;
 }
 
 Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::string& path,
-                                            const Directory& stage) const {
+                                            const Marker& marker) const {
+  ASSIGN_OR_RETURN(const auto opened, parent.OpenDirectory(JoinPath(marker.name, marker.stage_name)));
+  const Directory& stage = *opened;
   ASSIGN_OR_RETURN(const auto entries, stage.ListChildren());
   ASSIGN_OR_RETURN(const auto content, AllowMissing(ReadFile(stage, kNamesFile)));
   const auto names = DecodeNames(content.value_or(Bytes())).value_or(std::vector<std::string>());

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "file_system/file_system.h"
+#include "transfer/marker.h"
 #include "transfer/stored_format.h"
 
 namespace vantage::transfer {
@@ -112,8 +113,8 @@ class TransactionDirectory {
 
   Result<> ReadRecord();
   Result<std::string> GetLockScope() const;
-  Result<> CollectStage(const Directory& parent, const std::string& path,
-                        const Directory& stage) const;
+  Result<std::vector<Marker>> RevokeMarkers(const Directory& parent) const;
+  Result<> CollectStage(const Directory& parent, const std::string& path, const Marker& marker) const;
   Result<> CollectNewEntry(const Directory& parent, const std::string& name,
                            const std::string& path) const;
   Result<> CollectOldEntry(const Directory& stage, const std::string& name, const std::string& path,
