@@ -54,7 +54,8 @@ std::vector<Scenario> ListScenarios() {
        MakePut("tree", {{"tree/a", "a0"}, {"tree/sub/b", "b2"}})},
       {"LoneFile", initial, MakePut("tree/a", {{"tree/a", "a1"}}, false, Precondition::kNone),
        MakePut("tree/a", {{"tree/a", "a0"}})},
-      {"NewTree", initial, MakePut("tree/new", {{"tree/new/c", "c1"}}, false, Precondition::kAbsent),
+      {"NewTree", initial,
+       MakePut("tree/new", {{"tree/new/c", "c1"}}, false, Precondition::kAbsent),
        MakePut("tree/new", {{"tree/new/c", "c2"}}, false, Precondition::kAbsent)},
       {"Version", initial, RequireVersion(update, initial),
        MakePut("tree/sub/c", {{"tree/sub/c", "c2"}})},
@@ -64,7 +65,8 @@ std::vector<Scenario> ListScenarios() {
       {"NestedMount", AddDirectories({{"tree/a", "a0"}, {"tree/mount/b", "b0"}}),
        MakePut("tree", {{"tree/a", "a1"}, {"tree/mount/b", "b1"}}),
        MakePut("tree/mount", {{"tree/mount/b", "b2"}})},
-      {"Download", initial, MakeDownload(MakePut("tree", {{"tree/a", "a1"}, {"tree/c", "c1"}}, true)),
+      {"Download", initial,
+       MakeDownload(MakePut("tree", {{"tree/a", "a1"}, {"tree/c", "c1"}}, true)),
        MakeDownload(MakePut("tree", {{"tree/a", "a2"}, {"tree/sub/b", "b2"}}))},
   };
 }
@@ -92,7 +94,8 @@ std::optional<std::string> RunWithFault(const Scenario& scenario, const RunOptio
   int call_count = 0;
   first.on_call = [&](MemoryFileSystem& process, bool is_write) -> Result<> {
     // The other faults have the same effect before a read as before the next write.
-    const bool counts = is_write || options.fault == Fault::kIoError || options.fault == Fault::kSuspension;
+    const bool counts =
+        is_write || options.fault == Fault::kIoError || options.fault == Fault::kSuspension;
     if (!counts || call_count++ != call_index) {
       return {};
     }
@@ -128,9 +131,14 @@ std::optional<std::string> RunWithFault(const Scenario& scenario, const RunOptio
       options.fault != Fault::kFullDisk && first.operation.outcome != Outcome::kSucceeded) {
     return "not resumed\n" + simulation.DescribeHistory();
   }
-  const std::string violation = simulation.CheckGuarantees();
-  return violation.empty() ? simulation.CheckRepair({"tree", scenario.initial, true,
-                                                     Precondition::kUnchanged, {}, scenario.first.is_download})
+  // A download does not retain what it has observed, and a full disk ends the retention.
+  const std::string violation = simulation.CheckGuarantees(!scenario.first.is_download && options.fault != Fault::kFullDisk);
+  return violation.empty() ? simulation.CheckRepair({"tree",
+                                                     scenario.initial,
+                                                     true,
+                                                     Precondition::kUnchanged,
+                                                     {},
+                                                     scenario.first.is_download})
                            : violation;
 }
 
@@ -157,9 +165,9 @@ class EveryCallTest : public testing::TestWithParam<Parameters> {};
 TEST_P(EveryCallTest, KeepsGuarantees) {
   const auto [scenario_index, fault_index, is_native] = GetParam();
   int run_count = 0;
-  const std::string violation =
-      RunWithEveryFault(ListScenarios()[scenario_index],
-                        {is_native ? kNativeVolume : kFuseVolume, static_cast<Fault>(fault_index)}, run_count);
+  const std::string violation = RunWithEveryFault(
+      ListScenarios()[scenario_index],
+      {is_native ? kNativeVolume : kFuseVolume, static_cast<Fault>(fault_index)}, run_count);
   EXPECT_TRUE(violation.empty()) << violation;
   EXPECT_GT(run_count, violation.empty() ? 30 : -1);
   RecordProperty("run_count", run_count);
@@ -167,7 +175,8 @@ TEST_P(EveryCallTest, KeepsGuarantees) {
 
 INSTANTIATE_TEST_SUITE_P(Transactions, EveryCallTest,
                          testing::Combine(testing::Range<size_t>(0, ListScenarios().size()),
-                                          testing::Range<size_t>(0, kFaultNames.size()), testing::Bool()),
+                                          testing::Range<size_t>(0, kFaultNames.size()),
+                                          testing::Bool()),
                          [](const testing::TestParamInfo<Parameters>& test) {
                            return ListScenarios()[std::get<0>(test.param)].name +
                                   kFaultNames[std::get<1>(test.param)] +
@@ -176,7 +185,8 @@ INSTANTIATE_TEST_SUITE_P(Transactions, EveryCallTest,
 
 // Each file has its initial content, one that two requests share, or one of its own.
 Request DrawRequest(RandomSource& random, const Tree& initial, size_t index) {
-  constexpr std::array kRootPaths = {"tree", "tree", "tree", "tree/sub", "tree/new", "tree/a", "tree/sub/b"};
+  constexpr std::array kRootPaths = {"tree",     "tree",   "tree",      "tree/sub",
+                                     "tree/new", "tree/a", "tree/sub/b"};
   const std::string root_path = kRootPaths[random() % kRootPaths.size()];
   Tree files;
   for (const std::string path : {"tree/a", "tree/d", "tree/sub/b", "tree/sub/e", "tree/new/c"}) {
@@ -204,7 +214,8 @@ std::string RunRandomSchedule(uint64_t seed, PlantedFault planted_fault = Plante
   std::vector<Client*> clients;
   for (size_t index = 0; index < 3; ++index) {
     Client& client = simulation.AddClient(DrawRequest(random, initial, index));
-    client.on_call = [&, has_faults = seed % 2 == 0](MemoryFileSystem& process, bool is_write) -> Result<> {
+    client.on_call = [&, has_faults = seed % 2 == 0](MemoryFileSystem& process,
+                                                     bool is_write) -> Result<> {
       const uint64_t draw = has_faults && is_write ? random() % 800 : UINT64_MAX;
       if (draw == 0) {
         simulation.LosePower();
@@ -240,16 +251,22 @@ INSTANTIATE_TEST_SUITE_P(Transactions, RandomScheduleTest, testing::Range<uint64
 
 std::string FindViolation(Fault fault, PlantedFault planted_fault) {
   int run_count = 0;
-  return RunWithEveryFault(ListScenarios().front(), {kNativeVolume, fault, planted_fault}, run_count);
+  return RunWithEveryFault(ListScenarios().front(), {kNativeVolume, fault, planted_fault},
+                           run_count);
 }
 
 TEST(PlantedFaultTest, CheckersDetectEach) {
   using testing::HasSubstr;
-  EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kSyncHasNoEffect), HasSubstr("not linearizable"));
-  EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kExchangeDestroysOldEntry), HasSubstr("lost tree/"));
-  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kMarkersAreHidden), HasSubstr("not linearizable"));
-  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kRevocationDoesNotFence), HasSubstr("not linearizable"));
-  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kLocksAreNotShared), HasSubstr("not linearizable"));
+  EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kSyncHasNoEffect),
+              HasSubstr("not linearizable"));
+  EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kExchangeDestroysOldEntry),
+              HasSubstr("lost tree/"));
+  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kMarkersAreHidden),
+              HasSubstr("not linearizable"));
+  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kRevocationDoesNotFence),
+              HasSubstr("not linearizable"));
+  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kLocksAreNotShared),
+              HasSubstr("not linearizable"));
 }
 
 }  // namespace

@@ -36,8 +36,10 @@ std::set<std::string> GetScope(const Request& request, const Tree& state) {
 Tree ApplyRequest(const Request& request, Tree state, bool is_partial) {
   for (const std::string& path : GetScope(request, state)) {
     const std::string content = GetContent(request.source, path);
-    if (content != GetContent(state, path)) {
-      state[path] = is_partial ? fmt::format("{}{}|{}", kUnreadable, GetContent(state, path), content) : content;
+    if (content != GetContent(state, path) && !(is_partial && IsUncertain(GetContent(state, path)))) {
+      state[path] = is_partial
+                        ? fmt::format("{}{}|{}", kUnreadable, GetContent(state, path), content)
+                        : content;
     }
   }
   std::erase_if(state, [](const auto& entry) { return entry.second.empty(); });
@@ -56,7 +58,8 @@ Tree ApplyRequest(const Request& request, Tree state, bool is_partial) {
 // its parent is not.
 bool IsReadable(Tree subtree, const Tree& result) {
   if (subtree.empty() || !IsUncertain(subtree.begin()->second)) {
-    std::erase_if(subtree, [](const auto& entry) { return entry.second.starts_with(kUnreadableOrAbsent); });
+    std::erase_if(subtree,
+                  [](const auto& entry) { return entry.second.starts_with(kUnreadableOrAbsent); });
     return subtree == result;
   }
   return std::ranges::any_of(std::array{false, true}, [&](bool is_new) {
@@ -121,8 +124,9 @@ class Search {
       return true;
     }
     if (request.precondition != Precondition::kUnchanged) {
-      return subtree == request.expected ||
-             std::ranges::any_of(subtree, [](const auto& entry) { return IsUncertain(entry.second); });
+      return subtree == request.expected || std::ranges::any_of(subtree, [](const auto& entry) {
+               return IsUncertain(entry.second);
+             });
     }
     return std::ranges::all_of(GetScope(request, state), [&](const std::string& path) {
       const std::string content = GetContent(state, path);
@@ -166,12 +170,14 @@ std::optional<std::string> FindLostFile(const Tree& initial,
                                         const std::vector<Tree>& accessible) {
   std::vector<Tree> confirmed = {initial};
   for (const Operation& operation : operations) {
-    confirmed.push_back(operation.outcome == Outcome::kSucceeded ? operation.request.source : Tree());
+    confirmed.push_back(operation.outcome == Outcome::kSucceeded ? operation.request.source
+                                                                 : Tree());
   }
   for (const Tree& tree : confirmed) {
     for (const auto& entry : tree) {
       const auto has_entry = [&](const Tree& other) {
-        return std::ranges::any_of(other, [&](const auto& item) { return item.second == entry.second; });
+        return std::ranges::any_of(other,
+                                   [&](const auto& item) { return item.second == entry.second; });
       };
       if (!std::ranges::any_of(accessible, has_entry)) {
         return fmt::format("{}={}", entry.first, entry.second);

@@ -6,8 +6,8 @@
 
 #include "file_system/activity.h"
 #include "transfer/file_operations.h"
-#include "transfer/marker.h"
 #include "transfer/manifest.h"
+#include "transfer/marker.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -172,7 +172,9 @@ class MemoryDirectory final : public MemoryHandle<Directory> {
 
   Result<FileStatus> GetChildStatus(const std::string& name) const override {
     RETURN_IF_ERROR(process_.BeginCall(false));
-    return Resolve(name, std::nullopt).map([](const NodePointer& node) { return node->data.status; });
+    return Resolve(name, std::nullopt).map([](const NodePointer& node) {
+      return node->data.status;
+    });
   }
 
   Result<std::string> ReadSymlink(const std::string& name) const override {
@@ -378,7 +380,8 @@ bool MemoryDisk::Update::DependsOn(const Update& earlier) const {
       const bool is_removal = links.size() == 1 && old_nodes[0] == earlier_link.directory;
       const bool is_creation = earlier.links.size() == 1 && earlier_link.node == link.directory;
       if (is_removal || is_creation ||
-          (link.directory == earlier_link.directory && boost::iequals(link.name, earlier_link.name))) {
+          (link.directory == earlier_link.directory &&
+           boost::iequals(link.name, earlier_link.name))) {
         return true;
       }
     }
@@ -429,7 +432,8 @@ void MemoryDisk::LosePower() {
   journal_.clear();
   VisitNodes(root, "", [&](const std::string&, MemoryNode& node) {
     node.data.status.link_count = 1;
-    if (node.data.status.type == FileType::kFile && node.data.content != node.durable_data.content) {
+    if (node.data.status.type == FileType::kFile &&
+        node.data.content != node.durable_data.content) {
       // The stamp can survive without the content.
       std::ranges::fill(node.data.content, '\0');
     }
@@ -447,7 +451,8 @@ void MemoryDisk::LosePower() {
 
 uint64_t MemoryDisk::ComputeUsedSize() const {
   uint64_t size = 0;
-  VisitNodes(root, "", [&](const std::string&, MemoryNode& node) { size += 1 + node.data.content.size(); });
+  VisitNodes(root, "",
+             [&](const std::string&, MemoryNode& node) { size += 1 + node.data.content.size(); });
   return size;
 }
 

@@ -55,8 +55,9 @@ Result<> ReadEntry(FileSystem& file_system, const Directory& parent, const std::
   ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
   stamps[path] = Snapshot::FromStatus(status, parent.GetVolumeTraits());
   if (status.type == FileType::kSymlink) {
-    return parent.ReadSymlink(name).map(
-        [&](const std::string& target) { tree[path] = fmt::format("{}{}", kSymlinkPrefix, target); });
+    return parent.ReadSymlink(name).map([&](const std::string& target) {
+      tree[path] = fmt::format("{}{}", kSymlinkPrefix, target);
+    });
   }
   if (status.type == FileType::kFile) {
     return ReadFile(parent, name).map([&](const Bytes& content) { tree[path] = AsText(content); });
@@ -177,7 +178,8 @@ Tree AddDirectories(Tree files, const std::string& root_path) {
 
 Result<> WriteExternally(FileSystem& file_system, const std::string& path,
                          const std::string& content) {
-  ASSIGN_OR_RETURN(const auto parent, file_system.OpenRoot(GetParentPath(path), "", Confinement::kNone));
+  ASSIGN_OR_RETURN(const auto parent,
+                   file_system.OpenRoot(GetParentPath(path), "", Confinement::kNone));
   RETURN_IF_ERROR(WriteFile(*parent, GetFileName(path), AsBytes(content)));
   ASSIGN_OR_RETURN(const FilePointer file, parent->OpenFile(GetFileName(path), OpenMode::kRead));
   return file->Sync();
@@ -190,8 +192,9 @@ Simulation::Simulation(uint64_t seed, VolumeOptions volume, const Tree& initial)
     const NodePointer& parent = nodes.at(GetParentPath(path));
     const bool is_symlink = content.starts_with(kSymlinkPrefix);
     const FileType type = is_symlink ? FileType::kSymlink : FileType::kFile;
-    const NodePointer node = disk_.CreateNode(
-        *parent, content == kDirectoryContent ? FileType::kDirectory : type, GetMode(path, content));
+    const NodePointer node =
+        disk_.CreateNode(*parent, content == kDirectoryContent ? FileType::kDirectory : type,
+                         GetMode(path, content));
     if (content != kDirectoryContent) {
       node->data.content = content.substr(is_symlink ? kSymlinkPrefix.size() : 0);
     } else if (GetFileName(path) == "mount") {
@@ -251,9 +254,9 @@ void Simulation::RunClient(Client& client) {
   }
   if (!result) {
     // A client that has lost an attempt's reply knows only what a successful resumption tells it.
-    const bool is_unknown = result.error().code == ErrorCode::kOutcomeUnknown ||
-                            (is_write && !operation.error.empty() &&
-                             result.error().code != ErrorCode::kConflict);
+    const bool is_unknown =
+        result.error().code == ErrorCode::kOutcomeUnknown ||
+        (is_write && !operation.error.empty() && result.error().code != ErrorCode::kConflict);
     operation.error = result.error().ToString();
     operation.outcome = is_unknown ? Outcome::kUnknown : Outcome::kFailed;
   } else {
@@ -315,7 +318,8 @@ void Simulation::RunConcurrently(const std::vector<Client*>& clients) {
     };
     threads.emplace_back([&, index] {
       scheduler.WaitForTurn(index);
-      scheduler.Sleep(index, disk_.random.DrawInterval(client.operation.request.source.empty() ? 15s : 100ms, 1));
+      scheduler.Sleep(index, disk_.random.DrawInterval(
+                                 client.operation.request.source.empty() ? 15s : 100ms, 1));
       RunClient(client);
       scheduler.Exit(index);
     });
@@ -342,9 +346,10 @@ Tree Simulation::DumpTree(bool includes_reserved) const {
   VisitNodes(disk_.root, "", [&](const std::string& path, const MemoryNode& node) {
     const FileType type = node.data.status.type;
     if (!path.empty() && (includes_reserved || path.find(kReservedPrefix) == std::string::npos)) {
-      tree[path] = type == FileType::kDirectory
-                       ? kDirectoryContent
-                       : std::string(type == FileType::kSymlink ? kSymlinkPrefix : "") + node.data.content;
+      tree[path] =
+          type == FileType::kDirectory
+              ? kDirectoryContent
+              : std::string(type == FileType::kSymlink ? kSymlinkPrefix : "") + node.data.content;
     }
   });
   return tree;
@@ -357,7 +362,8 @@ Result<std::vector<Tree>> Simulation::ReadHistory() {
   std::vector<Tree> trees;
   for (const HistoryEntry& commit : commits) {
     const auto entry = OpenRetainedEntry(process, *share, commit.path, kRetention, commit.id);
-    ASSIGN_OR_RETURN(trees.emplace_back(), entry ? ReadTree(process, *entry->root, entry->path) : Tree());
+    ASSIGN_OR_RETURN(trees.emplace_back(),
+                     entry ? ReadTree(process, *entry->root, entry->path) : Tree());
   }
   return trees;
 }
@@ -371,7 +377,7 @@ void Simulation::ReadDirectories() {
   }
 }
 
-std::string Simulation::CheckGuarantees() {
+std::string Simulation::CheckGuarantees(bool expects_retention) {
   const auto list_operations = [this] {
     std::vector<Operation> operations;
     std::ranges::transform(clients_, std::back_inserter(operations), &Client::operation);
@@ -391,10 +397,7 @@ std::string Simulation::CheckGuarantees() {
       return fmt::format("no history: {}\n{}", accessible.error().message, DescribeHistory());
     }
     accessible->push_back(DumpTree());
-    // A download does not retain what it has observed.
-    const bool has_download = std::ranges::any_of(
-        operations, [](const Operation& operation) { return operation.request.is_download; });
-    if (const auto lost = FindLostFile(initial_, operations, *accessible); lost && !has_download) {
+    if (const auto lost = FindLostFile(initial_, operations, *accessible); lost && expects_retention) {
       return fmt::format("lost {}\n{}", *lost, DescribeHistory());
     }
   }
@@ -416,8 +419,9 @@ std::string Simulation::DescribeHistory() const {
     const Operation& operation = client.operation;
     const bool is_read = operation.request.source.empty();
     text += fmt::format("{}-{} {} {} outcome={} {} {}\n", operation.start_time,
-                        static_cast<int64_t>(operation.end_time), is_read ? "read" : client.transaction_id,
-                        operation.request.path, static_cast<int>(operation.outcome), operation.error,
+                        static_cast<int64_t>(operation.end_time),
+                        is_read ? "read" : client.transaction_id, operation.request.path,
+                        static_cast<int>(operation.outcome), operation.error,
                         FormatTree(is_read ? operation.read_result : operation.request.source));
   }
   for (const auto& [path, content] : DumpTree(/*includes_reserved=*/true)) {

@@ -53,7 +53,7 @@ class Simulation {
   Result<std::vector<Tree>> ReadHistory();
 
   // Reads every directory, also after a power loss, and returns the violated guarantees.
-  std::string CheckGuarantees();
+  std::string CheckGuarantees(bool expects_retention = true);
   // Runs `request`, which replaces the whole tree. Returns what is wrong afterwards.
   std::string CheckRepair(const Request& request);
   std::string DescribeHistory() const;

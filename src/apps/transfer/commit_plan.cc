@@ -386,13 +386,16 @@ class Planner {
             : parent.directory->ReadSymlink(name).map(
                   [](const std::string& target) { return ComputeSha256(AsBytes(target)); });
     if (!digest) {
-      const bool is_final = digest.error().code != ErrorCode::kOverloaded && status.type == FileType::kFile;
+      const bool is_final =
+          digest.error().code != ErrorCode::kOverloaded && status.type == FileType::kFile;
       return is_final ? Result<std::optional<Sha256Digest>>() : tl::unexpected(digest.error());
     }
     // The digest must be that of the inspected entry. OpenMode::kReadOwn can set the change time.
     ASSIGN_OR_RETURN(FileStatus later_status, parent.directory->GetChildStatus(name));
-    later_status.change_time = (status.mode & 0400) == 0 ? status.change_time : later_status.change_time;
-    if (Snapshot::FromStatus(later_status, parent.traits) != Snapshot::FromStatus(status, parent.traits)) {
+    later_status.change_time =
+        (status.mode & 0400) == 0 ? status.change_time : later_status.change_time;
+    if (Snapshot::FromStatus(later_status, parent.traits) !=
+        Snapshot::FromStatus(status, parent.traits)) {
       return MakeBusyError(parent.directory->GetDisplayPath(name));
     }
     return *digest;

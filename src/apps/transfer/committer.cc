@@ -47,7 +47,7 @@ Result<> FinishChildren(const Manifest& manifest, const Directory& directory,
 }  // namespace
 
 Committer::Committer(const Destination& destination, const Manifest& manifest,
-                     const TransactionDirectory& transaction, const CommitPlan& plan)
+                     TransactionDirectory& transaction, const CommitPlan& plan)
     : destination_(destination),
       file_system_(destination.options.file_system),
       manifest_(manifest),
@@ -96,7 +96,7 @@ Result<> Committer::BuildStage(const Directory& directory, const std::string& pa
   const std::vector<Change>& changes = plan_.changes.at(path);
   std::vector<std::string> names;
   std::ranges::transform(changes, std::back_inserter(names), &Change::name);
-  RETURN_IF_ERROR(WriteFile(*content, kNamesFile, EncodeNames(names),
+  RETURN_IF_ERROR(transaction_.SaveFile(*content, kNamesFile, EncodeNames(names), path,
                             /*is_synced=*/!UsesVolumeSync(directory)));
   const bool copies_files =
       content->DescribeInheritance() != transaction_.GetDirectory().DescribeInheritance();
@@ -141,7 +141,7 @@ Result<> Committer::BuildEntry(const Directory& parent, const std::string& name,
     return tl::unexpected(ExplainCreationError(parent, entry, result.error()));
   }
   ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
-  Snapshot snapshot = Snapshot::FromStatus(status, {});
+  Snapshot snapshot = Snapshot::FromStatus(status, parent.GetVolumeTraits());
   snapshot.digest = ComputeSha256(AsBytes(entry.text));
   return created_.PutSnapshot(path, snapshot);
 }
@@ -344,24 +344,23 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
   if (is_applied && change.kind == ChangeKind::kReplace && stage.name.ends_with(kAtomicSuffix)) {
     RETURN_IF_ERROR(RenameStages(kApplyingSuffix).and_then([this] { return SyncStages(false); }));
   }
-  // Another program may have written to the new entry, which is then kept like a displaced one.
-  const std::string name =
-      is_respelled && is_applied ? old_name->second : fmt::format("{}{}", index, kRevertedSuffix);
+  const std::string name = is_respelled && is_applied ? old_name->second
+                                                      : fmt::format("{}{}", index, kRevertedSuffix);
   RETURN_IF_ERROR(is_applied ? RenameEntry(directory, change.name, directory, stage.GetPath(name))
                              : Result<>());
-  if (old_name != stage.old_names.end()) {
-    RETURN_IF_ERROR(RenameEntry(directory, stage.GetPath(old_name->second), directory,
-                                is_respelled ? change.old_name : change.name));
+  if (is_applied && !is_respelled) {
+    ASSIGN_OR_RETURN(const auto content, directory.OpenDirectory(stage.GetPath()));
+    // What another program has written to the new entry stays in the destination.
+    if (IsExpected(*content, name, JoinPath(path, change.name), created_) != true) {
+      RETURN_IF_ERROR(RenameEntry(directory, stage.GetPath(name), directory, change.name));
+      return MakeConflictError(directory.GetDisplayPath(change.name));
+    }
+    RETURN_IF_ERROR(RenameEntry(*content, name, *content, fmt::format("{}{}", index, kNewSuffix)));
   }
-  if (!is_applied || is_respelled) {
-    return {};
-  }
-  ASSIGN_OR_RETURN(const auto content, directory.OpenDirectory(stage.GetPath()));
-  ASSIGN_OR_RETURN(const bool is_unchanged,
-                   IsExpected(*content, name, JoinPath(path, change.name), created_));
-  return is_unchanged
-             ? RenameEntry(*content, name, *content, fmt::format("{}{}", index, kNewSuffix))
-             : Result<>();
+  return old_name == stage.old_names.end()
+             ? Result<>()
+             : RenameEntry(directory, stage.GetPath(old_name->second), directory,
+                           is_respelled ? change.old_name : change.name);
 }
 
 Result<> ApplyAttributes(const Destination& destination, const Manifest& manifest,

@@ -18,7 +18,7 @@ namespace vantage::transfer {
 class Committer {
  public:
   Committer(const Destination& destination, const Manifest& manifest,
-            const TransactionDirectory& transaction, const CommitPlan& plan);
+            TransactionDirectory& transaction, const CommitPlan& plan);
 
   // Assembles the new entries in a hidden stage in each directory, and syncs them.
   Result<> BuildStages();
@@ -74,7 +74,7 @@ class Committer {
   const Destination& destination_;
   FileSystem& file_system_;
   const Manifest& manifest_;
-  const TransactionDirectory& transaction_;
+  TransactionDirectory& transaction_;
   const CommitPlan& plan_;
   std::map<std::string, Stage> stages_;
   // The new entries, by path.

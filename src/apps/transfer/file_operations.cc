@@ -100,12 +100,14 @@ Result<> RemoveTree(const Directory& parent, const std::string& name) {
   return RemoveEntry(parent, name, directory.has_value());
 }
 
-Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::string& path, bool is_synced) {
+Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::string& path,
+                                           bool is_synced) {
   Result<DirectoryPointer> directory = base.OpenDirectory(path);
   if (!HasFileError(directory, FileError::kNotFound) || GetParentPath(path) == path) {
     return directory;
   }
-  ASSIGN_OR_RETURN(const DirectoryPointer parent, CreateDirectories(base, GetParentPath(path), is_synced));
+  ASSIGN_OR_RETURN(const DirectoryPointer parent,
+                   CreateDirectories(base, GetParentPath(path), is_synced));
   if (const std::string name = GetFileName(path); !name.empty()) {
     const Result<> result = parent->CreateDirectory(name, std::nullopt);
     RETURN_IF_ERROR(HasFileError(result, FileError::kExists) ? Result<>() : result);
@@ -167,12 +169,17 @@ Result<> WriteFile(const Directory& parent, const std::string& name, ByteView co
                    bool is_synced) {
   const std::string temporary_name = name + ".new";
   RETURN_IF_ERROR(RemoveEntry(parent, temporary_name, /*is_directory=*/false));
-  RETURN_IF_ERROR(parent.OpenFile(temporary_name, OpenMode::kCreate).and_then([&](auto file) {
-    return file->Write(0, content)
-        .and_then([&] { return file->SetAttributes(kPermissionBits, 0644); })
-        .and_then([&] { return is_synced ? file->Sync() : Result<>(); });
-  }));
-  RETURN_IF_ERROR(parent.Rename(temporary_name, parent, name, RenameMode::kReplace));
+  const auto write = [&](const FilePointer& file) -> Result<> {
+    RETURN_IF_ERROR(file->Write(0, content));
+    RETURN_IF_ERROR(file->SetAttributes(kPermissionBits, 0644));
+    return is_synced ? file->Sync() : Result<>();
+  };
+  Result<> result = parent.OpenFile(temporary_name, OpenMode::kCreate).and_then(write);
+  result = result.and_then([&] { return parent.Rename(temporary_name, parent, name, RenameMode::kReplace); });
+  if (!result) {
+    static_cast<void>(parent.Remove(temporary_name, /*is_directory=*/false));
+    return result;
+  }
   return is_synced ? parent.Sync() : Result<>();
 }
 

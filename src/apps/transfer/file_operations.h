@@ -30,7 +30,8 @@ Result<> RemoveEntry(const Directory& parent, const std::string& name, bool is_d
 Result<> RemoveTree(const Directory& parent, const std::string& name);
 
 // Opens `path`, after creating its missing directories with the default mode.
-Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::string& path, bool is_synced = true);
+Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::string& path,
+                                           bool is_synced = true);
 // Opens `path`, or its nearest ancestor that is a directory.
 Result<DirectoryPointer> OpenNearestDirectory(const Directory& base, const std::string& path);
 // Copies a file, symlink or tree with its modes and times, and syncs the copy.

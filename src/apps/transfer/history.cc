@@ -89,11 +89,15 @@ Result<> DeleteIfExpired(FileSystem& file_system, TransactionDirectory& transact
   const bool is_expired =
       record.state != TransactionState::kOpen && IsExpired(file_system, record, retention);
   ASSIGN_OR_RETURN(const bool has_ended, is_abandoned || is_expired ? transaction.Lock() : false);
+  if (!has_ended) {
+    return {};
+  }
   // The record outlasts a short retention, so that a late retry learns its result.
-  RETURN_IF_ERROR(!has_ended     ? false
-                  : is_abandoned ? transaction.Remove()
-                                 : transaction.DeleteDisplacedEntries());
-  return {};
+  ASSIGN_OR_RETURN(const bool is_deleted, is_abandoned ? transaction.Remove() : transaction.DeleteDisplacedEntries());
+  return is_deleted ? Result<>()
+                    : MakeError(ErrorCode::kIo,
+                                "{} keeps entries that another program wrote during a commit; delete it once they are not needed",
+                                QuoteText(transaction.GetDirectory().GetDisplayPath()));
 }
 
 uint64_t ComputeSize(const Directory& parent, const std::string& name) {

@@ -139,7 +139,8 @@ Result<bool> IsLockStalled(FileSystem& file_system, const Directory& directory,
   });
 }
 
-Result<> RevokeMarker(FileSystem& file_system, const Directory& directory, const std::string& name) {
+Result<> RevokeMarker(FileSystem& file_system, const Directory& directory,
+                      const std::string& name) {
   const Result<> result = RenameEntry(directory, name, directory,
                                       GenerateContainerName(file_system, ContainerKind::kRevoked));
   return HasFileError(result, FileError::kNotFound) ? Result<>() : result;
@@ -164,10 +165,12 @@ Result<> DeleteContainer(const Directory& directory, const Marker& marker, bool 
   if (container && !marker.stage_name.empty()) {
     ASSIGN_OR_RETURN(const DirectoryPointer stage, (*container)->OpenDirectory(marker.stage_name));
     ASSIGN_OR_RETURN(const auto entries, stage->ListChildren());
-    if (!std::ranges::all_of(entries, [](const auto& entry) { return entry.name.starts_with(kNamesFile); })) {
+    if (!std::ranges::all_of(
+            entries, [](const auto& entry) { return entry.name.starts_with(kNamesFile); })) {
       return {};
     }
-    RETURN_IF_ERROR(needs_sync ? stage->Sync().and_then([&] { return (*container)->Sync(); }) : Result<>());
+    RETURN_IF_ERROR(needs_sync ? stage->Sync().and_then([&] { return (*container)->Sync(); })
+                               : Result<>());
     RETURN_IF_ERROR(RemoveTree(**container, marker.stage_name));
   }
   return RemoveEntry(directory, marker.name, /*is_directory=*/true);
@@ -176,8 +179,7 @@ Result<> DeleteContainer(const Directory& directory, const Marker& marker, bool 
 Result<> MarkFailures(FileSystem& file_system, const Directory& directory,
                       const std::vector<std::string>& names) {
   const std::string name = GenerateContainerName(file_system, ContainerKind::kIdle);
-  ASSIGN_OR_RETURN(const auto container,
-                   CreateDirectory(directory, name, kPublicDirectoryMode));
+  ASSIGN_OR_RETURN(const auto container, CreateDirectory(directory, name, kPublicDirectoryMode));
   ASSIGN_OR_RETURN(const auto stage,
                    CreateDirectory(*container, fmt::format("{}{}", kFailureOwner, kApplyingSuffix),
                                    kPublicDirectoryMode));

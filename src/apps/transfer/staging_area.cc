@@ -96,6 +96,25 @@ Result<std::optional<TransactionDirectory>> FindUpload(const Destination& destin
   return is_valid ? std::move(found) : std::nullopt;
 }
 
+bool TrimPartialData(const Destination& destination, const std::string& id) {
+  constexpr uint64_t kTrimSize = uint64_t{8} << 20;
+  bool has_trimmed = false;
+  const auto trim = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
+    const Directory& directory = other.GetDirectory();
+    const auto keeps_file = [&](const std::string& name) {
+      const FileStatus status = directory.GetChildStatus(name).value_or(FileStatus{});
+      return std::exchange(has_trimmed, true) ||
+             (status.size > kTrimSize && status.link_count == 1 &&
+              directory.OpenFile(name, OpenMode::kReadWrite).and_then([&](const FilePointer& file) {
+                return file->Truncate(status.size - kTrimSize);
+              }));
+    };
+    ASSIGN_OR_RETURN(const bool has_ended, overlap != Overlap::kNone ? other.Lock() : false);
+    return has_ended ? other.DeleteStagedFiles(keeps_file).map([](bool) {}) : Result<>();
+  };
+  return VisitNearbyTransactions(destination, id, trim) && has_trimmed;
+}
+
 Result<> StagingArea::RecoverTransactions() {
   const Directory& home = *destination_.home;
   RETURN_IF_ERROR(transaction_.CollectStages(home, transaction_.NeedsMarkers()));
@@ -123,11 +142,17 @@ Result<> StagingArea::RecoverTransactions() {
 
 Result<> StagingArea::RetireTransactions() const {
   const auto retire = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
-    const bool is_superseded = other.HasRecord() && overlap >= Overlap::kEqual;
+    
     ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
     if (!has_ended) {
       return {};
     }
+    // Without a record, only an empty directory is known to be useless.
+    if (!other.HasRecord()) {
+      static_cast<void>(other.GetDirectory().Remove("record.new", /*is_directory=*/false));
+      static_cast<void>(RemoveEntry(*other.GetParent(), other.GetName(), /*is_directory=*/true));
+    }
+    const bool is_superseded = other.HasRecord() && overlap >= Overlap::kEqual;
     const bool is_abandoned = other.IsStalled(kAbandonedAge);
     if (!is_superseded && !is_abandoned) {
       // This commit may have cleared some of its markers.

@@ -26,6 +26,10 @@ Result<> VisitNearbyTransactions(
 Result<std::optional<TransactionDirectory>> FindUpload(const Destination& destination,
                                                        const std::string& id);
 
+// Discards a little partial data of an interrupted transaction to `destination`, which makes room
+// for the record of the transaction `id`. Returns false if there is none.
+bool TrimPartialData(const Destination& destination, const std::string& id);
+
 // A transaction's staged files, and what it does with those of interrupted transactions.
 class StagingArea {
  public:

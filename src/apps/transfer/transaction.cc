@@ -33,13 +33,16 @@ class FileTransaction final : public Transaction {
     }
   }
 
-  // An upload is registered at once, and a download that will wait observes after that.
+  // An upload is registered at once, and observes then.
   Result<> Begin() {
     if (options_.retention) {
       return {};
     }
     ASSIGN_OR_RETURN(const bool has_predecessor, HasPredecessor());
-    return has_predecessor ? Result<>() : Observe();
+    RETURN_IF_ERROR(Observe());
+    had_predecessor_ = has_predecessor;
+    report_time_ = file_system_.GetTime();
+    return {};
   }
 
   Result<> Resume(const std::string& id) {
@@ -60,14 +63,17 @@ class FileTransaction final : public Transaction {
     ASSIGN_OR_RETURN(destination_.home, options_.base->OpenDirectory(destination_.GetHomePath()));
     RETURN_IF_ERROR(directory_->IsInHistory() ? directory_->MoveToHome(destination_.home)
                                               : Result<>());
-    ASSIGN_OR_RETURN(const Bytes content, ReadFile(directory_->GetDirectory(), kObservedName));
-    RETURN_IF_ERROR(destination_.observed.Decode(content));
+    // Without its observation, it can only create entries.
+    ASSIGN_OR_RETURN(const Bytes content, directory_->LoadFile(directory_->GetDirectory(), kObservedName));
+    RETURN_IF_ERROR(content.empty() ? Result<>() : destination_.observed.Decode(content));
     is_observed_ = true;
     staging_.emplace(destination_, *directory_);
-    return RetryWithSpace([&] { return directory_->WriteRecord(record); });
+    return directory_->HasExclusiveLock() ? Result<>() : RetryWithSpace([&] { return directory_->WriteRecord(record); });
   }
 
   Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait) override {
+    // Until now, later transactions have not waited for this one.
+    has_lost_turn_ = file_system_.GetTime() - report_time_ > kProgressInterval && is_observed_;
     Result<> result = CreateDirectory().and_then([&] { return WaitForTurn(on_wait); });
     if (!result) {
       Abort();
@@ -106,12 +112,12 @@ class FileTransaction final : public Transaction {
   }
 
   Result<FilePointer> OpenStagedFile(const Entry& entry) override {
-    return RetryWithSpace([&] { return staging_->OpenFile(entry); });
+    return ExplainLoss(RetryWithSpace([&] { return staging_->OpenFile(entry); }));
   }
 
   Result<> FinishStagedFile(const Entry& entry, const File& file) override {
     ReportProgress();
-    return staging_->FinishFile(entry, file);
+    return ExplainLoss(staging_->FinishFile(entry, file));
   }
 
   void ReportProgress() override {
@@ -119,6 +125,7 @@ class FileTransaction final : public Transaction {
         std::chrono::abs(file_system_.GetTime() - report_time_) < kProgressInterval) {
       return;
     }
+    has_lost_turn_ |= file_system_.GetTime() - report_time_ > kProgressTimeout;
     // The calls below report activity themselves.
     report_time_ = file_system_.GetTime();
     directory_->ReportProgress();
@@ -136,16 +143,17 @@ class FileTransaction final : public Transaction {
           GetStagedName(directory_->GetRecord(), destination_.ToPath(entry.path));
       const auto status = directory_->GetDirectory().GetChildStatus(name);
       needed_size += entry.size - std::min(entry.size, status ? status->size : 0);
-      needed_names.insert(name);
+      needed_names.insert(entry.type == EntryType::kFile ? name : "");
       return Result<>();
     };
     if (plan_ && directory_ && VisitNewEntries(destination_, *manifest_, *plan_, add_file) &&
         staging_->DeleteUnneededFiles(needed_names).value_or(false)) {
       return true;
     }
-    return options_.retention && destination_.home &&
-           EvictOldestCommit(file_system_, *options_.base, *destination_.home, needed_size)
-               .value_or(false);
+    if (!plan_ && TrimPartialData(destination_, id_)) {
+      return true;
+    }
+    return options_.retention && destination_.home && EvictOldestCommit(file_system_, *options_.base, *destination_.home, needed_size).value_or(false);
   }
 
   Result<std::optional<Summary>> Commit() override {
@@ -172,10 +180,12 @@ class FileTransaction final : public Transaction {
     const Directory* share = options_.retention ? options_.base.get() : nullptr;
     const bool is_clean = directory_->CollectStages(*destination_.home, IsRecovering()) == false;
     if (IsRecovering()) {
-      static_cast<void>(is_clean && !directory_->IsInHistory() ? directory_->Retire(share) : Result<>());
+      static_cast<void>(is_clean && !directory_->IsInHistory() ? directory_->Retire(share)
+                                                               : Result<>());
     } else if (!is_clean || staging_->HasFiles() != false || directory_->Remove() != true) {
       // Nothing can resume a download, so the next transfer takes or deletes its files.
-      static_cast<void>(std::exchange(record.is_upload, false) ? directory_->WriteRecord(record) : Result<>());
+      static_cast<void>(std::exchange(record.is_upload, false) ? directory_->WriteRecord(record)
+                                                               : Result<>());
     }
     staging_.reset();
     directory_.reset();
@@ -193,9 +203,19 @@ class FileTransaction final : public Transaction {
   template <typename Call>
   std::invoke_result_t<Call> RetryWithSpace(const Call& call) {
     auto result = call();
-    while (HasFileError(result, FileError::kNoSpace) && FreeSpace()) {
+    while (HasFileError(result, FileError::kNoSpace) && (FreeSpace() || !std::exchange(is_disk_full_, true))) {
+      if (is_disk_full_ && directory_) {
+        directory_->AllowUnsavedFiles();
+      }
       result = call();
     }
+    return result;
+  }
+
+  // Returns the reason for an error if that is the loss of this transaction's directory.
+  template <typename T>
+  Result<T> ExplainLoss(Result<T> result) const {
+    RETURN_IF_ERROR(result ? Result<>() : CheckIdentity());
     return result;
   }
 
@@ -203,12 +223,12 @@ class FileTransaction final : public Transaction {
     return destination_.Observe().map([this] { is_observed_ = true; });
   }
 
-  Result<> SaveObservation() const {
+  Result<> SaveObservation() {
     if (!options_.retention) {
       return {};
     }
     ASSIGN_OR_RETURN(const Bytes content, destination_.observed.Encode());
-    return WriteFile(directory_->GetDirectory(), kObservedName, content);
+    return directory_->SaveFile(directory_->GetDirectory(), kObservedName, content);
   }
 
   Result<> CreateDirectory() {
@@ -225,9 +245,7 @@ class FileTransaction final : public Transaction {
         record.home_path,
         record.is_upload ? ResolveSharePath(*options_.base, destination_.GetHomePath()) : "");
     ASSIGN_OR_RETURN(directory_, RetryWithSpace([&] {
-                       return TransactionDirectory::Create(file_system_, destination_.home, id_,
-                                                           record);
-                     }));
+                       return TransactionDirectory::Create(file_system_, destination_.home, id_, record, is_disk_full_); }));
     staging_.emplace(destination_, *directory_);
     return {};
   }
@@ -247,17 +265,25 @@ class FileTransaction final : public Transaction {
   // The wait only spares ordinary scripts a conflict. No guarantee depends on it.
   Result<> WaitForTurn(const std::function<Result<>(const std::string& reason)>& on_wait) {
     const ActivityObserver observer([this] { ReportProgress(); });
+    bool has_waited = had_predecessor_;
     // A transaction below the home is found by the observation.
-    for (bool needs_observation = !is_observed_;;) {
+    for (bool needs_observation = !is_observed_ || has_waited;;) {
       const size_t home_count = destination_.nested_homes.size();
       ASSIGN_OR_RETURN(const bool has_predecessor, HasPredecessor());
       if (has_predecessor) {
         RETURN_IF_ERROR(on_wait(MakeBusyError(GetDisplayPath()).value().message));
         file_system_.Sleep(kTurnPollInterval);
       } else if (needs_observation) {
+        SnapshotTable first_observation = std::move(destination_.observed);
         RETURN_IF_ERROR(Observe());
+        // It would otherwise replace what a later transaction has committed.
+        ReportProgress();
+        if (has_waited && has_lost_turn_) {
+          destination_.observed = std::move(first_observation);
+        }
       }
       needs_observation = has_predecessor;
+      has_waited |= has_predecessor;
       if (!has_predecessor && home_count == destination_.nested_homes.size()) {
         break;
       }
@@ -525,15 +551,14 @@ class FileTransaction final : public Transaction {
   // Leaving the home sets its time, so the root's attributes follow.
   Result<> FinishUpload(const TransactionRecord& record) {
     RETURN_IF_ERROR(RetryWithSpace([this] {
-      return CreateDirectories(directory_->GetDirectory(), kDisplacedName, /*is_synced=*/false).and_then([this](auto) {
-        return directory_->MoveToHistory(*options_.base);
-      });
+      return CreateDirectories(directory_->GetDirectory(), kDisplacedName, /*is_synced=*/false)
+          .and_then([this](auto) { return directory_->MoveToHistory(*options_.base); });
     }));
     RETURN_IF_ERROR(FinishRoot(destination_, *manifest_));
+    // On a full disk, this commit's data is the oldest that is left.
+    static_cast<void>(*options_.retention > 0s && directory_->CanRetain() ? true : directory_->DeleteDisplacedEntries());
     RETURN_IF_ERROR(RetryWithSpace([&] { return directory_->WriteRecord(record); }));
-    const Directory& directory = directory_->GetDirectory();
-    static_cast<void>(RemoveEntry(directory, kObservedName, /*is_directory=*/false));
-    static_cast<void>(*options_.retention > 0s ? true : directory_->DeleteDisplacedEntries());
+    static_cast<void>(RemoveEntry(directory_->GetDirectory(), kObservedName, /*is_directory=*/false));
     static_cast<void>(
         DeleteExpiredCommits(file_system_, directory_->GetParent(), *options_.retention));
     return {};
@@ -542,8 +567,8 @@ class FileTransaction final : public Transaction {
   Result<> FinishDownload(TransactionRecord& record) {
     // Syncing this file also commits the journal below a FUSE file system that ignores the sync of
     // a directory. A full disk must not prevent the deletion.
-    const Result<> written = directory_->WriteRecord(record);
-    RETURN_IF_ERROR(HasFileError(written, FileError::kNoSpace) ? Result<>() : written);
+    directory_->AllowUnsavedFiles();
+    RETURN_IF_ERROR(directory_->WriteRecord(record));
     if (const Result<bool> is_removed = directory_->Remove(); !is_removed || !*is_removed) {
       record.summary.failures.AddItem(fmt::format(
           "displaced entries remain in {}: {}",
@@ -558,6 +583,9 @@ class FileTransaction final : public Transaction {
   FileSystem& file_system_;
   std::string id_;
   bool is_observed_ = false;
+  bool is_disk_full_ = false;
+  // It has reported no progress for kProgressTimeout, so later transactions may have passed it.
+  bool has_lost_turn_ = false;
   // These two are set once it is registered.
   std::optional<TransactionDirectory> directory_;
   std::optional<StagingArea> staging_;
@@ -565,7 +593,8 @@ class FileTransaction final : public Transaction {
   std::optional<CommitPlan> plan_;
   // Set while it may hold locks.
   const Committer* committer_ = nullptr;
-  FileSystem::Time report_time_;
+  FileSystem::Time report_time_ = file_system_.GetTime();
+  bool had_predecessor_ = false;
   std::optional<Summary> result_;
 };
 

@@ -38,13 +38,34 @@ Result<bool> MatchSnapshot(const Directory& parent, const std::string& name,
          (!compares_inode || expected->inode == 0 || expected->inode == status.inode);
 }
 
+// Another transaction's data in a displaced directory is deleted by that transaction's rules.
+Result<> RemoveReserved(FileSystem& file_system, const DirectoryPointer& parent, const std::string& name) {
+  if (name == kHistoryName) {
+    ASSIGN_OR_RETURN(const DirectoryPointer history, parent->OpenDirectory(name));
+    RETURN_IF_ERROR(TransactionDirectory::VisitAll(
+        file_system, history, [](auto& other) { return other.Remove().map([](bool) {}); }, true));
+    const Result<> result = RemoveEntry(*parent, name, /*is_directory=*/true);
+    return HasFileError(result, FileError::kExists) ? Result<>() : result;
+  }
+  ASSIGN_OR_RETURN(auto other, TransactionDirectory::Open(file_system, parent, name));
+  if (other) {
+    RETURN_IF_ERROR(other->CollectStages(*parent, /*keeps_markers=*/false));
+    return other->Remove().map([](bool) {});
+  }
+  ASSIGN_OR_RETURN(const auto marker, ReadMarker(*parent, name));
+  return marker && marker->kind != ContainerKind::kOld ? DeleteContainer(*parent, *marker, false)
+                                                       : RemoveTree(*parent, name);
+}
+
 // Returns true if the entry is gone.
-Result<bool> RemoveExpected(const Directory& parent, const std::string& name,
-                            const std::string& path, const SnapshotTable& expected,
-                            bool compares_inodes) {
+Result<bool> RemoveExpected(FileSystem& file_system, const DirectoryPointer& parent_pointer,
+                            const std::string& name, const std::string& path,
+                            const SnapshotTable& expected, bool compares_inodes) {
+  const Directory& parent = *parent_pointer;
+  RETURN_IF_ERROR(IsReservedName(name) ? RemoveReserved(file_system, parent_pointer, name) : Result<>());
   ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.GetChildStatus(name)));
   if (!status || IsReservedName(name)) {
-    return RemoveTree(parent, name).map([] { return true; });
+    return !status;
   }
   bool is_removable = true;
   if (status->type == FileType::kDirectory) {
@@ -52,7 +73,7 @@ Result<bool> RemoveExpected(const Directory& parent, const std::string& name,
     ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
     for (const DirectoryEntry& child : children) {
       ASSIGN_OR_RETURN(const bool is_removed,
-                       RemoveExpected(*directory, child.name, JoinPath(path, child.name), expected,
+                       RemoveExpected(file_system, directory, child.name, JoinPath(path, child.name), expected,
                                       compares_inodes));
       is_removable &= is_removed;
     }
@@ -105,10 +126,11 @@ Result<bool> IsExpected(const Directory& parent, const std::string& name, const 
 Result<TransactionDirectory> TransactionDirectory::Create(FileSystem& file_system,
                                                           DirectoryPointer home,
                                                           const std::string& id,
-                                                          TransactionRecord record) {
+                                                          TransactionRecord record, bool is_disk_full) {
   const std::string name = std::string(kReservedPrefix) + id;
   const auto initialize = [&](DirectoryPointer directory) -> Result<TransactionDirectory> {
     TransactionDirectory transaction(file_system, home, name, id, std::move(directory));
+    transaction.allows_unsaved_files_ = is_disk_full;
     // Another transaction holds the lock for a moment to test it.
     for (Result<bool> is_locked = false; !*is_locked;) {
       RETURN_IF_ERROR(is_locked = transaction.directory_->TryLock());
@@ -117,8 +139,11 @@ Result<TransactionDirectory> TransactionDirectory::Create(FileSystem& file_syste
     RETURN_IF_ERROR(transaction.WriteRecord(std::move(record)));
     return home->Sync().map([&] { return std::move(transaction); });
   };
-  return CreateDirectory(*home, name, kOwnerBits).and_then(initialize).or_else([&](const Error&) {
+  return CreateDirectory(*home, name, kOwnerBits).and_then(initialize).map_error([&](Error error) {
     static_cast<void>(RemoveTree(*home, name));
+    // Before its lock, another transaction may have taken it for the remains of a crash.
+    error.code = error.file_error == FileError::kNotFound ? ErrorCode::kOverloaded : error.code;
+    return error;
   });
 }
 
@@ -156,28 +181,53 @@ Result<> TransactionDirectory::VisitAll(FileSystem& file_system, const Directory
   return {};
 }
 
+Result<> TransactionDirectory::SaveFile(const Directory& parent, const std::string& name, Bytes content,
+                                        const std::string& path, bool is_synced) {
+  const Result<> result = WriteFile(parent, name, content, is_synced);
+  if (!allows_unsaved_files_ || !HasFileError(result, FileError::kNoSpace)) {
+    return result.map([&] { unsaved_files_.erase(JoinPath(path, name)); });
+  }
+  unsaved_files_[JoinPath(path, name)] = std::move(content);
+  return RemoveEntry(parent, name, /*is_directory=*/false).and_then([&] { return parent.Sync(); });
+}
+
+Result<Bytes> TransactionDirectory::LoadFile(const Directory& parent, const std::string& name,
+                                             const std::string& path) const {
+  Result<Bytes> content = ReadFile(parent, name);
+  if (!HasFileError(content, FileError::kNotFound)) {
+    return content;
+  }
+  const auto unsaved = unsaved_files_.find(JoinPath(path, name));
+  return unsaved != unsaved_files_.end() ? unsaved->second : Bytes();
+}
+
+bool TransactionDirectory::CanRetain() const { return !unsaved_files_.contains(kExpectedName); }
+
 Result<> TransactionDirectory::ReadRecord() {
-  ASSIGN_OR_RETURN(const auto content, AllowMissing(ReadFile(*directory_, kRecordName)));
-  record_ = TransactionRecord::Decode(content.value_or(Bytes())).value_or(TransactionRecord{});
+  ASSIGN_OR_RETURN(const Bytes content, LoadFile(*directory_, kRecordName));
+  record_ = TransactionRecord::Decode(content).value_or(TransactionRecord{});
   return {};
 }
 
 Result<> TransactionDirectory::WriteRecord(TransactionRecord record) {
   ASSIGN_OR_RETURN(record.lock_scope, GetLockScope());
-  return WriteFile(*directory_, kRecordName, record.Encode()).map([&] {
-    record_ = std::move(record);
-    has_exclusive_lock_ = true;
-  });
+  RETURN_IF_ERROR(record.is_upload ? WriteFile(*directory_, kRecordName, record.Encode())
+                                   : SaveFile(*directory_, kRecordName, record.Encode()));
+  record_ = std::move(record);
+  has_exclusive_lock_ = true;
+  return {};
 }
 
 std::string TransactionDirectory::GetDisplacedPath(std::string_view path) const {
   return JoinPath(record_.home_path, path);
 }
 
+// One kernel at a time mounts a local file system.
 Result<std::string> TransactionDirectory::GetLockScope() const {
-  return directory_->GetStatus().map([this](const FileStatus& status) {
-    return fmt::format("{} {}", file_system_->GetBootId(), status.device);
-  });
+  ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
+  return directory_->GetVolumeTraits().is_remote
+             ? fmt::format("{} {}", file_system_->GetBootId(), status.device)
+             : "local";
 }
 
 // Another machine or FUSE mount does not see the lock, so there only the progress counts.
@@ -185,28 +235,29 @@ Result<bool> TransactionDirectory::Lock() {
   ASSIGN_OR_RETURN(const std::string lock_scope, GetLockScope());
   ASSIGN_OR_RETURN(const bool is_locked, directory_->TryLock());
   RETURN_IF_ERROR(is_locked ? ReadRecord() : Result<>());
-  has_exclusive_lock_ = is_locked && record_.lock_scope == lock_scope;
+  has_exclusive_lock_ = is_locked && (record_.lock_scope == lock_scope || !HasRecord());
   return has_exclusive_lock_ || (is_locked && IsStalled(kProgressTimeout));
 }
 
 void TransactionDirectory::ReportProgress() const {
-  static_cast<void>(directory_->SetAttributes(0, 0, ToFileTime(file_system_->GetTime())));
+  static_cast<void>(directory_->OpenFile(kRecordName, OpenMode::kRead).and_then([this](auto file) {
+    return file->SetAttributes(0, 0, ToFileTime(file_system_->GetTime()));
+  }));
 }
 
 bool TransactionDirectory::IsStalled(Duration timeout) const {
-  const Result<FileStatus> status = directory_->GetStatus();
+  const Result<FileStatus> status = directory_->GetChildStatus(HasRecord() ? kRecordName : "");
   return status && transfer::IsStalled(*file_system_, *status, timeout);
 }
 
-Result<> TransactionDirectory::AddExpectedEntries(const SnapshotTable& expected) const {
-  SnapshotTable all;
-  ASSIGN_OR_RETURN(const auto earlier, AllowMissing(ReadFile(*directory_, kExpectedName)));
+Result<> TransactionDirectory::AddExpectedEntries(const SnapshotTable& expected) {
+  ASSIGN_OR_RETURN(const Bytes earlier, LoadFile(*directory_, kExpectedName));
   ASSIGN_OR_RETURN(Bytes content, expected.Encode());
-  if (earlier) {
-    RETURN_IF_ERROR(all.Decode(*earlier).and_then([&] { return all.Decode(content); }));
+  if (SnapshotTable all; !earlier.empty() && all.Decode(earlier)) {
+    RETURN_IF_ERROR(all.Decode(content));
     ASSIGN_OR_RETURN(content, all.Encode());
   }
-  return WriteFile(*directory_, kExpectedName, content);
+  return SaveFile(*directory_, kExpectedName, std::move(content));
 }
 
 // A stalled owner that looks dead from here can no longer reach a revoked container.
@@ -233,7 +284,8 @@ Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool kee
     ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));
     ASSIGN_OR_RETURN(const auto markers, parent ? RevokeMarkers(**parent) : std::vector<Marker>());
     for (const Marker& marker : markers) {
-      RETURN_IF_ERROR(marker.stage_name.empty() ? Result<>() : CollectStage(**parent, path, marker));
+      RETURN_IF_ERROR(marker.stage_name.empty() ? Result<>()
+                                                : CollectStage(**parent, path, marker));
       collected.emplace_back(path, marker);
     }
   }
@@ -246,7 +298,8 @@ Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool kee
     ASSIGN_OR_RETURN(const DirectoryPointer parent, home.OpenDirectory(path));
     ASSIGN_OR_RETURN(const FileStatus parent_status, parent->GetStatus());
     if (!marker.IsActive()) {
-      RETURN_IF_ERROR(DeleteContainer(*parent, marker, !syncs_volume || parent_status.device != status.device));
+      RETURN_IF_ERROR(
+          DeleteContainer(*parent, marker, !syncs_volume || parent_status.device != status.device));
     } else if (!keeps_markers) {
       RETURN_IF_ERROR(ClearMarker(*file_system_, *parent, marker));
     }
@@ -257,11 +310,12 @@ Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool kee
 
 Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::string& path,
                                             const Marker& marker) const {
-  ASSIGN_OR_RETURN(const auto opened, parent.OpenDirectory(JoinPath(marker.name, marker.stage_name)));
+  ASSIGN_OR_RETURN(const auto opened,
+                   parent.OpenDirectory(JoinPath(marker.name, marker.stage_name)));
   const Directory& stage = *opened;
   ASSIGN_OR_RETURN(const auto entries, stage.ListChildren());
-  ASSIGN_OR_RETURN(const auto content, AllowMissing(ReadFile(stage, kNamesFile)));
-  const auto names = DecodeNames(content.value_or(Bytes())).value_or(std::vector<std::string>());
+  ASSIGN_OR_RETURN(const Bytes content, LoadFile(stage, kNamesFile, path));
+  const auto names = DecodeNames(content).value_or(std::vector<std::string>());
   for (const DirectoryEntry& entry : entries) {
     size_t index = 0;
     const char* end = entry.name.data() + entry.name.size();
@@ -311,19 +365,20 @@ Result<> TransactionDirectory::CollectOldEntry(const Directory& stage, const std
                GetDisplacedPath(path));
   const std::string new_name = GetFileName(new_path);
   const Result<> moved =
-      CreateDirectories(*directory_, GetParentPath(new_path), /*is_synced=*/false).and_then([&](auto parent) {
-        Result<> result = RenameEntry(stage, name, *parent, new_name);
-        if (!HasFileError(result, FileError::kCrossVolume)) {
-          return result;
-        }
-        // The copy gets its name once it is whole.
-        const std::string copy_name = "copy";
-        return RemoveTree(*directory_, copy_name)
-            .and_then([&] { return CopyTree(stage, name, *directory_, copy_name); })
-            .and_then([&] { return RenameEntry(*directory_, copy_name, *parent, new_name); })
-            .and_then([&] { return parent->Sync(SyncScope::kPath); })
-            .and_then([&] { return RemoveTree(stage, name); });
-      });
+      CreateDirectories(*directory_, GetParentPath(new_path), /*is_synced=*/false)
+          .and_then([&](auto parent) {
+            Result<> result = RenameEntry(stage, name, *parent, new_name);
+            if (!HasFileError(result, FileError::kCrossVolume)) {
+              return result;
+            }
+            // The copy gets its name once it is whole.
+            const std::string copy_name = "copy";
+            return RemoveTree(*directory_, copy_name)
+                .and_then([&] { return CopyTree(stage, name, *directory_, copy_name); })
+                .and_then([&] { return RenameEntry(*directory_, copy_name, *parent, new_name); })
+                .and_then([&] { return parent->Sync(SyncScope::kPath); })
+                .and_then([&] { return RemoveTree(stage, name); });
+          });
   // An earlier attempt has displaced an entry at or above that path.
   const bool is_taken =
       HasFileError(moved, FileError::kExists) || HasFileError(moved, FileError::kNotFound);
@@ -343,13 +398,13 @@ Result<bool> DeleteStagedFiles(const Directory& directory, const NameFilter& is_
 }
 
 Result<bool> TransactionDirectory::DeleteDisplacedEntries() const {
-  ASSIGN_OR_RETURN(const auto content, AllowMissing(ReadFile(*directory_, kExpectedName)));
+  ASSIGN_OR_RETURN(const Bytes content, LoadFile(*directory_, kExpectedName));
   SnapshotTable expected;
-  RETURN_IF_ERROR(content ? expected.Decode(*content) : Result<>());
+  RETURN_IF_ERROR(content.empty() ? Result<>() : expected.Decode(content));
   // A commit has compared the inode numbers, unless it was interrupted.
   const bool compares_inodes = record_.state == TransactionState::kApplying;
   ASSIGN_OR_RETURN(const bool is_removed,
-                   RemoveExpected(*directory_, kDisplacedName, "", expected, compares_inodes));
+                   RemoveExpected(*file_system_, directory_, kDisplacedName, "", expected, compares_inodes));
   ASSIGN_OR_RETURN(const auto children, directory_->ListChildren());
   return is_removed && std::ranges::none_of(children, [](const DirectoryEntry& child) {
            return child.name.starts_with(kKeptPrefix);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,9 +47,8 @@ Result<bool> DeleteStagedFiles(const Directory& directory, const NameFilter& is_
 // The directory with a transaction's record, its staged files and the entries that it displaced.
 class TransactionDirectory {
  public:
-  // The result is locked.
-  static Result<TransactionDirectory> Create(FileSystem& file_system, DirectoryPointer home,
-                                             const std::string& id, TransactionRecord record);
+  // The result is locked. See AllowUnsavedFiles() for `is_disk_full`.
+  static Result<TransactionDirectory> Create(FileSystem& file_system, DirectoryPointer home, const std::string& id, TransactionRecord record, bool is_disk_full);
   // `name` is a reserved name in a home, or an ID in a history. Returns nothing for any other
   // entry, and for another user's transaction.
   static Result<std::optional<TransactionDirectory>> Open(FileSystem& file_system,
@@ -78,12 +78,24 @@ class TransactionDirectory {
 
   // The remaining methods require the lock.
 
+  // False if the owner only looks dead.
+  bool HasExclusiveLock() const { return has_exclusive_lock_; }
   // False if its markers are known to cover no partial change.
   bool NeedsMarkers() const {
     return record_.state == TransactionState::kApplying || !has_exclusive_lock_;
   }
+  // Deleting must work on a full disk. After this call, the files other than an upload's record stay
+  // in memory if they do not fit. A crash then leaves the displaced entries to a person.
+  void AllowUnsavedFiles() { allows_unsaved_files_ = true; }
+  // False if the displaced entries could not expire, because their snapshots are unsaved.
+  bool CanRetain() const;
+  // Writes the file `name` in `parent`, which is this directory or the stage of the one at `path`.
+  Result<> SaveFile(const Directory& parent, const std::string& name, Bytes content,
+                    const std::string& path = "", bool is_synced = true);
+  // Returns no bytes for a missing file.
+  Result<Bytes> LoadFile(const Directory& parent, const std::string& name, const std::string& path = "") const;
   // Adds to the snapshots of the entries that may be displaced, and later deleted.
-  Result<> AddExpectedEntries(const SnapshotTable& expected) const;
+  Result<> AddExpectedEntries(const SnapshotTable& expected);
   // Revokes its locks, and moves the content of its stages here. Their markers stay if
   // `keeps_markers`. Returns true if any did.
   Result<bool> CollectStages(const Directory& home, bool keeps_markers) const;
@@ -111,10 +123,12 @@ class TransactionDirectory {
         id_(std::move(id)),
         directory_(std::move(directory)) {}
 
+  
   Result<> ReadRecord();
   Result<std::string> GetLockScope() const;
   Result<std::vector<Marker>> RevokeMarkers(const Directory& parent) const;
-  Result<> CollectStage(const Directory& parent, const std::string& path, const Marker& marker) const;
+  Result<> CollectStage(const Directory& parent, const std::string& path,
+                        const Marker& marker) const;
   Result<> CollectNewEntry(const Directory& parent, const std::string& name,
                            const std::string& path) const;
   Result<> CollectOldEntry(const Directory& stage, const std::string& name, const std::string& path,
@@ -127,8 +141,9 @@ class TransactionDirectory {
   std::string id_;
   DirectoryPointer directory_;
   TransactionRecord record_;
-  // False if the owner only looks dead.
   bool has_exclusive_lock_ = false;
+  bool allows_unsaved_files_ = false;
+  std::map<std::string, Bytes> unsaved_files_;
 };
 
 // Returns the name under which the transaction with `record` stages the file at `path` in its home.
