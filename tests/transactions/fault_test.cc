@@ -132,7 +132,8 @@ std::optional<std::string> RunWithFault(const Scenario& scenario, const RunOptio
     return "not resumed\n" + simulation.DescribeHistory();
   }
   // A download does not retain what it has observed, and a full disk ends the retention.
-  const std::string violation = simulation.CheckGuarantees(!scenario.first.is_download && options.fault != Fault::kFullDisk);
+  const std::string violation =
+      simulation.CheckGuarantees(!scenario.first.is_download && options.fault != Fault::kFullDisk);
   return violation.empty() ? simulation.CheckRepair({"tree",
                                                      scenario.initial,
                                                      true,

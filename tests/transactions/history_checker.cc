@@ -36,7 +36,8 @@ std::set<std::string> GetScope(const Request& request, const Tree& state) {
 Tree ApplyRequest(const Request& request, Tree state, bool is_partial) {
   for (const std::string& path : GetScope(request, state)) {
     const std::string content = GetContent(request.source, path);
-    if (content != GetContent(state, path) && !(is_partial && IsUncertain(GetContent(state, path)))) {
+    if (content != GetContent(state, path) &&
+        !(is_partial && IsUncertain(GetContent(state, path)))) {
       state[path] = is_partial
                         ? fmt::format("{}{}|{}", kUnreadable, GetContent(state, path), content)
                         : content;

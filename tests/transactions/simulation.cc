@@ -397,7 +397,8 @@ std::string Simulation::CheckGuarantees(bool expects_retention) {
       return fmt::format("no history: {}\n{}", accessible.error().message, DescribeHistory());
     }
     accessible->push_back(DumpTree());
-    if (const auto lost = FindLostFile(initial_, operations, *accessible); lost && expects_retention) {
+    if (const auto lost = FindLostFile(initial_, operations, *accessible);
+        lost && expects_retention) {
       return fmt::format("lost {}\n{}", *lost, DescribeHistory());
     }
   }

@@ -97,7 +97,7 @@ Result<> Committer::BuildStage(const Directory& directory, const std::string& pa
   std::vector<std::string> names;
   std::ranges::transform(changes, std::back_inserter(names), &Change::name);
   RETURN_IF_ERROR(transaction_.SaveFile(*content, kNamesFile, EncodeNames(names), path,
-                            /*is_synced=*/!UsesVolumeSync(directory)));
+                                        /*is_synced=*/!UsesVolumeSync(directory)));
   const bool copies_files =
       content->DescribeInheritance() != transaction_.GetDirectory().DescribeInheritance();
   const bool has_stable_inodes = !directory.GetVolumeTraits().is_remote;
@@ -344,8 +344,8 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
   if (is_applied && change.kind == ChangeKind::kReplace && stage.name.ends_with(kAtomicSuffix)) {
     RETURN_IF_ERROR(RenameStages(kApplyingSuffix).and_then([this] { return SyncStages(false); }));
   }
-  const std::string name = is_respelled && is_applied ? old_name->second
-                                                      : fmt::format("{}{}", index, kRevertedSuffix);
+  const std::string name =
+      is_respelled && is_applied ? old_name->second : fmt::format("{}{}", index, kRevertedSuffix);
   RETURN_IF_ERROR(is_applied ? RenameEntry(directory, change.name, directory, stage.GetPath(name))
                              : Result<>());
   if (is_applied && !is_respelled) {

@@ -175,7 +175,8 @@ Result<> WriteFile(const Directory& parent, const std::string& name, ByteView co
     return is_synced ? file->Sync() : Result<>();
   };
   Result<> result = parent.OpenFile(temporary_name, OpenMode::kCreate).and_then(write);
-  result = result.and_then([&] { return parent.Rename(temporary_name, parent, name, RenameMode::kReplace); });
+  result = result.and_then(
+      [&] { return parent.Rename(temporary_name, parent, name, RenameMode::kReplace); });
   if (!result) {
     static_cast<void>(parent.Remove(temporary_name, /*is_directory=*/false));
     return result;

@@ -93,10 +93,12 @@ Result<> DeleteIfExpired(FileSystem& file_system, TransactionDirectory& transact
     return {};
   }
   // The record outlasts a short retention, so that a late retry learns its result.
-  ASSIGN_OR_RETURN(const bool is_deleted, is_abandoned ? transaction.Remove() : transaction.DeleteDisplacedEntries());
+  ASSIGN_OR_RETURN(const bool is_deleted,
+                   is_abandoned ? transaction.Remove() : transaction.DeleteDisplacedEntries());
   return is_deleted ? Result<>()
                     : MakeError(ErrorCode::kIo,
-                                "{} keeps entries that another program wrote during a commit; delete it once they are not needed",
+                                "{} keeps entries that another program wrote during a commit; "
+                                "delete it once they are not needed",
                                 QuoteText(transaction.GetDirectory().GetDisplayPath()));
 }
 

@@ -142,7 +142,6 @@ Result<> StagingArea::RecoverTransactions() {
 
 Result<> StagingArea::RetireTransactions() const {
   const auto retire = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
-    
     ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
     if (!has_ended) {
       return {};

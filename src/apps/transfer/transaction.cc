@@ -64,11 +64,14 @@ class FileTransaction final : public Transaction {
     RETURN_IF_ERROR(directory_->IsInHistory() ? directory_->MoveToHome(destination_.home)
                                               : Result<>());
     // Without its observation, it can only create entries.
-    ASSIGN_OR_RETURN(const Bytes content, directory_->LoadFile(directory_->GetDirectory(), kObservedName));
+    ASSIGN_OR_RETURN(const Bytes content,
+                     directory_->LoadFile(directory_->GetDirectory(), kObservedName));
     RETURN_IF_ERROR(content.empty() ? Result<>() : destination_.observed.Decode(content));
     is_observed_ = true;
     staging_.emplace(destination_, *directory_);
-    return directory_->HasExclusiveLock() ? Result<>() : RetryWithSpace([&] { return directory_->WriteRecord(record); });
+    return directory_->HasExclusiveLock()
+               ? Result<>()
+               : RetryWithSpace([&] { return directory_->WriteRecord(record); });
   }
 
   Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait) override {
@@ -153,7 +156,9 @@ class FileTransaction final : public Transaction {
     if (!plan_ && TrimPartialData(destination_, id_)) {
       return true;
     }
-    return options_.retention && destination_.home && EvictOldestCommit(file_system_, *options_.base, *destination_.home, needed_size).value_or(false);
+    return options_.retention && destination_.home &&
+           EvictOldestCommit(file_system_, *options_.base, *destination_.home, needed_size)
+               .value_or(false);
   }
 
   Result<std::optional<Summary>> Commit() override {
@@ -203,7 +208,8 @@ class FileTransaction final : public Transaction {
   template <typename Call>
   std::invoke_result_t<Call> RetryWithSpace(const Call& call) {
     auto result = call();
-    while (HasFileError(result, FileError::kNoSpace) && (FreeSpace() || !std::exchange(is_disk_full_, true))) {
+    while (HasFileError(result, FileError::kNoSpace) &&
+           (FreeSpace() || !std::exchange(is_disk_full_, true))) {
       if (is_disk_full_ && directory_) {
         directory_->AllowUnsavedFiles();
       }
@@ -245,7 +251,9 @@ class FileTransaction final : public Transaction {
         record.home_path,
         record.is_upload ? ResolveSharePath(*options_.base, destination_.GetHomePath()) : "");
     ASSIGN_OR_RETURN(directory_, RetryWithSpace([&] {
-                       return TransactionDirectory::Create(file_system_, destination_.home, id_, record, is_disk_full_); }));
+                       return TransactionDirectory::Create(file_system_, destination_.home, id_,
+                                                           record, is_disk_full_);
+                     }));
     staging_.emplace(destination_, *directory_);
     return {};
   }
@@ -556,9 +564,12 @@ class FileTransaction final : public Transaction {
     }));
     RETURN_IF_ERROR(FinishRoot(destination_, *manifest_));
     // On a full disk, this commit's data is the oldest that is left.
-    static_cast<void>(*options_.retention > 0s && directory_->CanRetain() ? true : directory_->DeleteDisplacedEntries());
+    static_cast<void>(*options_.retention > 0s && directory_->CanRetain()
+                          ? true
+                          : directory_->DeleteDisplacedEntries());
     RETURN_IF_ERROR(RetryWithSpace([&] { return directory_->WriteRecord(record); }));
-    static_cast<void>(RemoveEntry(directory_->GetDirectory(), kObservedName, /*is_directory=*/false));
+    static_cast<void>(
+        RemoveEntry(directory_->GetDirectory(), kObservedName, /*is_directory=*/false));
     static_cast<void>(
         DeleteExpiredCommits(file_system_, directory_->GetParent(), *options_.retention));
     return {};

@@ -39,7 +39,8 @@ Result<bool> MatchSnapshot(const Directory& parent, const std::string& name,
 }
 
 // Another transaction's data in a displaced directory is deleted by that transaction's rules.
-Result<> RemoveReserved(FileSystem& file_system, const DirectoryPointer& parent, const std::string& name) {
+Result<> RemoveReserved(FileSystem& file_system, const DirectoryPointer& parent,
+                        const std::string& name) {
   if (name == kHistoryName) {
     ASSIGN_OR_RETURN(const DirectoryPointer history, parent->OpenDirectory(name));
     RETURN_IF_ERROR(TransactionDirectory::VisitAll(
@@ -62,7 +63,8 @@ Result<bool> RemoveExpected(FileSystem& file_system, const DirectoryPointer& par
                             const std::string& name, const std::string& path,
                             const SnapshotTable& expected, bool compares_inodes) {
   const Directory& parent = *parent_pointer;
-  RETURN_IF_ERROR(IsReservedName(name) ? RemoveReserved(file_system, parent_pointer, name) : Result<>());
+  RETURN_IF_ERROR(IsReservedName(name) ? RemoveReserved(file_system, parent_pointer, name)
+                                       : Result<>());
   ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.GetChildStatus(name)));
   if (!status || IsReservedName(name)) {
     return !status;
@@ -73,8 +75,8 @@ Result<bool> RemoveExpected(FileSystem& file_system, const DirectoryPointer& par
     ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
     for (const DirectoryEntry& child : children) {
       ASSIGN_OR_RETURN(const bool is_removed,
-                       RemoveExpected(file_system, directory, child.name, JoinPath(path, child.name), expected,
-                                      compares_inodes));
+                       RemoveExpected(file_system, directory, child.name,
+                                      JoinPath(path, child.name), expected, compares_inodes));
       is_removable &= is_removed;
     }
   } else {
@@ -126,7 +128,8 @@ Result<bool> IsExpected(const Directory& parent, const std::string& name, const 
 Result<TransactionDirectory> TransactionDirectory::Create(FileSystem& file_system,
                                                           DirectoryPointer home,
                                                           const std::string& id,
-                                                          TransactionRecord record, bool is_disk_full) {
+                                                          TransactionRecord record,
+                                                          bool is_disk_full) {
   const std::string name = std::string(kReservedPrefix) + id;
   const auto initialize = [&](DirectoryPointer directory) -> Result<TransactionDirectory> {
     TransactionDirectory transaction(file_system, home, name, id, std::move(directory));
@@ -181,8 +184,8 @@ Result<> TransactionDirectory::VisitAll(FileSystem& file_system, const Directory
   return {};
 }
 
-Result<> TransactionDirectory::SaveFile(const Directory& parent, const std::string& name, Bytes content,
-                                        const std::string& path, bool is_synced) {
+Result<> TransactionDirectory::SaveFile(const Directory& parent, const std::string& name,
+                                        Bytes content, const std::string& path, bool is_synced) {
   const Result<> result = WriteFile(parent, name, content, is_synced);
   if (!allows_unsaved_files_ || !HasFileError(result, FileError::kNoSpace)) {
     return result.map([&] { unsaved_files_.erase(JoinPath(path, name)); });
@@ -403,8 +406,8 @@ Result<bool> TransactionDirectory::DeleteDisplacedEntries() const {
   RETURN_IF_ERROR(content.empty() ? Result<>() : expected.Decode(content));
   // A commit has compared the inode numbers, unless it was interrupted.
   const bool compares_inodes = record_.state == TransactionState::kApplying;
-  ASSIGN_OR_RETURN(const bool is_removed,
-                   RemoveExpected(*file_system_, directory_, kDisplacedName, "", expected, compares_inodes));
+  ASSIGN_OR_RETURN(const bool is_removed, RemoveExpected(*file_system_, directory_, kDisplacedName,
+                                                         "", expected, compares_inodes));
   ASSIGN_OR_RETURN(const auto children, directory_->ListChildren());
   return is_removed && std::ranges::none_of(children, [](const DirectoryEntry& child) {
            return child.name.starts_with(kKeptPrefix);

@@ -48,7 +48,9 @@ Result<bool> DeleteStagedFiles(const Directory& directory, const NameFilter& is_
 class TransactionDirectory {
  public:
   // The result is locked. See AllowUnsavedFiles() for `is_disk_full`.
-  static Result<TransactionDirectory> Create(FileSystem& file_system, DirectoryPointer home, const std::string& id, TransactionRecord record, bool is_disk_full);
+  static Result<TransactionDirectory> Create(FileSystem& file_system, DirectoryPointer home,
+                                             const std::string& id, TransactionRecord record,
+                                             bool is_disk_full);
   // `name` is a reserved name in a home, or an ID in a history. Returns nothing for any other
   // entry, and for another user's transaction.
   static Result<std::optional<TransactionDirectory>> Open(FileSystem& file_system,
@@ -84,8 +86,8 @@ class TransactionDirectory {
   bool NeedsMarkers() const {
     return record_.state == TransactionState::kApplying || !has_exclusive_lock_;
   }
-  // Deleting must work on a full disk. After this call, the files other than an upload's record stay
-  // in memory if they do not fit. A crash then leaves the displaced entries to a person.
+  // Deleting must work on a full disk. After this call, the files other than an upload's record
+  // stay in memory if they do not fit. A crash then leaves the displaced entries to a person.
   void AllowUnsavedFiles() { allows_unsaved_files_ = true; }
   // False if the displaced entries could not expire, because their snapshots are unsaved.
   bool CanRetain() const;
@@ -93,7 +95,8 @@ class TransactionDirectory {
   Result<> SaveFile(const Directory& parent, const std::string& name, Bytes content,
                     const std::string& path = "", bool is_synced = true);
   // Returns no bytes for a missing file.
-  Result<Bytes> LoadFile(const Directory& parent, const std::string& name, const std::string& path = "") const;
+  Result<Bytes> LoadFile(const Directory& parent, const std::string& name,
+                         const std::string& path = "") const;
   // Adds to the snapshots of the entries that may be displaced, and later deleted.
   Result<> AddExpectedEntries(const SnapshotTable& expected);
   // Revokes its locks, and moves the content of its stages here. Their markers stay if
@@ -123,7 +126,6 @@ class TransactionDirectory {
         id_(std::move(id)),
         directory_(std::move(directory)) {}
 
-  
   Result<> ReadRecord();
   Result<std::string> GetLockScope() const;
   Result<std::vector<Marker>> RevokeMarkers(const Directory& parent) const;
