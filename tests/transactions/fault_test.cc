@@ -250,24 +250,25 @@ TEST_P(RandomScheduleTest, KeepsGuarantees) {
 
 INSTANTIATE_TEST_SUITE_P(Transactions, RandomScheduleTest, testing::Range<uint64_t>(0, 4));
 
-std::string FindViolation(Fault fault, PlantedFault planted_fault) {
+std::string FindViolation(const std::string& scenario_name, Fault fault,
+                          PlantedFault planted_fault) {
+  const std::vector<Scenario> scenarios = ListScenarios();
   int run_count = 0;
-  return RunWithEveryFault(ListScenarios().front(), {kNativeVolume, fault, planted_fault},
-                           run_count);
+  return RunWithEveryFault(*std::ranges::find(scenarios, scenario_name, &Scenario::name),
+                           {kNativeVolume, fault, planted_fault}, run_count);
 }
 
 TEST(PlantedFaultTest, CheckersDetectEach) {
-  using testing::HasSubstr;
-  EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kSyncHasNoEffect),
-              HasSubstr("not linearizable"));
-  EXPECT_THAT(FindViolation(Fault::kCrash, PlantedFault::kExchangeDestroysOldEntry),
-              HasSubstr("lost tree/"));
-  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kMarkersAreHidden),
-              HasSubstr("not linearizable"));
-  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kRevocationDoesNotFence),
-              HasSubstr("not linearizable"));
-  EXPECT_THAT(FindViolation(Fault::kSuspension, PlantedFault::kLocksAreNotShared),
-              HasSubstr("not linearizable"));
+  using enum PlantedFault;
+  const auto is_not_linearizable = testing::HasSubstr("not linearizable");
+  EXPECT_THAT(FindViolation("SameTree", Fault::kCrash, kExchangeDestroysOldEntry),
+              testing::HasSubstr("lost tree/"));
+  EXPECT_THAT(FindViolation("SameTree", Fault::kCrash, kSyncHasNoEffect), is_not_linearizable);
+  EXPECT_THAT(FindViolation("SameTree", Fault::kCrash, kReadersIgnoreMarkers), is_not_linearizable);
+  EXPECT_THAT(FindViolation("WriteSkew", Fault::kSuspension, kRevocationDoesNotFence),
+              is_not_linearizable);
+  EXPECT_THAT(FindViolation("WriteSkew", Fault::kSuspension, kLocksAreNotShared),
+              is_not_linearizable);
 }
 
 }  // namespace

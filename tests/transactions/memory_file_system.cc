@@ -162,9 +162,11 @@ class MemoryDirectory final : public MemoryHandle<Directory> {
     RETURN_IF_ERROR(process_.BeginCall(false));
     std::vector<DirectoryEntry> children;
     for (const auto& [name, child] : node_->children) {
-      if (disk_.planted_fault != PlantedFault::kMarkersAreHidden ||
-          GetContainerKind(name) != ContainerKind::kRevoked) {
+      if (disk_.planted_fault != PlantedFault::kLocksAreNotShared ||
+          GetContainerKind(name) != ContainerKind::kLock) {
         children.push_back({name, IsDirectory(child)});
+      } else if (name.ends_with(GetLockSuffix())) {
+        children.push_back({name.substr(0, name.rfind('#')), true});
       }
     }
     return children;
@@ -273,14 +275,12 @@ class MemoryDirectory final : public MemoryHandle<Directory> {
                : std::nullopt;
   }
 
-  MemoryDisk::Link FindChild(const NodePointer& directory, std::string name) const {
-    if (GetContainerKind(name) != ContainerKind::kLock) {
-      return FindLink(directory, name);
-    }
-    if (disk_.planted_fault == PlantedFault::kLocksAreNotShared) {
-      name += name.ends_with("commit") ? std::to_string(process_.GetProcess()) : "";
-    }
-    return FindLink(directory, name);
+  std::string GetLockSuffix() const { return fmt::format("#{}", process_.GetProcess()); }
+
+  MemoryDisk::Link FindChild(const NodePointer& directory, const std::string& name) const {
+    const bool is_private = disk_.planted_fault == PlantedFault::kLocksAreNotShared &&
+                            GetContainerKind(name) == ContainerKind::kLock;
+    return FindLink(directory, is_private ? name + GetLockSuffix() : name);
   }
 
   Result<NodePointer> Resolve(const std::string& path, std::optional<FileType> type) const {

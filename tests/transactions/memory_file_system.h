@@ -29,7 +29,7 @@ enum class PlantedFault : uint8_t {
   kRevocationDoesNotFence,
   // Each process has locks under a name of its own.
   kLocksAreNotShared,
-  kMarkersAreHidden,
+  kReadersIgnoreMarkers,
 };
 
 struct MemoryNode {

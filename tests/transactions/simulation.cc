@@ -49,7 +49,7 @@ Result<Sha256Digest> HashFile(const Directory& root, const std::string& path) {
 
 using Stamps = std::map<std::string, Snapshot>;
 
-Result<> ReadEntry(FileSystem& file_system, const Directory& parent, const std::string& path,
+Result<> ReadEntry(MemoryFileSystem& file_system, const Directory& parent, const std::string& path,
                    Tree& tree, Stamps& stamps) {
   const std::string name = GetFileName(path);
   ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
@@ -64,7 +64,11 @@ Result<> ReadEntry(FileSystem& file_system, const Directory& parent, const std::
   }
   tree[path] = kDirectoryContent;
   ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(name));
-  ASSIGN_OR_RETURN(const auto children, ListSourceDirectory(file_system, *directory));
+  ASSIGN_OR_RETURN(auto children,
+                   file_system.GetDisk().planted_fault == PlantedFault::kReadersIgnoreMarkers
+                       ? directory->ListChildren()
+                       : ListSourceDirectory(file_system, *directory));
+  std::erase_if(children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
   for (const DirectoryEntry& child : children) {
     RETURN_IF_ERROR(ReadEntry(file_system, *directory, JoinPath(path, child.name), tree, stamps));
   }
@@ -72,7 +76,8 @@ Result<> ReadEntry(FileSystem& file_system, const Directory& parent, const std::
 }
 
 // Follows the sender's rules for reading one version.
-Result<Tree> ReadTree(FileSystem& file_system, const Directory& root, const std::string& path) {
+Result<Tree> ReadTree(MemoryFileSystem& file_system, const Directory& root,
+                      const std::string& path) {
   std::array<Tree, 2> trees;
   std::array<Stamps, 2> stamps;
   for (size_t index = 0; index < 2; ++index) {
@@ -180,9 +185,7 @@ Result<> WriteExternally(FileSystem& file_system, const std::string& path,
                          const std::string& content) {
   ASSIGN_OR_RETURN(const auto parent,
                    file_system.OpenRoot(GetParentPath(path), "", Confinement::kNone));
-  RETURN_IF_ERROR(WriteFile(*parent, GetFileName(path), AsBytes(content)));
-  ASSIGN_OR_RETURN(const FilePointer file, parent->OpenFile(GetFileName(path), OpenMode::kRead));
-  return file->Sync();
+  return WriteFile(*parent, GetFileName(path), AsBytes(content));
 }
 
 Simulation::Simulation(uint64_t seed, VolumeOptions volume, const Tree& initial)
@@ -346,17 +349,17 @@ Tree Simulation::DumpTree(bool includes_reserved) const {
   VisitNodes(disk_.root, "", [&](const std::string& path, const MemoryNode& node) {
     const FileType type = node.data.status.type;
     if (!path.empty() && (includes_reserved || path.find(kReservedPrefix) == std::string::npos)) {
-      tree[path] =
-          type == FileType::kDirectory
-              ? kDirectoryContent
-              : std::string(type == FileType::kSymlink ? kSymlinkPrefix : "") + node.data.content;
+      tree[path] = type == FileType::kDirectory
+                       ? kDirectoryContent
+                       : fmt::format("{}{}", type == FileType::kSymlink ? kSymlinkPrefix : "",
+                                     node.data.content);
     }
   });
   return tree;
 }
 
 Result<std::vector<Tree>> Simulation::ReadHistory() {
-  FileSystem& process = StartProcess();
+  MemoryFileSystem& process = StartProcess();
   ASSIGN_OR_RETURN(const auto share, process.OpenRoot("", "", Confinement::kBeneath));
   ASSIGN_OR_RETURN(const auto commits, ListHistory(process, *share, "", kRetention));
   std::vector<Tree> trees;

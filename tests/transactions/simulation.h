@@ -29,7 +29,7 @@ struct Client {
 
 class Simulation {
  public:
-  // The share has the directory "tree". Directories named "readonly" have mode 0555, and those
+  // Directories named "readonly" have mode 0555, and those
   // named "mount" are mount points.
   Simulation(uint64_t seed, VolumeOptions volume, const Tree& initial);
 
@@ -41,9 +41,10 @@ class Simulation {
   // Runs it until it has a result, or until its process crashes. A second call resumes an upload.
   void RunClient(Client& client);
   const Operation& Run(Request request);
-  // Gives each function a thread, of which one runs at a time. The seed decides before each file
+  // Gives each client a thread, of which one runs at a time. The seed decides before each file
   // system call which runs next, and whether it is suspended for longer than any timeout.
   void RunConcurrently(const std::vector<Client*>& clients);
+  bool HasObserved() const { return !clients_.back().transaction_id.empty(); }
   // Unconfirmed writes can vanish, so the reads so far no longer count.
   void LosePower();
 

@@ -285,7 +285,7 @@ class Planner {
       return {};
     }
     ASSIGN_OR_RETURN(const bool is_removable, IsRemovable(parent, name, *status));
-    if (is_removable) {
+    if (is_removable && (destination_.moves_directories || !is_directory)) {
       ASSIGN_OR_RETURN(const auto snapshot, ValidateEntry(parent, name, status, nullptr));
       plan_.changes[parent.path].push_back({ChangeKind::kDelete, name});
       return AddDisplacedEntry(parent, name, name, *snapshot);
@@ -295,7 +295,12 @@ class Planner {
       plan_.summary.failures.AddItem(child.error().message);
       return {};
     }
-    return child.and_then([this](const Parent& value) { return PlanDirectory(value, false); });
+    RETURN_IF_ERROR(
+        child.and_then([this](const Parent& value) { return PlanDirectory(value, false); }));
+    if (is_removable) {
+      plan_.emptied_directories.push_back(child->path);
+    }
+    return {};
   }
 
   // False for a directory with an excluded or unreadable entry anywhere in it.

@@ -216,7 +216,7 @@ Result<> Committer::LockDirectories(
         });
       }
       ASSIGN_OR_RETURN(const auto lock, ReadMarker(directory, lock_name));
-      if (path != stages_.begin()->first && (!lock || lock->GetOwner() != stage.name)) {
+      if (!lock || (path != stages_.begin()->first && lock->GetOwner() != stage.name)) {
         return MakeBusyError(directory.GetDisplayPath());
       }
       RETURN_IF_ERROR(wait(directory, path));

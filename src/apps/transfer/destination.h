@@ -19,6 +19,7 @@ struct Destination {
   std::string GetHomePath() const {
     return name.empty() ? target_path : GetParentPath(target_path);
   }
+  std::string GetDisplayPath() const { return options.base->GetDisplayPath(target_path); }
   // Converts between these paths and those of a manifest.
   std::string ToPath(std::string_view entry_path) const { return JoinPath(name, entry_path); }
   std::string ToEntryPath(std::string_view path) const;
@@ -40,6 +41,8 @@ struct Destination {
   // As TransactionRecord::name.
   std::string name;
   SnapshotTable observed;
+  // False once a rename has shown that a directory must be emptied instead, as on overlayfs.
+  bool moves_directories = true;
   // The directories below the home in which a walk has met a reserved name.
   std::set<std::string> nested_homes;
 };

@@ -205,8 +205,11 @@ Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& h
   // A commit is later than the generation of its ID.
   const std::string end_id = GenerateTransactionId(file_system, file_system.GetTime() - retention);
   for (auto child = children.begin(); child != children.end() && child->name < end_id; ++child) {
+    // The sweep removes the records.
     ASSIGN_OR_RETURN(auto transaction,
-                     TransactionDirectory::Open(file_system, history, child->name));
+                     history->GetChildStatus(JoinPath(child->name, kDisplacedName))
+                         ? TransactionDirectory::Open(file_system, history, child->name)
+                         : std::nullopt);
     if (transaction && transaction->IsInHistory()) {
       // The sweep reports the error.
       static_cast<void>(DeleteIfExpired(file_system, *transaction, retention));
@@ -218,13 +221,17 @@ Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& h
 Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,
                                const Directory& home, uint64_t needed_size) {
   ASSIGN_OR_RETURN(const FileStatus home_status, home.GetStatus());
-  ASSIGN_OR_RETURN(uint64_t attainable_size, home.GetAvailableSize());
+  constexpr uint64_t kMaxAvailableSizeDrift = uint64_t{64} << 20;
+  ASSIGN_OR_RETURN(const uint64_t available_size, home.GetAvailableSize());
+  uint64_t attainable_size = available_size;
   ASSIGN_OR_RETURN(const auto ancestors, ListAncestors(home, &share));
   std::multimap<FileSystem::Time, std::pair<DirectoryPointer, std::string>> commits;
   const auto add_commit = [&](TransactionDirectory& transaction) -> Result<> {
     const Directory& directory = transaction.GetDirectory();
     const Result<FileStatus> status = directory.GetChildStatus(kDisplacedName);
-    if (transaction.IsInHistory() && status && status->device == home_status.device) {
+    // Much more space there means that another quota applies.
+    if (transaction.IsInHistory() && status && status->device == home_status.device &&
+        directory.GetAvailableSize().value_or(0) <= available_size + kMaxAvailableSizeDrift) {
       commits.insert(
           {transaction.GetRecord().time, {transaction.GetParent(), transaction.GetId()}});
       attainable_size += attainable_size < needed_size ? ComputeSize(directory, kDisplacedName) : 0;

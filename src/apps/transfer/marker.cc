@@ -96,7 +96,8 @@ Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::
 // A lock that is revoked meanwhile could be missed under both of its names.
 Result<Listing> ListWithMarkers(FileSystem& file_system, const Directory& directory) {
   ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, directory));
-  while (true) {
+  constexpr int kMaxAttemptCount = 100;
+  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
     Listing listing;
     ASSIGN_OR_RETURN(listing.children, directory.ListChildren());
@@ -116,6 +117,7 @@ Result<Listing> ListWithMarkers(FileSystem& file_system, const Directory& direct
       return listing;
     }
   }
+  return MakeBusyError(directory.GetDisplayPath());
 }
 
 Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
@@ -192,21 +194,27 @@ Result<std::vector<DirectoryEntry>> ListSourceDirectory(FileSystem& file_system,
                                                         const Directory& directory) {
   ASSIGN_OR_RETURN(Listing listing, ListWithMarkers(file_system, directory));
   auto& [children, markers] = listing;
-  std::erase_if(markers, std::not_fn(&Marker::IsIncomplete));
-  std::ranges::sort(markers, {}, &Marker::kind);
-  // A retained directory keeps the markers that it had when it was displaced.
-  if (markers.empty() ||
-      directory.ResolvePath().value_or("").find(kReservedPrefix) != std::string::npos) {
-    std::erase_if(children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
-    return std::move(children);
-  }
-  if (markers.front().kind == ContainerKind::kLock) {
-    ASSIGN_OR_RETURN(const bool is_stalled, IsLockStalled(file_system, directory, markers.front()));
-    if (!is_stalled) {
-      return MakeBusyError(directory.GetDisplayPath());
+  for (const Marker& marker : markers) {
+    // The owner of a lock has its position in the serial order before its first change.
+    if (marker.kind == ContainerKind::kLock) {
+      ASSIGN_OR_RETURN(const bool is_stalled, IsLockStalled(file_system, directory, marker));
+      if (!is_stalled) {
+        return MakeBusyError(directory.GetDisplayPath());
+      }
+      // Its owner may have continued before the revocation.
+      if (!marker.IsIncomplete() && RevokeMarker(file_system, directory, marker.name)) {
+        return ListSourceDirectory(file_system, directory);
+      }
     }
   }
-  return MakeIncompleteError(directory, markers.front());
+  // A retained directory keeps the markers that it had when it was displaced.
+  if (const auto marker = std::ranges::find_if(markers, &Marker::IsIncomplete);
+      marker != markers.end() &&
+      directory.ResolvePath().value_or("").find(kReservedPrefix) == std::string::npos) {
+    return MakeIncompleteError(directory, *marker);
+  }
+  std::erase_if(children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
+  return std::move(children);
 }
 
 Result<> CheckEnclosingTrees(FileSystem& file_system, const Directory& root) {

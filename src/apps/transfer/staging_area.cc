@@ -228,7 +228,7 @@ Result<> StagingArea::ReplaceByCopy(const Directory& source, const std::string& 
 Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {
   RETURN_IF_ERROR(
       file.SetAttributes(kAllModeBits, entry.mode, FileTime{entry.time_s, entry.time_ns}));
-  const VolumeTraits traits = file.GetVolumeTraits();
+  const VolumeTraits traits = transaction_.GetDirectory().GetVolumeTraits();
   // The commit syncs the files of a tree together if it can.
   if (const Result<> result =
           destination_.options.is_tree && traits.is_native ? Result<>() : file.Sync();

@@ -42,6 +42,9 @@ class StagingArea {
   // After a commit, removes the interrupted transactions that it has superseded.
   Result<> RetireTransactions() const;
 
+  bool MayHaveFile(const Entry& entry) const {
+    return !donors_.empty() || transaction_.GetDirectory().GetChildStatus(GetName(entry));
+  }
   Result<FilePointer> OpenFile(const Entry& entry);
   Result<> FinishFile(const Entry& entry, const File& file);
   // True if the file is as FinishFile() left it for an equal entry.

@@ -9,13 +9,13 @@
 #include "transfer/history.h"
 #include "transfer/result_macros.h"
 #include "transfer/staging_area.h"
+#include "transfer/validator.h"
 
 namespace vantage::transfer {
 namespace {
 
 constexpr const char* kObservedName = "observed";
 constexpr Duration kTurnPollInterval = 50ms;
-constexpr Duration kMaxLockPollInterval = 20ms;
 // After this many collisions with other commits, the caller repeats the transfer.
 constexpr int kMaxCommitAttemptCount = 20;
 
@@ -34,16 +34,7 @@ class FileTransaction final : public Transaction {
   }
 
   // An upload is registered at once, and observes then.
-  Result<> Begin() {
-    if (options_.retention) {
-      return {};
-    }
-    ASSIGN_OR_RETURN(const bool has_predecessor, HasPredecessor());
-    RETURN_IF_ERROR(Observe());
-    had_predecessor_ = has_predecessor;
-    report_time_ = file_system_.GetTime();
-    return {};
-  }
+  Result<> Begin() { return options_.retention ? Result<>() : Observe(); }
 
   Result<> Resume(const std::string& id) {
     id_ = id;
@@ -75,8 +66,6 @@ class FileTransaction final : public Transaction {
   }
 
   Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait) override {
-    // Until now, later transactions have not waited for this one.
-    has_lost_turn_ = file_system_.GetTime() - report_time_ > kProgressInterval && is_observed_;
     Result<> result = CreateDirectory().and_then([&] { return WaitForTurn(on_wait); });
     if (!result) {
       Abort();
@@ -97,10 +86,7 @@ class FileTransaction final : public Transaction {
     manifest_ = &manifest;
     const ActivityObserver observer([this] { ReportProgress(); });
     RETURN_IF_ERROR(is_observed_ ? Result<>() : Observe());
-    if (directory_) {
-      RETURN_IF_ERROR(CheckIdentity());
-      RETURN_IF_ERROR(staging_->RecoverTransactions());
-    }
+    RETURN_IF_ERROR(directory_ ? ExplainLoss(staging_->RecoverTransactions()) : Result<>());
     ASSIGN_OR_RETURN(plan_, Validate(RehashScope::kAll));
     RETURN_IF_ERROR(directory_ ? RetryWithSpace([this] { return SaveObservation(); }) : Result<>());
     RETURN_IF_ERROR(VisitNewEntries(destination_, manifest, *plan_, [&](const Entry& entry) {
@@ -112,6 +98,10 @@ class FileTransaction final : public Transaction {
       });
     }));
     return plan_->summary;
+  }
+
+  bool MayHavePartialData(const Entry& entry) const override {
+    return staging_->MayHaveFile(entry);
   }
 
   Result<FilePointer> OpenStagedFile(const Entry& entry) override {
@@ -128,7 +118,6 @@ class FileTransaction final : public Transaction {
         std::chrono::abs(file_system_.GetTime() - report_time_) < kProgressInterval) {
       return;
     }
-    has_lost_turn_ |= file_system_.GetTime() - report_time_ > kProgressTimeout;
     // The calls below report activity themselves.
     report_time_ = file_system_.GetTime();
     directory_->ReportProgress();
@@ -172,7 +161,7 @@ class FileTransaction final : public Transaction {
           attempt_count == kMaxCommitAttemptCount) {
         return tl::unexpected(is_committed.error());
       }
-      SleepRandomly(kMaxLockPollInterval * attempt_count);
+      SleepRandomly(file_system_, attempt_count);
     }
   }
 
@@ -197,12 +186,13 @@ class FileTransaction final : public Transaction {
   }
 
  private:
-  std::string GetDisplayPath() const { return options_.base->GetDisplayPath(GetTargetPath()); }
-  bool IsRecovering() const {
-    return directory_ && directory_->GetRecord().state == TransactionState::kApplying;
+  std::string GetDisplayPath() const { return destination_.GetDisplayPath(); }
+  bool IsRecovering() const { return directory_ && directory_->IsApplying(); }
+  Validator MakeValidator() {
+    return {destination_, directory_ ? &*directory_ : nullptr, committer_};
   }
-  void SleepRandomly(Duration max_duration) {
-    file_system_.Sleep(Duration(file_system_.DrawRandom() % max_duration.count()));
+  Result<CommitPlan> Validate(RehashScope scope) {
+    return MakeValidator().Validate(*manifest_, scope);
   }
 
   template <typename Call>
@@ -220,8 +210,8 @@ class FileTransaction final : public Transaction {
 
   // Returns the reason for an error if that is the loss of this transaction's directory.
   template <typename T>
-  Result<T> ExplainLoss(Result<T> result) const {
-    RETURN_IF_ERROR(result ? Result<>() : CheckIdentity());
+  Result<T> ExplainLoss(Result<T> result) {
+    RETURN_IF_ERROR(result ? Result<>() : MakeValidator().CheckIdentity());
     return result;
   }
 
@@ -238,18 +228,16 @@ class FileTransaction final : public Transaction {
   }
 
   Result<> CreateDirectory() {
-    // The observation of a missing parent is empty.
-    if (!destination_.home) {
-      RETURN_IF_ERROR(CheckWholeDestination());
-      ASSIGN_OR_RETURN(destination_.home,
-                       CreateDirectories(*options_.base, destination_.GetHomePath()));
-    }
     TransactionRecord record{.is_upload = options_.retention.has_value(),
                              .name = destination_.name,
                              .member = options_.member};
-    ASSIGN_OR_RETURN(
-        record.home_path,
-        record.is_upload ? ResolveSharePath(*options_.base, destination_.GetHomePath()) : "");
+    const std::string home_path = destination_.GetHomePath();
+    ASSIGN_OR_RETURN(record.home_path,
+                     record.is_upload ? ResolveSharePath(*options_.base, home_path) : "");
+    if (!destination_.home) {
+      RETURN_IF_ERROR(MakeValidator().CheckWholeDestination());
+      ASSIGN_OR_RETURN(destination_.home, CreateDirectories(*options_.base, home_path));
+    }
     ASSIGN_OR_RETURN(directory_, RetryWithSpace([&] {
                        return TransactionDirectory::Create(file_system_, destination_.home, id_,
                                                            record, is_disk_full_);
@@ -273,160 +261,25 @@ class FileTransaction final : public Transaction {
   // The wait only spares ordinary scripts a conflict. No guarantee depends on it.
   Result<> WaitForTurn(const std::function<Result<>(const std::string& reason)>& on_wait) {
     const ActivityObserver observer([this] { ReportProgress(); });
-    bool has_waited = had_predecessor_;
     // A transaction below the home is found by the observation.
-    for (bool needs_observation = !is_observed_ || has_waited;;) {
+    for (bool needs_observation = !is_observed_;;) {
       const size_t home_count = destination_.nested_homes.size();
       ASSIGN_OR_RETURN(const bool has_predecessor, HasPredecessor());
       if (has_predecessor) {
         RETURN_IF_ERROR(on_wait(MakeBusyError(GetDisplayPath()).value().message));
         file_system_.Sleep(kTurnPollInterval);
       } else if (needs_observation) {
-        SnapshotTable first_observation = std::move(destination_.observed);
         RETURN_IF_ERROR(Observe());
-        // It would otherwise replace what a later transaction has committed.
-        ReportProgress();
-        if (has_waited && has_lost_turn_) {
-          destination_.observed = std::move(first_observation);
-        }
       }
       needs_observation = has_predecessor;
-      has_waited |= has_predecessor;
       if (!has_predecessor && home_count == destination_.nested_homes.size()) {
         break;
       }
     }
-    RETURN_IF_ERROR(options_.precondition == Precondition::kAbsent ? CheckWholeDestination()
-                                                                   : Result<>());
+    RETURN_IF_ERROR(options_.precondition == Precondition::kAbsent
+                        ? MakeValidator().CheckWholeDestination()
+                        : Result<>());
     return RetryWithSpace([this] { return SaveObservation(); });
-  }
-
-  // Fails unless the requested path still leads to the home, with this transaction in it.
-  Result<> CheckIdentity() const {
-    const auto is_same = [](const Directory& parent, const std::string& path,
-                            const Directory& expected) -> Result<bool> {
-      ASSIGN_OR_RETURN(const auto found, AllowMissing(parent.OpenDirectory(path)));
-      ASSIGN_OR_RETURN(const auto status, AllowMissing(expected.GetStatus()));
-      if (!found || !status) {
-        return false;
-      }
-      return (*found)->GetStatus().map(
-          [&](const auto& other) { return other.IsSameInode(*status); });
-    };
-    ASSIGN_OR_RETURN(const bool has_home,
-                     is_same(*options_.base, destination_.GetHomePath(), *destination_.home));
-    ASSIGN_OR_RETURN(
-        const bool has_directory,
-        is_same(*directory_->GetParent(), directory_->GetName(), directory_->GetDirectory()));
-    if (has_home && has_directory) {
-      return {};
-    }
-    return MakeError(ErrorCode::kConflict,
-                     "{} or its partial data was moved or deleted during the transfer",
-                     QuoteText(GetDisplayPath()));
-  }
-
-  // Returns once `directory` has no other transaction's lock, or, with `name`, none for that child.
-  // Waiting with locks of its own could be a deadlock, so it fails with kOverloaded instead.
-  Result<> CheckLock(const Directory& directory, const std::string& path, bool may_wait,
-                     const std::string& name = "") {
-    ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system_, directory));
-    while (directory_) {
-      ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
-      if (!lock || (name.empty() && lock->GetOwner() == id_ && committer_ != nullptr &&
-                    committer_->HoldsLock(path))) {
-        break;
-      }
-      if (lock->GetOwner() == id_) {
-        return MakeError(ErrorCode::kIo, "a mount makes {} appear twice in the destination",
-                         QuoteText(directory.GetDisplayPath()));
-      }
-      ASSIGN_OR_RETURN(const auto names,
-                       name.empty() ? std::nullopt : ReadMarkedPaths(directory, *lock));
-      if (names && std::ranges::count(*names, name) == 0) {
-        break;
-      }
-      ASSIGN_OR_RETURN(const bool is_stalled, IsLockStalled(file_system_, directory, *lock));
-      if (is_stalled) {
-        RETURN_IF_ERROR(RevokeMarker(file_system_, directory, lock_name));
-      } else if (!may_wait) {
-        return MakeBusyError(directory.GetDisplayPath());
-      } else {
-        SleepRandomly(kMaxLockPollInterval);
-      }
-    }
-    return {};
-  }
-
-  Result<> CheckLock(const Directory& directory, const std::string& path) {
-    return CheckLock(directory, path, /*may_wait=*/committer_ == nullptr);
-  }
-
-  // A commit above the home may be deleting it, or may still revert its creation.
-  Result<> CheckAncestorLocks() {
-    ASSIGN_OR_RETURN(std::string path, destination_.home->ResolvePath());
-    ASSIGN_OR_RETURN(const auto ancestors, ListEnclosingDirectories(destination_));
-    for (size_t index = 1; index < ancestors.size(); ++index, path = GetParentPath(path)) {
-      const Result<> result =
-          CheckLock(*ancestors[index], "", /*may_wait=*/committer_ == nullptr, GetFileName(path));
-      RETURN_IF_ERROR(HasFileError(result, FileError::kNoPermission) ? Result<>() : result);
-    }
-    return CheckIdentity();
-  }
-
-  Result<> CheckWholeDestination() {
-    if (options_.precondition == Precondition::kAbsent && destination_.home) {
-      ASSIGN_OR_RETURN(const auto status,
-                       AllowMissing(destination_.home->GetChildStatus(destination_.name)));
-      return status ? MakeError(ErrorCode::kConflict, "{} exists", QuoteText(GetDisplayPath()))
-                    : Result<>();
-    }
-    if (options_.precondition != Precondition::kVersion) {
-      return {};
-    }
-    ASSIGN_OR_RETURN(const auto version,
-                     destination_.ComputeVersion([this](const auto& directory, const auto& path) {
-                       return CheckLock(directory, path);
-                     }));
-    // The actual version would tell a member that may only write about the content.
-    return version == options_.expected_version
-               ? Result<>()
-               : MakeError(ErrorCode::kConflict, "{} does not have expected_version={}",
-                           QuoteText(GetDisplayPath()), EncodeHex(options_.expected_version));
-  }
-
-  Result<CommitPlan> Validate(RehashScope rehash_scope) {
-    ASSIGN_OR_RETURN(const FileStatus status,
-                     directory_ ? directory_->GetDirectory().GetStatus()
-                                : FileStatus{.owner_id = file_system_.GetUserId()});
-    const PlanOptions options{
-        .transaction_id = id_,
-        .home_path = directory_ ? directory_->GetRecord().home_path : "",
-        .owner_id = status.owner_id,
-        .precondition = IsRecovering() ? Precondition::kUnchanged : options_.precondition,
-        .accepts_missing_entries = IsRecovering(),
-        .rehash_scope = rehash_scope,
-        .check_lock = [this](const auto& parent, const auto& path) {
-          return CheckLock(parent, path);
-        }};
-    Result<CommitPlan> plan = (directory_ ? CheckAncestorLocks() : Result<>()).and_then([&] {
-      return ComputePlan(destination_, *manifest_, options);
-    });
-    if (!IsRecovering()) {
-      RETURN_IF_ERROR(plan ? CheckWholeDestination() : Result<>());
-      return plan;
-    }
-    // Once another commit has cleared a marker, a second application would undo that commit.
-    if (plan ? !plan->changes.empty() &&
-                   !std::ranges::includes(plan->marked_directories,
-                                          directory_->GetRecord().marked_directories)
-             : plan.error().code == ErrorCode::kConflict) {
-      return MakeError(ErrorCode::kOutcomeUnknown,
-                       "the commit to {} was interrupted, and another transfer or program has "
-                       "written there since; check the destination before repeating it",
-                       QuoteText(GetDisplayPath()));
-    }
-    return plan;
   }
 
   // Returns false if a file is missing.
@@ -452,8 +305,10 @@ class FileTransaction final : public Transaction {
     if (!plan) {
       static_cast<void>(
           directory_->CollectStages(*destination_.home, /*keeps_markers=*/IsRecovering()));
-      // An entry or a lock has vanished. The next validation finds the reason.
-      if (HasFileError(plan, FileError::kNotFound)) {
+      // The next validation finds why an entry or a lock has vanished.
+      if (HasFileError(plan, FileError::kNotFound) ||
+          (HasFileError(plan, FileError::kCrossVolume) &&
+           std::exchange(destination_.moves_directories, false))) {
         plan.error().code = ErrorCode::kOverloaded;
       }
       return tl::unexpected(plan.error());
@@ -475,7 +330,7 @@ class FileTransaction final : public Transaction {
                                                       : Result<>());
     RETURN_IF_ERROR(committer.BuildStages());
     RETURN_IF_ERROR(committer.LockDirectories([this](const auto& directory, const auto& path) {
-      return CheckLock(directory, path, /*may_wait=*/true);
+      return MakeValidator().CheckLock(directory, path, /*may_wait=*/true);
     }));
     ASSIGN_OR_RETURN(CommitPlan plan, Validate(RehashScope::kDisplaced));
     if (plan.changes != plan_->changes || plan.failed_names != plan_->failed_names) {
@@ -489,7 +344,7 @@ class FileTransaction final : public Transaction {
     const TransactionRecord old_record = directory_->GetRecord();
     TransactionRecord record = old_record;
     record.state = TransactionState::kApplying;
-    record.time = file_system_.GetTime();
+    record.time = IsRecovering() && plan.changes.empty() ? record.time : file_system_.GetTime();
     record.marked_directories = record.staged_directories;
     std::erase_if(record.marked_directories, [&](const std::string& path) {
       return !plan.changes.contains(path) && !plan.marked_directories.contains(path);
@@ -547,6 +402,15 @@ class FileTransaction final : public Transaction {
     RETURN_IF_ERROR(directory_->DeleteStagedFiles());
     // Their data only takes space.
     static_cast<void>(staging_->RetireTransactions());
+    for (const std::string& path : plan.emptied_directories) {
+      const Result<> result =
+          destination_.home->OpenDirectory(GetParentPath(path)).and_then([&](auto parent) {
+            return RemoveEntry(*parent, GetFileName(path), /*is_directory=*/true);
+          });
+      if (!result) {
+        plan.summary.failures.AddItem(result.error().message);
+      }
+    }
     RETURN_IF_ERROR(ApplyAttributes(destination_, *manifest_, plan));
     TransactionRecord record = directory_->GetRecord();
     record.state = TransactionState::kCommitted;
@@ -558,20 +422,27 @@ class FileTransaction final : public Transaction {
 
   // Leaving the home sets its time, so the root's attributes follow.
   Result<> FinishUpload(const TransactionRecord& record) {
-    RETURN_IF_ERROR(RetryWithSpace([this] {
-      return CreateDirectories(directory_->GetDirectory(), kDisplacedName, /*is_synced=*/false)
-          .and_then([this](auto) { return directory_->MoveToHistory(*options_.base); });
-    }));
-    RETURN_IF_ERROR(FinishRoot(destination_, *manifest_));
+    const auto finish = [&]() -> Result<> {
+      RETURN_IF_ERROR(
+          CreateDirectories(directory_->GetDirectory(), kDisplacedName, /*is_synced=*/false));
+      RETURN_IF_ERROR(directory_->IsInHistory() ? Result<>()
+                                                : directory_->MoveToHistory(*options_.base));
+      RETURN_IF_ERROR(FinishRoot(destination_, *manifest_));
+      return directory_->WriteRecord(record);
+    };
+    Result<> result = RetryWithSpace(finish);
     // On a full disk, this commit's data is the oldest that is left.
-    static_cast<void>(*options_.retention > 0s && directory_->CanRetain()
-                          ? true
-                          : directory_->DeleteDisplacedEntries());
-    RETURN_IF_ERROR(RetryWithSpace([&] { return directory_->WriteRecord(record); }));
+    if (HasFileError(result, FileError::kNoSpace) || !directory_->CanRetain() ||
+        *options_.retention == 0s) {
+      static_cast<void>(directory_->DeleteDisplacedEntries());
+    }
+    RETURN_IF_ERROR(HasFileError(result, FileError::kNoSpace) ? finish() : result);
     static_cast<void>(
         RemoveEntry(directory_->GetDirectory(), kObservedName, /*is_directory=*/false));
-    static_cast<void>(
-        DeleteExpiredCommits(file_system_, directory_->GetParent(), *options_.retention));
+    if (directory_->IsInHistory()) {
+      static_cast<void>(
+          DeleteExpiredCommits(file_system_, directory_->GetParent(), *options_.retention));
+    }
     return {};
   }
 
@@ -595,8 +466,6 @@ class FileTransaction final : public Transaction {
   std::string id_;
   bool is_observed_ = false;
   bool is_disk_full_ = false;
-  // It has reported no progress for kProgressTimeout, so later transactions may have passed it.
-  bool has_lost_turn_ = false;
   // These two are set once it is registered.
   std::optional<TransactionDirectory> directory_;
   std::optional<StagingArea> staging_;
@@ -605,7 +474,6 @@ class FileTransaction final : public Transaction {
   // Set while it may hold locks.
   const Committer* committer_ = nullptr;
   FileSystem::Time report_time_ = file_system_.GetTime();
-  bool had_predecessor_ = false;
   std::optional<Summary> result_;
 };
 

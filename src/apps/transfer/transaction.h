@@ -89,6 +89,8 @@ class Transaction {
   virtual Result<Summary> Plan(const Manifest& manifest,
                                const Manifest::Visitor& visit_missing_file) = 0;
 
+  // False if OpenStagedFile() would certainly return an empty file.
+  virtual bool MayHavePartialData(const Entry& entry) const = 0;
   // Returns a file that no other transfer writes. It can have the unverified content that an
   // interrupted transfer staged for that path.
   virtual Result<FilePointer> OpenStagedFile(const Entry& entry) = 0;

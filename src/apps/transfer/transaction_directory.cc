@@ -131,8 +131,8 @@ Result<TransactionDirectory> TransactionDirectory::Create(FileSystem& file_syste
                                                           TransactionRecord record,
                                                           bool is_disk_full) {
   const std::string name = std::string(kReservedPrefix) + id;
-  const auto initialize = [&](DirectoryPointer directory) -> Result<TransactionDirectory> {
-    TransactionDirectory transaction(file_system, home, name, id, std::move(directory));
+  const auto initialize = [&](DirectoryPointer created) -> Result<TransactionDirectory> {
+    TransactionDirectory transaction(file_system, home, name, id, std::move(created));
     transaction.allows_unsaved_files_ = is_disk_full;
     // Another transaction holds the lock for a moment to test it.
     for (Result<bool> is_locked = false; !*is_locked;) {
@@ -142,8 +142,14 @@ Result<TransactionDirectory> TransactionDirectory::Create(FileSystem& file_syste
     RETURN_IF_ERROR(transaction.WriteRecord(std::move(record)));
     return home->Sync().map([&] { return std::move(transaction); });
   };
-  return CreateDirectory(*home, name, kOwnerBits).and_then(initialize).map_error([&](Error error) {
-    static_cast<void>(RemoveTree(*home, name));
+  // A read-only directory is updated only as a part of a tree.
+  const Result<DirectoryPointer> directory =
+      record.name.empty() ? CreateDirectory(*home, name, kOwnerBits)
+                          : home->CreateDirectory(name, kOwnerBits).and_then([&] {
+                              return home->OpenDirectory(name);
+                            });
+  return directory.and_then(initialize).map_error([&](Error error) {
+    static_cast<void>(directory ? RemoveTree(*home, name) : Result<>());
     // Before its lock, another transaction may have taken it for the remains of a crash.
     error.code = error.file_error == FileError::kNotFound ? ErrorCode::kOverloaded : error.code;
     return error;
@@ -405,7 +411,7 @@ Result<bool> TransactionDirectory::DeleteDisplacedEntries() const {
   SnapshotTable expected;
   RETURN_IF_ERROR(content.empty() ? Result<>() : expected.Decode(content));
   // A commit has compared the inode numbers, unless it was interrupted.
-  const bool compares_inodes = record_.state == TransactionState::kApplying;
+  const bool compares_inodes = IsApplying();
   ASSIGN_OR_RETURN(const bool is_removed, RemoveExpected(*file_system_, directory_, kDisplacedName,
                                                          "", expected, compares_inodes));
   ASSIGN_OR_RETURN(const auto children, directory_->ListChildren());

@@ -69,6 +69,7 @@ class TransactionDirectory {
   // Reflects the disk as of Open() or Lock(). Has default values if the record is damaged.
   const TransactionRecord& GetRecord() const { return record_; }
   bool HasRecord() const { return !record_.lock_scope.empty(); }
+  bool IsApplying() const { return record_.state == TransactionState::kApplying; }
   Result<> WriteRecord(TransactionRecord record);
   // Returns the key of the entry at `path` in kDisplacedName and in the expected snapshots.
   std::string GetDisplacedPath(std::string_view path) const;
@@ -83,9 +84,7 @@ class TransactionDirectory {
   // False if the owner only looks dead.
   bool HasExclusiveLock() const { return has_exclusive_lock_; }
   // False if its markers are known to cover no partial change.
-  bool NeedsMarkers() const {
-    return record_.state == TransactionState::kApplying || !has_exclusive_lock_;
-  }
+  bool NeedsMarkers() const { return IsApplying() || !has_exclusive_lock_; }
   // Deleting must work on a full disk. After this call, the files other than an upload's record
   // stay in memory if they do not fit. A crash then leaves the displaced entries to a person.
   void AllowUnsavedFiles() { allows_unsaved_files_ = true; }

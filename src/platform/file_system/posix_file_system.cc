@@ -23,6 +23,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
+#include <mutex>
 #include <random>
 #include <thread>
 
@@ -150,6 +151,27 @@ bool HasOrderedJournal(int descriptor) {
   return !journal_thread_id.empty() && journal_thread_id != "<none>" && fast_commit_count == 0;
 }
 
+// 9p reports the type of its server's file system, but has no block device and no Btrfs ioctl.
+VolumeTraits ReadVolumeTraits(int descriptor) {
+  constexpr std::array<uint32_t, 3> kNativeTypes = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,
+                                                    F2FS_SUPER_MAGIC};
+  constexpr std::array<uint32_t, 6> kRemoteTypes = {FUSE_SUPER_MAGIC, NFS_SUPER_MAGIC,
+                                                    CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC,
+                                                    CEPH_SUPER_MAGIC, V9FS_MAGIC};
+  struct statfs file_system;
+  struct stat status;
+  if (fstatfs(descriptor, &file_system) != 0 || fstat(descriptor, &status) != 0) {
+    return {.is_remote = true};
+  }
+  const auto type = static_cast<uint32_t>(file_system.f_type);
+  btrfs_ioctl_fs_info_args information{};
+  return {
+      .is_native = type == BTRFS_SUPER_MAGIC
+                       ? ioctl(descriptor, BTRFS_IOC_FS_INFO, &information) == 0
+                       : std::ranges::count(kNativeTypes, type) != 0 && major(status.st_dev) != 0,
+      .is_remote = std::ranges::count(kRemoteTypes, type) != 0};
+}
+
 template <typename Interface>
 class PosixHandle : public Interface {
  public:
@@ -160,25 +182,9 @@ class PosixHandle : public Interface {
 
   Result<FileStatus> GetStatus() const override { return ReadStatus(*this, GetDescriptor(), ""); }
 
-  // 9p reports the type of its server's file system, but has no block device and no Btrfs ioctl.
   VolumeTraits GetVolumeTraits() const override {
-    constexpr std::array<uint32_t, 3> kNativeTypes = {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,
-                                                      F2FS_SUPER_MAGIC};
-    constexpr std::array<uint32_t, 6> kRemoteTypes = {FUSE_SUPER_MAGIC, NFS_SUPER_MAGIC,
-                                                      CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC,
-                                                      CEPH_SUPER_MAGIC, V9FS_MAGIC};
-    struct statfs file_system;
-    struct stat status;
-    if (fstatfs(GetDescriptor(), &file_system) != 0 || fstat(GetDescriptor(), &status) != 0) {
-      return {.is_remote = true};
-    }
-    const auto type = static_cast<uint32_t>(file_system.f_type);
-    btrfs_ioctl_fs_info_args information{};
-    return {
-        .is_native = type == BTRFS_SUPER_MAGIC
-                         ? ioctl(GetDescriptor(), BTRFS_IOC_FS_INFO, &information) == 0
-                         : std::ranges::count(kNativeTypes, type) != 0 && major(status.st_dev) != 0,
-        .is_remote = std::ranges::count(kRemoteTypes, type) != 0};
+    std::call_once(traits_flag_, [this] { traits_ = ReadVolumeTraits(GetDescriptor()); });
+    return traits_;
   }
 
   Result<std::string> ResolvePath() const override {
@@ -222,6 +228,8 @@ class PosixHandle : public Interface {
 
  private:
   const Descriptor descriptor_;
+  mutable std::once_flag traits_flag_;
+  mutable VolumeTraits traits_;
 };
 
 class PosixFile final : public PosixHandle<File> {
