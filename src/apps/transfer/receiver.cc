@@ -97,7 +97,10 @@ Result<> Receiver::ReceiveManifest(MessageStream& messages) {
 Result<Sha256Digest> Receiver::HashFile(const Directory& root, const std::string& path) {
   const auto count_segment = [this](uint64_t, const Segment& segment) {
     options_.progress.compared_byte_count += segment.GetSize();
-    return planning_messages_ != nullptr ? planning_messages_->CheckStream() : Result<>();
+    // Any other code would make the file count as unreadable.
+    return planning_messages_ == nullptr || planning_messages_->CheckStream()
+               ? Result<>()
+               : MakeError(ErrorCode::kOverloaded, "the stream has failed");
   };
   return planning_messages_ != nullptr ? old_files_->IndexFile(root, path, count_segment)
                                        : hasher_.HashFile(root, path, count_segment);
@@ -114,6 +117,7 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
     return missing_files_.GetStatus();
   });
   planning_messages_ = nullptr;
+  RETURN_IF_ERROR(plan ? Result<>() : messages.CheckStream());
   return plan;
 }
 
