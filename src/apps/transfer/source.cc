@@ -80,12 +80,10 @@ class TreeWalk {
   TreeWalk(FileSystem& file_system, const ExcludeList& excludes, Visitor visit)
       : file_system_(file_system), excludes_(excludes), visit_(std::move(visit)) {}
 
-  Result<Digests> Run(const Directory& root) {
-    has_stable_inodes_ = root.GetVolumeTraits().is_native;
-    ASSIGN_OR_RETURN(const FileStatus status, root.GetStatus());
-    ASSIGN_OR_RETURN(const auto children, ListSourceDirectory(file_system_, root));
-    RETURN_IF_ERROR(AddEntry(MakeEntry("", EntryType::kDirectory, status)));
-    RETURN_IF_ERROR(WalkChildren(root, "", children, /*depth=*/1));
+  Result<Digests> Run(const DirectoryPointer& root) {
+    has_stable_inodes_ = root->GetVolumeTraits().is_native;
+    ASSIGN_OR_RETURN(const FileStatus status, root->GetStatus());
+    RETURN_IF_ERROR(WalkDirectory({MakeEntry("", EntryType::kDirectory, status), root}, 1));
     return Digests{entry_hasher_.Finish(), directory_hasher_.Finish()};
   }
 
@@ -94,8 +92,20 @@ class TreeWalk {
     InspectedEntry item;
     // Set for a directory.
     DirectoryPointer directory;
-    std::vector<DirectoryEntry> children;
   };
+
+  // One incomplete directory fails the whole walk, because its copy would mix two versions.
+  Result<> WalkDirectory(const Child& parent, size_t depth) {
+    const std::string& path = parent.item.entry.path;
+    const auto children = ListSourceDirectory(file_system_, *parent.directory);
+    if (!children) {
+      return !path.empty() && children.error().file_error != FileError::kOther
+                 ? AddFailure(path, children.error())
+                 : tl::unexpected(children.error());
+    }
+    RETURN_IF_ERROR(AddEntry(parent.item));
+    return WalkChildren(*parent.directory, path, *children, depth);
+  }
 
   Result<> WalkChildren(const Directory& directory, const std::string& directory_path,
                         const std::vector<DirectoryEntry>& children, size_t depth) {
@@ -107,11 +117,9 @@ class TreeWalk {
       const Result<Child> child = OpenChild(directory, name, path, depth);
       if (!child) {
         RETURN_IF_ERROR(AddFailure(JoinPath(directory_path, ShortenName(name)), child.error()));
-        continue;
-      }
-      RETURN_IF_ERROR(AddEntry(child->item));
-      if (child->directory) {
-        RETURN_IF_ERROR(WalkChildren(*child->directory, path, child->children, depth + 1));
+      } else {
+        RETURN_IF_ERROR(child->directory ? WalkDirectory(*child, depth + 1)
+                                         : AddEntry(child->item));
       }
     }
     return {};
@@ -131,7 +139,6 @@ class TreeWalk {
     ASSIGN_OR_RETURN(child.item, InspectChild(parent, name, path));
     if (child.item.entry.type == EntryType::kDirectory) {
       ASSIGN_OR_RETURN(child.directory, parent.OpenDirectory(name));
-      ASSIGN_OR_RETURN(child.children, ListSourceDirectory(file_system_, *child.directory));
     } else if (child.item.entry.type == EntryType::kSymlink) {
       if (const Result<> status = CheckSymlinkTarget(path, child.item.entry.text); !status) {
         child.item.entry = MakeFailedEntry(path, EntryType::kUnsupported, status.error());
@@ -140,7 +147,7 @@ class TreeWalk {
     return child;
   }
 
-  // A shortage of descriptors or a running commit is no property of an entry.
+  // A shortage of descriptors is no property of an entry.
   Result<> AddFailure(std::string path, const Error& error) {
     return error.code == ErrorCode::kOverloaded
                ? tl::unexpected(error)
@@ -229,7 +236,7 @@ class Source::Scanner {
     const auto check_and_visit = [&](const InspectedEntry& item) {
       return check_cancellation_().and_then([&] { return visit(item); });
     };
-    return TreeWalk(*source_.file_system_, excludes_, check_and_visit).Run(*source_.tree_);
+    return TreeWalk(*source_.file_system_, excludes_, check_and_visit).Run(source_.tree_);
   }
 
   Result<> AddFile(const Entry& entry) {
