@@ -252,8 +252,8 @@ class ConfigParser {
   void ReadShares() {
     const ShareChecker checker;
     std::set<std::string> names;
-    for (TableReader& table :
-         root_.ReadTableArray("share", {"name", "path", "allow", "allow_write", "retention_days"})) {
+    for (TableReader& table : root_.ReadTableArray(
+             "share", {"name", "path", "allow", "allow_write", "retention_days"})) {
       table.Require({"name", "path", "allow"});
       config_.shares.push_back({
           .name = ReadUniqueName(table, NormalizeName, names),

@@ -124,9 +124,8 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
 Result<> Receiver::FetchFiles(MessageStream& messages) {
   const uint64_t byte_count = snapshot_.header.byte_count;
   options_.progress.finished_byte_count = byte_count - std::min(byte_count, missing_byte_count_);
-  const IncomingFile::Context context{
-      *transaction_, snapshot_.manifest, snapshot_.segments, options_.progress,
-      GetDisplayPath()};
+  const IncomingFile::Context context{*transaction_, snapshot_.manifest, snapshot_.segments,
+                                      options_.progress, GetDisplayPath()};
   const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
   PartialDataSource partial_data;
   OriginSource origin(messages,

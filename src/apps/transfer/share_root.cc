@@ -33,7 +33,8 @@ bool ContainsPath(const struct stat& status, const std::filesystem::path& path) 
   for (const std::filesystem::path& alias : ListPathAliases(path)) {
     std::filesystem::path ancestor;
     for (const std::filesystem::path& component : alias) {
-      if (IsInodeAtPath(status, ancestor /= component)) {
+      ancestor /= component;
+      if (IsInodeAtPath(status, ancestor)) {
         return true;
       }
     }
