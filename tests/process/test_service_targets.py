@@ -1,11 +1,13 @@
 """A daemon's connections to local programs, on a host with its own kernel settings and DNS."""
 
 import contextlib
+import http.client
 import os
 import random
 import re
 import socket
 import time
+from pathlib import Path
 
 import pytest
 import vantage
@@ -128,7 +130,7 @@ def test_paused_reader_gets_the_end_of_a_reply(office, host, interface):
     with serve_on(host, ("127.0.0.1", 8000), respond), host.enter_namespace(), \
             connect(address) as reader, connect(address) as non_reader:
         for connection in (reader, non_reader):
-            connection.sendall(b"GET http://web.london.vantage/ HTTP/1.1\r\n\r\n")
+            connection.sendall(b"GET http://web.london.vantage/ HTTP/1.0\r\n\r\n")
             connection.shutdown(socket.SHUT_WR)
         time.sleep(8)
         reply, ending = receive_until_end(reader)
@@ -175,17 +177,56 @@ def test_failed_query_for_one_family_keeps_its_addresses(office, host, name_serv
         assert_service_echoes(office, "echo.london")
 
 
-def test_daemon_answers_while_it_reads_the_hosts_file(office, host, tmp_path):
-    # Reading a FIFO lasts until its writer closes it.
+def test_daemon_answers_and_stops_while_it_reads_the_hosts_file(office, host, tmp_path):
+    # Opening a FIFO lasts until it has a writer.
     os.mkfifo(tmp_path / "hosts")
     start_with_etc_file(office, host, tmp_path / "hosts")
     office.add_service("echo", ("echo.test", 8000))
     office.reload()
-    with serve_on(host, ("127.0.0.1", 8000), echo):
-        with open(tmp_path / "hosts", "w") as hosts_file:
-            assert office.get_status()["ready"]
-            hosts_file.write("127.0.0.1 echo.test\n")
+    wait_until(lambda: any(path.read_text() == "wait_for_partner" for path in
+                           Path(f"/proc/{office.process.pid}/task").glob("*/wchan")),
+               "a thread opens the hosts file")
+    assert office.get_status()["ready"]
+    assert office.stop() == 0
+    assert "exiting without the last saves" not in office.read_log()
+
+
+def test_lookup_continues_after_a_search_domain_fails(office, host, tmp_path):
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\nsearch broken.test studio.test\n")
+    office.add_service("echo", ("echo", 8000))
+    with host.enter_namespace(), contextlib.closing(NameServer()), \
+            serve_on(host, ("127.0.0.1", 8000), echo):
+        start_with_etc_file(office, host, tmp_path / "resolv.conf")
         assert_service_echoes(office, "echo.london")
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_silent_address_of_a_target_is_tried_only_once(office, tmp_path, is_abandoned):
+    (tmp_path / "hosts").write_text(f"2001:db8::2 echo.test\n{HOME_ADDRESS} echo.test\n")
+    office.add_service("echo", ("echo.test", 8000))
+    with create_hosts() as (office_host, server_host), \
+            serve_on(server_host, (HOME_ADDRESS, 8000), echo):
+        server_host.run_ip("address add 2001:db8::2/64 dev eth0 nodad")
+        office_host.run_ip("address add 2001:db8::1/64 dev eth0 nodad")
+        server_host.run_nft("""table ip6 firewall { chain input {
+            type filter hook input priority 0; tcp dport 8000 drop; }; }""")
+        start_with_etc_file(office, office_host, tmp_path / "hosts")
+        with vantage.Client(office.socket_path) as client:
+            stream = client.connect("echo.london", b"ping")
+            wait_until(lambda: office.get_status()["socket_count"], "the office connects")
+            if is_abandoned:
+                time.sleep(1)
+            else:
+                assert stream.read(timeout=TIMEOUT) == b"ping"
+            stream.reset()
+            wait_until(lambda: not office.get_status()["socket_count"], "the connection ends")
+        with server_host.enter_namespace(), \
+                socket.create_server(("2001:db8::2", 8000), family=socket.AF_INET6) as ipv6_server:
+            server_host.run_nft("flush ruleset")
+            assert_service_echoes(office, "echo.london")
+            ipv6_server.setblocking(False)
+            with pytest.raises(BlockingIOError):
+                ipv6_server.accept()
 
 
 def test_exhausted_ports_towards_a_lan_target_are_a_safe_refusal(office):
@@ -202,6 +243,28 @@ def test_exhausted_ports_towards_a_lan_target_are_a_safe_refusal(office):
                     stream.shutdown_write()
                     assert stream.read(timeout=TIMEOUT) == b""
     assert not raised.value.peer_may_have_data
+
+
+def test_proxied_uploads_to_a_lan_target_outnumber_the_ports(office):
+    def respond(connection):
+        request = b""
+        while not request.endswith(b"body"):
+            request += connection.recv(1000)
+        connection.sendall(b"HTTP/1.1 204 No Content\r\n\r\n")
+        receive_until_end(connection)
+
+    office.add_service("web", (HOME_ADDRESS, 8000))
+    proxy = office.add_listener("proxy")
+    with create_hosts() as (office_host, server_host), \
+            serve_on(server_host, (HOME_ADDRESS, 8000), respond), office_host.enter_namespace():
+        office.start(office_host.wrapper)
+        set_port_range(office_host, 50000, 54499)
+        client = http.client.HTTPConnection(*proxy, timeout=TIMEOUT)
+        for _ in range(6000):
+            client.request("POST", "http://web.london.vantage/", b"body")
+            response = client.getresponse()
+            assert (response.status, response.read()) == (204, b"")
+        client.close()
 
 
 def test_udp_replies_leave_from_each_dialled_address(office):

@@ -51,6 +51,8 @@ struct LabelMetrics {
   Percentiles lossy_rtt_ratio;
   Percentiles refusal_excess_ms;     // Time to the refusal - R.
   Percentiles accepted_floor_ratio;  // Of the requests that were not refused.
+  // Of the requests that met no stall of their client's or server's machine.
+  Percentiles stall_free_floor_ratio;
   std::vector<GroupMetrics> bands;
   GroupMetrics worst_client;
 };
@@ -66,6 +68,7 @@ struct BulkMetrics {
   std::string lowest_share_stream;  // "CLIENT>SERVER"; only in the text report.
   double jain_index = 0;            // Over goodput / fair share.
   double longest_stall_ms = 0;
+  size_t stalled_count = 0;  // Streams that delivered nothing for 3 s or more.
   double cross_traffic_mbit = 0;
 };
 
@@ -79,6 +82,7 @@ struct RelayMetrics {
 // One second from time zero, warm-up included. Requests belong to the second of their start.
 struct SecondMetrics {
   double goodput_mbit = 0;
+  double fair_mbit = 0;  // Zero during the warm-up.
   Percentiles floor_ratio;
   double slowest_ms = 0;
 };

@@ -111,6 +111,72 @@ TEST(MetricsTest, FloorFollowsAnEventResolvedAtRunTime) {
   EXPECT_NEAR(metrics.seconds[5].floor_ratio.max, 1, 1e-6);
 }
 
+// The direct path has 40 ms and no bottleneck, except from 3 s to 7 s. The relay has 10 Mbit/s and
+// a round trip of 60 ms.
+std::string FormatDegradingPath(std::string_view change) {
+  const std::string between = "between = ['home', 'office']\n";
+  return FormatNode("home", 8, 80) + FormatNode("relay", 10, 10) + FormatNode("office", 100, 100) +
+         FormatPath("*", "*", 30) + FormatPath("home", "office", 40) +
+         FormatEvent(3, "set_path", between + std::string(change)) +
+         FormatEvent(7, "set_path", between + "rtt_ms = 40\nunlimited = true");
+}
+
+TEST(MetricsTest, FloorFollowsAPathThatDegradesAndRecovers) {
+  for (const auto& [change, floor_ms] :
+       {std::pair("rate_mbit = 4", 40 + 2 + 20), std::pair("rtt_ms = 200", 60 + 1 + 8)}) {
+    const Scenario scenario = MakeTestScenario(FormatDegradingPath(change) + FormatLookups());
+    const WorkloadPlan plan = PlanWorkload(scenario);
+    const Metrics metrics = ComputeMetrics(scenario, plan, CompleteRequests(plan, 84ms));
+    for (size_t second = 0; second < 10; ++second) {
+      EXPECT_NEAR(metrics.seconds[second].floor_ratio.max,
+                  second >= 3 && second < 7 ? 84.0 / floor_ms : 2, 1e-6);
+    }
+  }
+}
+
+TEST(MetricsTest, FairRateFollowsAPathThatDegradesAndRecovers) {
+  // The responses take 0.8 Mbit/s. What the narrow path cannot carry takes the relay's capacity.
+  const Metrics metrics = Evaluate(FormatDegradingPath("rate_mbit = 0.3") + FormatLookups() +
+                                   FormatTraffic("bulk", "home", "office"));
+  for (size_t second = 0; second < 10; ++second) {
+    EXPECT_NEAR(metrics.seconds[second].fair_mbit, second >= 3 && second < 7 ? 9.5 : 79.2, 1e-3);
+  }
+}
+
+TEST(MetricsTest, RequestsThatMetNoStallAreReportedBesideAll) {
+  // The floor is 100 ms, and a request starts every 100 ms.
+  const Scenario scenario = MakeTestScenario(FormatDetour(16) + FormatLookups());
+  const WorkloadPlan plan = PlanWorkload(scenario);
+  RawResults results = CompleteRequests(plan, 110ms);
+  const auto make_stall = [&](size_t index) {
+    return Stall{.begin = plan.requests[index].start + 1ms,
+                 .end = plan.requests[index].start + 9ms};
+  };
+  results.machines = {{.nodes = {0}, .stalls = {make_stall(20)}},
+                      {.nodes = {1}, .stalls = {make_stall(10)}},
+                      {.nodes = {2}, .stalls = {make_stall(50)}}};
+  results.requests[20].finish += 900ms;
+  results.requests[50].finish += 900ms;
+  // A stall during this request is too late to be the cause of its delay.
+  results.requests[47].finish += 390ms;
+
+  const Metrics metrics = ComputeMetrics(scenario, plan, results);
+  const LabelMetrics& label = metrics.labels.at(0);
+  EXPECT_NEAR(metrics.p99_latency_ratio, 10.1, 1e-6);
+  EXPECT_EQ(label.stall_free_floor_ratio.count, 96);
+  EXPECT_NEAR(label.stall_free_floor_ratio.max, 5, 1e-6);
+  EXPECT_NE(FormatTextReport(metrics).find("96 met no stall"), std::string::npos);
+}
+
+TEST(RawResultsTest, OverlappingStallsAreJoined) {
+  std::vector<Stall> stalls;
+  for (const Stall stall : {Stall{1s, 2s}, Stall{4s, 5s}, Stall{6s, 7s}, Stall{3s, 8s}}) {
+    AppendStall(stall, stalls);
+  }
+  ASSERT_EQ(stalls.size(), 2);
+  EXPECT_EQ(std::pair(stalls[1].begin, stalls[1].end), (std::pair<Duration, Duration>(3s, 8s)));
+}
+
 TEST(MetricsTest, OnlyAnOutageOfAnEndpointExcusesAFailure) {
   const std::string tables = FormatDetour(16) + FormatLookups();
   EXPECT_EQ(Evaluate(tables + FormatEvent(0, "kill", "node = 'relay'")).labels.at(0).failed_count,
@@ -151,6 +217,23 @@ TEST(MetricsTest, SharesAreMaxMinFair) {
   EXPECT_NEAR(bulk.lowest_share, 0.5, 1e-6);
   EXPECT_NEAR(bulk.jain_index, 0.9, 1e-6);
   EXPECT_NEAR(bulk.longest_stall_ms, 5050, 1e-3);
+  EXPECT_EQ(bulk.stalled_count, 1);
+}
+
+TEST(MetricsTest, FairRatesAreExactForManyConsecutiveStreams) {
+  std::string tables = FormatDetour(10);
+  RawResults results;
+  for (uint32_t index = 0; index < 100; ++index) {
+    const double start_s = (index * 6.1) + 0.03;
+    tables += FormatTraffic("bulk", "home", "office",
+                            fmt::format("start_s = {}\nstop_s = {}", start_s, start_s + 1.04));
+    // 1.04 s at 9 Mbit/s.
+    results.bulk[index].RecordDelivery(FromSeconds(start_s + 1), 1'170'000, 0s);
+  }
+  const Scenario scenario = MakeTestScenario(tables, "duration_s = 610");
+  const BulkMetrics bulk = ComputeMetrics(scenario, PlanWorkload(scenario), results).bulk;
+  EXPECT_NEAR(bulk.goodput_ratio, 0.9, 1e-6);
+  EXPECT_NEAR(bulk.lowest_share, 0.9, 1e-6);
 }
 
 TEST(MetricsTest, RelayVariationIsOverSeconds) {
@@ -178,8 +261,8 @@ TEST(RawResultsTest, MergesSerializedParts) {
   expected.sent_bytes = server.sent_bytes;
   EXPECT_EQ(SerializeRawResults(merged), SerializeRawResults(expected));
   EXPECT_EQ(merged.requests.at(0).finish, 5ms);
+  EXPECT_FALSE(ParseRawResults(R"({"version": 3})"));
   EXPECT_FALSE(ParseRawResults(R"({"version": 2})"));
-  EXPECT_FALSE(ParseRawResults(R"({"version": 1})"));
 }
 
 }  // namespace

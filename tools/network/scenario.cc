@@ -14,8 +14,9 @@ double Range::InterpolateLogarithmic(double fraction) const {
 }
 
 void PathSpec::ApplyEvent(const EventSpec& event) {
-  if (event.path_rate && !HasBottleneck()) {
-    buffer_bytes = event.path_rate->GetBytesIn(kDefaultPathBuffer);
+  if (event.path_rate && (event.path_buffer || !HasBottleneck())) {
+    buffer_bytes = event.path_rate->GetBytesIn(event.path_buffer.value_or(kDefaultPathBuffer));
+    burst_bytes = event.path_burst_bytes;
   }
   rtt = event.rtt.value_or(rtt);
   loss = event.loss.value_or(loss);
@@ -55,6 +56,23 @@ std::vector<bool> Scenario::FindEndpoints() const {
   mark_endpoints(bulk);
   mark_endpoints(idle);
   return is_endpoint;
+}
+
+std::vector<bool> Scenario::FindBottleneckSites() const {
+  std::vector<bool> has_bottleneck(sites.size());
+  for (size_t index = 0; index < paths.size(); ++index) {
+    if (paths[index].HasBottleneck()) {
+      has_bottleneck[index / sites.size()] = true;
+    }
+  }
+  for (const EventSpec& event : events) {
+    for (const auto& [first, second] : event.site_pairs) {
+      if (event.AddsBottleneck()) {
+        has_bottleneck[first] = has_bottleneck[second] = true;
+      }
+    }
+  }
+  return has_bottleneck;
 }
 
 }  // namespace vantage::testbed

@@ -11,6 +11,7 @@
 
 #include "base/combine_errors.h"
 #include "base/text.h"
+#include "daemon/access_log.h"
 #include "daemon/background_log.h"
 #include "daemon/config_change.h"
 #include "daemon/config_reloader.h"
@@ -28,6 +29,7 @@
 #include "daemon/systemd_notifier.h"
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
+#include "io/dns_lookup.h"
 #include "io/huge_page_heap.h"
 #include "io/interface_addresses.h"
 #include "io/mesh_socket.h"
@@ -82,16 +84,18 @@ class Daemon {
 
   Result<> Run() {
     stop_watchdog_.StartThread();
+    DnsLookup::ReserveThread();
     seeds_.SetSeeds(config_.seeds);
     node_.emplace(loop_.GetRuntime(), sockets_.GetSink(), state_store_, handshake_workers_,
                   identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());
     node_->GetStreams().SetClosedFailureObserver(
         [this](const StreamInfo& stream, const Error& error) {
-          closed_stream_failures_.Record(
+          closed_stream_failures_.RecordUnconfirmed(
               fmt::format("closed stream {} service {}", stream.is_opener ? "to" : "of",
                           MaskUnprintable(stream.service)),
               error);
         });
+    node_->GetStreams().SetAccessObserver(std::bind_front(&Daemon::RecordAccess, this));
     traffic_scanner_.emplace(loop_.GetRuntime(), *node_);
     services_.emplace(node_->GetStreams(), [this] { is_node_config_stale_ = true; });
     if (Result<> result = StartServers(); !result) {
@@ -129,7 +133,7 @@ class Daemon {
   Result<> StartServers() {
     const size_t descriptor_limit = RaiseDescriptorLimit();
     gateway_.emplace(
-        loop_, node_->GetStreams(), *services_,
+        loop_, node_->GetStreams(), *services_, connection_failures_,
         descriptor_limit - std::min(descriptor_limit / 4, kMaxReservedDescriptorCount));
     if (Result<> result = ConfigureListeners(); !result) {
       return result;
@@ -156,6 +160,16 @@ class Daemon {
           membership_logger_.emplace(GetView());
           share_server_ = std::make_unique<transfer::ShareServer>(config_);
         });
+  }
+
+  void RecordAccess(const StreamAccess& access) {
+    access_log_.Record(access);
+    if (!access.is_accepted && access.error != nullptr &&
+        access.error->code == ErrorCode::kDenied) {
+      connection_failures_.Record(fmt::format("connection of {} to service {}", access.member,
+                                              MaskUnprintable(access.service)),
+                                  *access.error);
+    }
   }
 
   Result<> ConfigureListeners() {
@@ -333,6 +347,7 @@ class Daemon {
     config_ = std::move(config);
     is_node_config_stale_ = true;
     seeds_.SetSeeds(config_.seeds);
+    access_log_.SetMaxSize(config_.max_access_log_size);
     local_api_->Reconfigure(config_);
     return CombineErrors({restart_status, ConfigureListeners(), CatchThreadFailure([this] {
                             share_server_->Reconfigure(config_);
@@ -399,7 +414,9 @@ class Daemon {
   // The first NodeConfig also names the configured services that have no listener.
   bool is_node_config_stale_ = true;
   SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
-  // Outlives `node_`, whose destruction fails the remaining streams.
+  // These outlive `node_`, whose destruction fails the remaining streams.
+  AccessLog access_log_{loop_, config_.state_directory / "access.log", config_.max_access_log_size};
+  FailureLog connection_failures_{loop_.GetRuntime()};
   FailureLog closed_stream_failures_{loop_.GetRuntime()};
   std::optional<Node> node_;
   WorkerPool handshake_workers_{loop_, kMaxHandshakeThreadCount, WorkerPool::ThreadPriority::kLow};

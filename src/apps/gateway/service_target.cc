@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "gateway/datagram_bridge.h"
+#include "gateway/recent_ports.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
 
@@ -16,6 +17,8 @@ constexpr size_t kMaxPendingCount = 1024;
 constexpr size_t kMaxQueuedCount = 256;
 // Per address. Covers two retransmissions of the SYN.
 constexpr Duration kConnectTimeout = 5s;
+// An abandoned attempt of this age counts as silence (RFC 8305, section 5).
+constexpr Duration kMinSilence = 250ms;
 // New UDP flows start at the address that has replied within this time.
 constexpr Duration kReplyLifetime = 1min;
 // One source address has about 28,000 ports per target, and connect() slows down once half of them
@@ -28,6 +31,15 @@ constexpr uint32_t kExtraSourceCount = 128;
 // Starts one TCP connection. Any thread may run it.
 struct ConnectionAttempt {
   void Run(bool will_send) {
+    if (reused_port) {
+      const SocketAddress source = target.IsIpv4() ? SocketAddress::FromIpv4(0, *reused_port)
+                                                   : SocketAddress{.port = *reused_port};
+      // This fails if the port's earlier connection is still open.
+      socket = ConnectTcp(target, source, will_send);
+      if (socket) {
+        return;
+      }
+    }
     if (prefers_default_source) {
       socket = ConnectTcp(target, std::nullopt, will_send);
     }
@@ -39,6 +51,7 @@ struct ConnectionAttempt {
 
   SocketAddress target;
   std::optional<SocketAddress> extra_source;
+  std::optional<uint16_t> reused_port;
   bool prefers_default_source = true;
   Result<Descriptor> socket;
 };
@@ -71,10 +84,29 @@ struct ServiceTarget::SharedState {
     return addresses;
   }
 
+  // An address that does not answer costs seconds, so those follow the others, by their last
+  // failure.
+  std::vector<SocketAddress> OrderTcpAddresses(std::vector<SocketAddress> addresses) {
+    std::erase_if(silent_addresses, [&](const SocketAddress& address) {
+      return std::erase(addresses, address) == 0;
+    });
+    addresses.insert(addresses.end(), silent_addresses.begin(), silent_addresses.end());
+    return addresses;
+  }
+
+  void RecordAttempt(const SocketAddress& address, bool is_silent) {
+    std::erase(silent_addresses, address);
+    if (is_silent) {
+      silent_addresses.push_back(address);
+    }
+  }
+
   ConnectionLabel label;
   StreamClass stream_class;
   size_t pending_count = 0;
   uint32_t source_index = 0;
+  RecentPorts recent_ports;
+  std::vector<SocketAddress> silent_addresses;
   // A connection failed, so the target's name may point elsewhere by now.
   bool has_failed = false;
   // Of the latest datagram from the target.
@@ -107,6 +139,9 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   // May destroy this object, as may the methods below.
   void Connect() {
     attempt_ = shared_->PrepareAttempt(GetAddress());
+    if (ShouldReusePorts()) {
+      attempt_->reused_port = shared_->recent_ports.TakePort(GetNow());
+    }
     if (!GetContext().loop.IsBusy() || shared_->pending_count > kMaxQueuedCount) {
       attempt_->Run(IsLoopback(GetAddress()) && GetStreams().HasUnreadData(stream_));
       FinishAttempt();
@@ -128,6 +163,12 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
 
  private:
   const SocketAddress& GetAddress() const { return addresses_[address_index_]; }
+  Instant GetNow() const { return GetContext().loop.GetRuntime().GetNow(); }
+
+  // This node closes an HTTP exchange first. Linux reuses loopback's ports by itself.
+  bool ShouldReusePorts() const {
+    return !IsLoopback(GetAddress()) && GetStreams().IsIncomingHttpExchange(stream_);
+  }
 
   void FinishAttempt() {
     Result<Descriptor>& socket = attempt_->socket;
@@ -141,7 +182,13 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     PollSocket();
   }
 
-  void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override { Destroy(); }
+  void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override {
+    // A client that gives up before the timeout would otherwise keep a silent address first.
+    if (timer_.IsArmed() && GetNow() >= timer_.GetDeadline() - kConnectTimeout + kMinSilence) {
+      shared_->RecordAttempt(GetAddress(), /*is_silent=*/true);
+    }
+    Destroy();
+  }
 
   void PollSocket() {
     const Result<bool> is_connected = PollConnection(socket_->Get(), GetAddress());
@@ -157,6 +204,9 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   void HandleFailure(const Error& error) {
     socket_.reset();
     timer_.Cancel();
+    if (error.code == ErrorCode::kUnreachable) {
+      shared_->RecordAttempt(GetAddress(), /*is_silent=*/true);
+    }
     if (++address_index_ < addresses_.size()) {
       Connect();
       return;
@@ -167,6 +217,10 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   }
 
   void AcceptStream(Descriptor socket) {
+    shared_->RecordAttempt(GetAddress(), /*is_silent=*/false);
+    if (ShouldReusePorts()) {
+      shared_->recent_ports.AddPort(GetNow(), GetLocalAddress(socket.Get()).port);
+    }
     const StreamHandle stream = std::exchange(stream_, {});
     GetStreams().Accept(stream, {.stream_class = shared_->stream_class});
     StartBridge(GetContext(), std::move(socket), stream, shared_->label);
@@ -227,7 +281,10 @@ void ServiceTarget::ConnectStream(StreamHandle stream) {
   } else if (const Result<> admission = context_.CheckSocketLimit(); !admission) {
     shared_->Refuse(context_, stream, admission.error());
   } else if (config_.protocol == Protocol::kTcp) {
-    context_.connections.Emplace<PendingConnection>(context_, shared_, stream, addresses).Connect();
+    context_.connections
+        .Emplace<PendingConnection>(context_, shared_, stream,
+                                    shared_->OrderTcpAddresses(addresses))
+        .Connect();
   } else {
     const Runtime& runtime = context_.loop.GetRuntime();
     StartDatagramBridge(

@@ -128,7 +128,8 @@ struct Stream {
   uint32_t queued_bytes = 0;
   [[no_unique_address]] StreamClassifier classifier;
   // A bit for each StreamEvent that awaits dispatch.
-  uint8_t pending_events = 0;
+  uint8_t pending_events : 7 = 0;
+  bool is_http_exchange : 1 = false;
   uint64_t committed_offset = 0;
   uint64_t peer_committed_offset = 0;
   std::unique_ptr<UnansweredOpen> unanswered;
@@ -170,7 +171,7 @@ struct Stream {
   bool is_released : 1 = false;
   // True if the failure discarded data of the application that the peer may not have.
   bool has_lost_output : 1 = false;
-  // See StreamMultiplexer::ScheduleEarlyClose().
+  // See StreamMultiplexer::ReportEarlyCloses().
   bool reports_early_close : 1 = false;
   // True if the FIN of the sending or the receiving direction is not a clean end.
   bool sends_reset_end : 1 = false;

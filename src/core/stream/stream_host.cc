@@ -98,16 +98,16 @@ void StreamHost::SetDeferralCondition(std::function<bool(NodeId)> condition) {
   table_->SetDeferralCondition(std::move(condition));
 }
 
-void StreamHost::SetListenerWaitCondition(std::function<bool(NodeId, std::string_view)> condition) {
+void StreamHost::SetListenerWaitCondition(std::function<bool(std::string_view)> condition) {
   table_->SetListenerWaitCondition(std::move(condition));
-}
-
-void StreamHost::SetPostponementCondition(std::function<bool(NodeId, std::string_view)> condition) {
-  table_->SetPostponementCondition(std::move(condition));
 }
 
 void StreamHost::SetClosedFailureObserver(ClosedFailureObserver observer) {
   table_->SetClosedFailureObserver(std::move(observer));
+}
+
+void StreamHost::SetAccessObserver(AccessObserver observer) {
+  table_->SetAccessObserver(std::move(observer));
 }
 
 void StreamHost::StopListening(std::string_view service) { table_->RemoveListener(service); }
@@ -124,6 +124,7 @@ Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view servi
                                 : OpenAtPeer(destination, name))
       .map([&](Stream* stream) {
         stream->handler = options.handler;
+        stream->is_http_exchange = options.is_http_exchange;
         stream->classifier.SetPinnedClass(options.stream_class);
         table_->Update(*stream);
         return stream->handle;
@@ -366,6 +367,11 @@ bool StreamHost::HasReplacement(StreamHandle handle) {
 bool StreamHost::HasUnreadData(StreamHandle handle) const {
   const Stream* stream = table_->FindStream(handle);
   return stream != nullptr && stream->receive.GetUnreadBytes() > 0;
+}
+
+bool StreamHost::IsIncomingHttpExchange(StreamHandle handle) const {
+  const Stream* stream = table_->FindStream(handle);
+  return stream != nullptr && !stream->is_opener && stream->is_http_exchange;
 }
 
 std::optional<StreamInfo> StreamHost::GetInfo(StreamHandle handle) const {

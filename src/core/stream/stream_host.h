@@ -49,15 +49,15 @@ class StreamHost {
   void SetRequesterCheck(RequesterCheck check);
   // Before that check, a stream waits for up to 2.5 s while `condition` holds for its opener.
   void SetDeferralCondition(std::function<bool(NodeId)> condition);
-  // So does one without a listener while `condition` holds for its opener and service. If its
-  // opener can then no longer hear of a refusal, either waits for up to 10 minutes more.
-  void SetListenerWaitCondition(std::function<bool(NodeId, std::string_view)> condition);
-  // Any other stream without a listener is refused: with kPeerRestarted if `condition` returns
-  // true, and otherwise with kUnknownService.
-  void SetPostponementCondition(std::function<bool(NodeId, std::string_view)> condition);
+  // So does one without a listener while `condition` holds for its service. If its opener can then
+  // no longer hear of a refusal, either waits for up to 10 minutes more.
+  void SetListenerWaitCondition(std::function<bool(std::string_view)> condition);
   // `observer` runs when a stream fails after Close() with data that may be undelivered, which no
   // application can be told. It must not call the host.
   void SetClosedFailureObserver(ClosedFailureObserver observer);
+  // `observer` runs once for each incoming stream of a service whose name does not start with "_".
+  // It must not call the host.
+  void SetAccessObserver(AccessObserver observer);
 
   // The stream is writable at once; data written before the node next sends leaves with the open.
   // `service` has 1 to 63 bytes and is compared without case.
@@ -124,6 +124,8 @@ class StreamHost {
   bool HasReplacement(StreamHandle handle);
   // Unlike Peek(), works before Accept().
   bool HasUnreadData(StreamHandle handle) const;
+  // True for an incoming stream that was opened with StreamOptions::is_http_exchange.
+  bool IsIncomingHttpExchange(StreamHandle handle) const;
   std::optional<StreamInfo> GetInfo(StreamHandle handle) const;
   // Returns at most `max_count` streams, in no particular order.
   std::vector<StreamInfo> ListStreams(size_t max_count) const;

@@ -67,6 +67,8 @@ struct StreamOptions {
   StreamHandler* handler = nullptr;
   // A class other than kAuto pins both directions. The acceptor's pin overrides the opener's.
   StreamClass stream_class = StreamClass::kAuto;
+  // For Open(): tells the acceptor that the stream carries one HTTP/1.1 request and its response.
+  bool is_http_exchange = false;
 };
 
 struct ReadableData {
@@ -95,16 +97,34 @@ struct StreamInfo {
   bool is_accepted = false;
   // The current class of the sending direction.
   bool is_bulk = false;
-  // True if data waits because the peer's application does not read.
+  // True if data waits because the peer's application does not read: the peer has received
+  // everything that its credit allows, so no lost packet holds it back.
   bool is_flow_blocked = false;
   uint64_t written_bytes = 0;
   // Received by the peer's transport, which does not mean saved.
   uint64_t acknowledged_bytes = 0;
   uint64_t read_bytes = 0;
+  // Ready for the application, unlike the buffered bytes behind a lost packet.
+  uint64_t unread_bytes = 0;
   uint64_t receive_window = 0;
   uint64_t buffer_bytes = 0;
 };
 
+// An incoming stream that has ended, failed or been refused.
+struct StreamAccess {
+  // The opener's name.
+  std::string_view member;
+  // Chosen by the opener, so any bytes.
+  std::string_view service;
+  bool is_accepted = false;
+  // Null if the stream ended cleanly.
+  const Error* error = nullptr;
+  // Payload, with datagrams. Reliable data counts as sent once it is acknowledged.
+  uint64_t received_bytes = 0;
+  uint64_t sent_bytes = 0;
+};
+
+using AccessObserver = std::function<void(const StreamAccess& access)>;
 using RequesterCheck = std::function<Result<>(const Certificate& requester)>;
 using ClosedFailureObserver = std::function<void(const StreamInfo& stream, const Error& error)>;
 
