@@ -53,12 +53,6 @@ def test_keys_and_socket_are_private(cluster, office):
     assert stat.S_IMODE(office.socket_path.stat().st_mode) == 0o660
     files = [path for directory in (cluster.ca_directory, office.state_directory)
              for path in directory.rglob("*") if path.is_file()]
-    # The users of the socket hold their locks in this empty file.
-    ticket_path = office.socket_path.with_suffix(".sock.download-order")
-    status = ticket_path.stat()
-    assert (stat.S_IMODE(status.st_mode), status.st_gid, status.st_size) == (
-        0o640, office.socket_path.stat().st_gid, 0)
-    files.remove(ticket_path)
     assert {stat.S_IMODE(path.stat().st_mode) for path in files} == {0o600}
 
 

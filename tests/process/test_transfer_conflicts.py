@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -144,6 +145,8 @@ def test_force_replaces_a_change_and_a_share_retains_it(transfer):
 @contextlib.contextmanager
 def start_unanswered_get(download, source):
     """Yields a `get` to "game" that has listed its destination, but has not heard from its peer."""
+    if os.statvfs(download.destination).f_flag & os.ST_NOATIME:
+        pytest.skip("needs access times")
     last_directory = download.destination / "zz"
     last_directory.mkdir()
     os.utime(last_directory, (0, 0))
@@ -244,6 +247,17 @@ def test_long_delayed_put_replaces_nothing(upload):
         time.sleep(PROGRESS_TIMEOUT_S)
         replacement.assert_conflict(upload.destination)
         creation.finish()
+
+
+def test_get_that_was_suspended_before_its_observation_replaces_nothing(download):
+    write_versions(download)
+    with download.start_paused(0, "--quiet") as command:
+        command.wait_for_connection()
+        command.process.send_signal(signal.SIGSTOP)
+        download.run("later/game", options=["--force"])
+        time.sleep(PROGRESS_TIMEOUT_S)
+        command.process.send_signal(signal.SIGCONT)
+        command.assert_conflict(download.destination)
 
 
 def test_put_that_replaces_a_symlink_keeps_what_was_written_through_it(upload, share):
