@@ -126,9 +126,14 @@ std::optional<std::string> RunWithFault(const Scenario& scenario, const RunOptio
   if (first.has_crashed && !scenario.first.is_download) {
     simulation.RunClient(first);
   }
-  // Without a competitor, only an error may make it fail.
-  if (!runs_second && !scenario.first.is_download && options.fault != Fault::kIoError &&
-      options.fault != Fault::kFullDisk && first.operation.outcome != Outcome::kSucceeded) {
+  // Without a competitor, only an error may make it fail. A conditional one may not know its
+  // result.
+  const bool is_conditional = scenario.first.precondition == Precondition::kAbsent ||
+                              scenario.first.precondition == Precondition::kVersion;
+  if (!runs_second && !scenario.first.is_download &&
+      first.operation.outcome != Outcome::kSucceeded &&
+      !(is_conditional &&
+        GetSubtree(simulation.DumpTree(), scenario.first.path) == scenario.first.source)) {
     return "not resumed\n" + simulation.DescribeHistory();
   }
   // A download does not retain what it has observed, and a full disk ends the retention.

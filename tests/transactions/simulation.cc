@@ -175,7 +175,7 @@ Tree AddDirectories(Tree files, const std::string& root_path) {
   for (const auto& [path, content] : files) {
     for (std::string parent = path; parent != root_path;) {
       parent = GetParentPath(parent);
-      tree[parent] = kDirectoryContent;
+      tree.emplace(parent, kDirectoryContent);
     }
   }
   return tree;
@@ -422,11 +422,12 @@ std::string Simulation::DescribeHistory() const {
   for (const Client& client : clients_) {
     const Operation& operation = client.operation;
     const bool is_read = operation.request.source.empty();
-    text += fmt::format("{}-{} {} {} outcome={} {} {}\n", operation.start_time,
-                        static_cast<int64_t>(operation.end_time),
-                        is_read ? "read" : client.transaction_id, operation.request.path,
-                        static_cast<int>(operation.outcome), operation.error,
-                        FormatTree(is_read ? operation.read_result : operation.request.source));
+    text += fmt::format(
+        "{}-{} {} {} precondition={} delete={} outcome={} {} {}\n", operation.start_time,
+        static_cast<int64_t>(operation.end_time), is_read ? "read" : client.transaction_id,
+        operation.request.path, static_cast<int>(operation.request.precondition),
+        operation.request.deletes_extra_entries, static_cast<int>(operation.outcome),
+        operation.error, FormatTree(is_read ? operation.read_result : operation.request.source));
   }
   for (const auto& [path, content] : DumpTree(/*includes_reserved=*/true)) {
     text += fmt::format("  {} {}\n", path, content.size() < 8 ? content : "");

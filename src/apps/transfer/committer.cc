@@ -269,7 +269,14 @@ Result<> Committer::ApplyChanges(const SnapshotTable& expected) {
   RETURN_IF_ERROR(VisitStages(
       [&](const Directory& directory, const std::string& path, Stage& stage) -> Result<> {
         while (stage.applied_count < stage.new_names.size()) {
-          RETURN_IF_ERROR(ApplyChange(directory, path, stage, expected));
+          const std::string& name = plan_.changes.at(path)[stage.applied_count].name;
+          Result<> result = ApplyChange(directory, path, stage, expected);
+          if (!result && result.error().file_error != FileError::kOther) {
+            result.error().message =
+                fmt::format("cannot change {}: {}", QuoteText(directory.GetDisplayPath(name)),
+                            result.error().message);
+          }
+          RETURN_IF_ERROR(result);
         }
         return {};
       }));

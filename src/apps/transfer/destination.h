@@ -20,6 +20,10 @@ struct Destination {
     return name.empty() ? target_path : GetParentPath(target_path);
   }
   std::string GetDisplayPath() const { return options.base->GetDisplayPath(target_path); }
+  bool IsConditional() const {
+    return options.precondition == Precondition::kAbsent ||
+           options.precondition == Precondition::kVersion;
+  }
   // Converts between these paths and those of a manifest.
   std::string ToPath(std::string_view entry_path) const { return JoinPath(name, entry_path); }
   std::string ToEntryPath(std::string_view path) const;

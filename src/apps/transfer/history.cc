@@ -218,6 +218,25 @@ Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& h
   return {};
 }
 
+Result<bool> EvictPartialData(FileSystem& file_system, const Directory& share,
+                              const Directory& home, const std::string& spared_path) {
+  ASSIGN_OR_RETURN(const FileStatus home_status, home.GetStatus());
+  ASSIGN_OR_RETURN(const std::string resolved_path, ResolveSharePath(share, spared_path));
+  bool has_deleted = false;
+  RETURN_IF_ERROR(VisitRelatedTransactions(file_system, share, "", [&](auto& other) -> Result<> {
+    ASSIGN_OR_RETURN(const FileStatus status, other.GetDirectory().GetStatus());
+    ASSIGN_OR_RETURN(const std::string home_path, other.GetParent()->ResolvePath());
+    ASSIGN_OR_RETURN(const std::string share_path, share.ResolvePath());
+    if (!other.IsInHistory() && status.device == home_status.device &&
+        JoinPath(home_path, other.GetRecord().name) != JoinPath(share_path, resolved_path) &&
+        other.Lock() == true) {
+      has_deleted |= other.DeleteStagedFiles() == true;
+    }
+    return {};
+  }));
+  return has_deleted;
+}
+
 Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,
                                const Directory& home, uint64_t needed_size) {
   ASSIGN_OR_RETURN(const FileStatus home_status, home.GetStatus());

@@ -46,6 +46,10 @@ Result<> SweepShare(FileSystem& file_system, const Directory& share, Duration re
 Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& history,
                               Duration retention);
 
+// Deletes the staged files of the share's interrupted transactions on the file system of `home`,
+// unless their destination is `spared_path`. Returns true if there were any.
+Result<bool> EvictPartialData(FileSystem& file_system, const Directory& share,
+                              const Directory& home, const std::string& spared_path);
 // Deletes what the oldest commit on the file system of `home` displaced. Returns false if there is
 // none, or if deleting all would not make `needed_size` bytes available.
 Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,

@@ -93,33 +93,6 @@ Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::
   return marker;
 }
 
-// A lock that is revoked meanwhile could be missed under both of its names.
-Result<Listing> ListWithMarkers(FileSystem& file_system, const Directory& directory) {
-  ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, directory));
-  constexpr int kMaxAttemptCount = 100;
-  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
-    ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
-    Listing listing;
-    ASSIGN_OR_RETURN(listing.children, directory.ListChildren());
-    std::optional<Marker> listed_lock;
-    bool has_vanished = false;
-    for (const DirectoryEntry& child : listing.children) {
-      ASSIGN_OR_RETURN(const std::optional<Marker> marker, ReadMarker(directory, child.name));
-      if (marker) {
-        listing.markers.push_back(*marker);
-      }
-      if (child.name == lock_name && child.is_directory) {
-        listed_lock = marker;
-        has_vanished = !marker;
-      }
-    }
-    if (lock == listed_lock && !has_vanished) {
-      return listing;
-    }
-  }
-  return MakeBusyError(directory.GetDisplayPath());
-}
-
 Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
                                                                 const Marker& marker) {
   const auto paths =
@@ -192,29 +165,32 @@ Result<> MarkFailures(FileSystem& file_system, const Directory& directory,
 
 Result<std::vector<DirectoryEntry>> ListSourceDirectory(FileSystem& file_system,
                                                         const Directory& directory) {
-  ASSIGN_OR_RETURN(Listing listing, ListWithMarkers(file_system, directory));
-  auto& [children, markers] = listing;
-  for (const Marker& marker : markers) {
+  // The lock comes first, because a listing can miss it under both names while it is revoked.
+  ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, directory));
+  ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
+  ASSIGN_OR_RETURN(std::vector<DirectoryEntry> children, directory.ListChildren());
+  for (size_t index = 0; index <= children.size(); ++index) {
+    ASSIGN_OR_RETURN(const auto marker,
+                     index == 0 ? lock : ReadMarker(directory, children[index - 1].name));
     // The owner of a lock has its position in the serial order before its first change.
-    if (marker.kind == ContainerKind::kLock) {
-      ASSIGN_OR_RETURN(const bool is_stalled, IsLockStalled(file_system, directory, marker));
+    if (marker && marker->kind == ContainerKind::kLock) {
+      ASSIGN_OR_RETURN(const bool is_stalled, IsLockStalled(file_system, directory, *marker));
       if (!is_stalled) {
         return MakeBusyError(directory.GetDisplayPath());
       }
       // Its owner may have continued before the revocation.
-      if (!marker.IsIncomplete() && RevokeMarker(file_system, directory, marker.name)) {
+      if (!marker->IsIncomplete() && RevokeMarker(file_system, directory, marker->name)) {
         return ListSourceDirectory(file_system, directory);
       }
     }
-  }
-  // A retained directory keeps the markers that it had when it was displaced.
-  if (const auto marker = std::ranges::find_if(markers, &Marker::IsIncomplete);
-      marker != markers.end() &&
-      directory.ResolvePath().value_or("").find(kReservedPrefix) == std::string::npos) {
-    return MakeIncompleteError(directory, *marker);
+    // A retained directory keeps the markers that it had when it was displaced.
+    if (marker && marker->IsIncomplete() &&
+        directory.ResolvePath().value_or("").find(kReservedPrefix) == std::string::npos) {
+      return MakeIncompleteError(directory, *marker);
+    }
   }
   std::erase_if(children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
-  return std::move(children);
+  return children;
 }
 
 Result<> CheckEnclosingTrees(FileSystem& file_system, const Directory& root) {

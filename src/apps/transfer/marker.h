@@ -14,7 +14,7 @@ namespace vantage::transfer {
 
 // A transaction that reports no progress for this long loses its locks and its turn.
 inline constexpr Duration kProgressTimeout = 10s;
-inline constexpr Duration kProgressInterval = 1s;
+inline constexpr Duration kProgressInterval = 2s;
 
 // A stage is named by its transaction's ID. It has one of these suffixes from before its first
 // change until after its last. With the first, its directory is incomplete meanwhile.
@@ -48,11 +48,6 @@ struct Marker {
   bool operator==(const Marker&) const = default;
 };
 
-struct Listing {
-  std::vector<DirectoryEntry> children;
-  std::vector<Marker> markers;
-};
-
 std::optional<ContainerKind> GetContainerKind(std::string_view name);
 // Returns the name under which any release stages the file at `path` of a tree.
 std::string GetStagedName(std::string_view path);
@@ -69,7 +64,6 @@ bool IsStalled(FileSystem& file_system, const FileStatus& status, Duration timeo
 
 // Returns nothing unless `name` is a container.
 Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::string& name);
-Result<Listing> ListWithMarkers(FileSystem& file_system, const Directory& directory);
 // Returns the paths in `directory` that the marker's owner may have changed, if they are known.
 Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
                                                                 const Marker& marker);

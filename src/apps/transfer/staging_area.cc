@@ -167,6 +167,28 @@ Result<> StagingArea::RetireTransactions() const {
                                  });
 }
 
+Result<> StagingArea::ConfirmFiles(const Manifest& manifest) const {
+  const auto confirm = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
+    if (overlap == Overlap::kNone || other.GetId() > transaction_.GetId() || !other.HasRecord() ||
+        other.GetRecord().state != TransactionState::kOpen) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const std::string home_path, destination_.home->ResolvePath());
+    ASSIGN_OR_RETURN(const std::string other_path, other.GetParent()->ResolvePath());
+    SnapshotTable snapshots;
+    RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry& entry) {
+      const auto path =
+          GetRelativePath(JoinPath(home_path, destination_.ToPath(entry.path)), other_path);
+      // No file matches this snapshot.
+      return path && entry.type == EntryType::kFile
+                 ? snapshots.PutSnapshot(*path, Snapshot{.type = FileType::kSpecial})
+                 : Result<>();
+    }));
+    return other.AddConfirmedFiles(transaction_.GetId(), snapshots);
+  };
+  return VisitNearbyTransactions(destination_, transaction_.GetId(), confirm);
+}
+
 std::string StagingArea::GetName(const Entry& entry) const {
   return GetStagedName(transaction_.GetRecord(), destination_.ToPath(entry.path));
 }

@@ -41,6 +41,9 @@ class StagingArea {
   Result<> RecoverTransactions();
   // After a commit, removes the interrupted transactions that it has superseded.
   Result<> RetireTransactions() const;
+  // After a commit of `manifest`, keeps the earlier transactions that it has passed from replacing
+  // its files. Their validation would not notice those that were equal already.
+  Result<> ConfirmFiles(const Manifest& manifest) const;
 
   bool MayHaveFile(const Entry& entry) const {
     return !donors_.empty() || transaction_.GetDirectory().GetChildStatus(GetName(entry));

@@ -145,9 +145,14 @@ class FileTransaction final : public Transaction {
     if (!plan_ && TrimPartialData(destination_, id_)) {
       return true;
     }
-    return options_.retention && destination_.home &&
-           EvictOldestCommit(file_system_, *options_.base, *destination_.home, needed_size)
-               .value_or(false);
+    if (!options_.retention || !destination_.home) {
+      return false;
+    }
+    // Partial data can be sent again, and retained data cannot. Finding it lists the whole share.
+    return (!std::exchange(has_evicted_partial_data_, true) &&
+            EvictPartialData(file_system_, *options_.base, *destination_.home, GetTargetPath()) ==
+                true) ||
+           EvictOldestCommit(file_system_, *options_.base, *destination_.home, needed_size) == true;
   }
 
   Result<std::optional<Summary>> Commit() override {
@@ -350,15 +355,15 @@ class FileTransaction final : public Transaction {
       return !plan.changes.contains(path) && !plan.marked_directories.contains(path);
     });
     ASSIGN_OR_RETURN(record.version, manifest_->ComputeVersion());
-    Result<> result = directory_->AddExpectedEntries(plan.displaced)
-                          .and_then([this] { return SaveObservation(); })
-                          .and_then([&] { return committer.ActivateMarkers(); })
+    RETURN_IF_ERROR(directory_->AddExpectedEntries(plan.displaced));
+    RETURN_IF_ERROR(SaveObservation());
+    Result<> result = committer.ActivateMarkers()
                           .and_then([&] { return directory_->WriteRecord(record); })
                           .and_then([&] { return committer.ApplyChanges(plan.displaced); });
     if (result ||
         (committer.RevertChanges() && directory_->WriteRecord(old_record) &&
          committer.DeactivateMarkers()) ||
-        !IsRecovering() || HasFileError(result, FileError::kNotFound)) {
+        HasFileError(result, FileError::kNotFound)) {
       return result;
     }
     return MakeError(ErrorCode::kOutcomeUnknown, "{} may be incomplete; repeat the transfer: {}",
@@ -395,12 +400,16 @@ class FileTransaction final : public Transaction {
   }
 
   Result<> Finish(Committer& committer, CommitPlan& plan) {
+    TransactionRecord record = directory_->GetRecord();
+    record.marked_directories.clear();
+    RETURN_IF_ERROR(destination_.IsConditional() ? directory_->WriteRecord(record) : Result<>());
     RETURN_IF_ERROR(UpdateMarkers(plan));
     RETURN_IF_ERROR(committer.DeactivateMarkers());
     RETURN_IF_ERROR(RetryWithSpace(
         [this] { return directory_->CollectStages(*destination_.home, /*keeps_markers=*/false); }));
     RETURN_IF_ERROR(directory_->DeleteStagedFiles());
-    // Their data only takes space.
+    // No guarantee depends on these two.
+    static_cast<void>(staging_->ConfirmFiles(*manifest_));
     static_cast<void>(staging_->RetireTransactions());
     for (const std::string& path : plan.emptied_directories) {
       const Result<> result =
@@ -412,7 +421,6 @@ class FileTransaction final : public Transaction {
       }
     }
     RETURN_IF_ERROR(ApplyAttributes(destination_, *manifest_, plan));
-    TransactionRecord record = directory_->GetRecord();
     record.state = TransactionState::kCommitted;
     record.summary = plan.summary;
     RETURN_IF_ERROR(options_.retention ? FinishUpload(record) : FinishDownload(record));
@@ -466,6 +474,7 @@ class FileTransaction final : public Transaction {
   std::string id_;
   bool is_observed_ = false;
   bool is_disk_full_ = false;
+  bool has_evicted_partial_data_ = false;
   // These two are set once it is registered.
   std::optional<TransactionDirectory> directory_;
   std::optional<StagingArea> staging_;

@@ -13,8 +13,11 @@ namespace vantage::transfer {
 namespace {
 
 constexpr size_t kIdSize = 24;
+// How often a step is repeated after another transaction has renamed a marker.
+constexpr int kMaxRaceCount = 4;
 constexpr const char* kRecordName = "record";
 constexpr const char* kExpectedName = "expected";
+constexpr std::string_view kConfirmedPrefix = "confirmed-";
 // Holds displaced entries that nothing deletes.
 constexpr std::string_view kKeptPrefix = "kept-";
 
@@ -259,6 +262,24 @@ bool TransactionDirectory::IsStalled(Duration timeout) const {
   return status && transfer::IsStalled(*file_system_, *status, timeout);
 }
 
+Result<> TransactionDirectory::AddConfirmedFiles(const std::string& commit_id,
+                                                 const SnapshotTable& snapshots) const {
+  ASSIGN_OR_RETURN(const Bytes content, snapshots.Encode());
+  return WriteFile(*directory_, std::string(kConfirmedPrefix) + commit_id, content);
+}
+
+Result<> TransactionDirectory::ReadConfirmedFiles(SnapshotTable& observed) const {
+  ASSIGN_OR_RETURN(const auto children, directory_->ListChildren());
+  for (const auto& [name, is_directory] : children) {
+    if (name.starts_with(kConfirmedPrefix) &&
+        IsTransactionId(name.substr(kConfirmedPrefix.size()))) {
+      ASSIGN_OR_RETURN(const Bytes content, ReadFile(*directory_, name));
+      RETURN_IF_ERROR(observed.Decode(content));
+    }
+  }
+  return {};
+}
+
 Result<> TransactionDirectory::AddExpectedEntries(const SnapshotTable& expected) {
   ASSIGN_OR_RETURN(const Bytes earlier, LoadFile(*directory_, kExpectedName));
   ASSIGN_OR_RETURN(Bytes content, expected.Encode());
@@ -271,23 +292,45 @@ Result<> TransactionDirectory::AddExpectedEntries(const SnapshotTable& expected)
 
 // A stalled owner that looks dead from here can no longer reach a revoked container.
 Result<std::vector<Marker>> TransactionDirectory::RevokeMarkers(const Directory& parent) const {
-  while (true) {
-    ASSIGN_OR_RETURN(Listing listing, ListWithMarkers(*file_system_, parent));
-    std::erase_if(listing.markers, [this](const Marker& marker) {
-      return marker.GetOwner() != id_ && !marker.name.ends_with(id_);
-    });
-    const auto reachable = std::ranges::find_if(listing.markers, [this](const Marker& marker) {
-      return marker.kind == ContainerKind::kLock || marker.name.ends_with(id_);
-    });
-    if (reachable == listing.markers.end()) {
-      return listing.markers;
+  ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(*file_system_, parent));
+  // Others rename a marker when they revoke and when they clear it, which a listing can miss.
+  for (int miss_count = 0;;) {
+    ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(parent, lock_name));
+    if (lock && lock->GetOwner() == id_) {
+      RETURN_IF_ERROR(RevokeMarker(*file_system_, parent, lock_name));
     }
-    // The lock may be another transaction's by now, so only the next listing counts.
-    RETURN_IF_ERROR(RevokeMarker(*file_system_, parent, reachable->name));
+    ASSIGN_OR_RETURN(const auto children, parent.ListChildren());
+    std::vector<Marker> markers;
+    bool is_missed = false;
+    bool has_revoked = false;
+    for (const DirectoryEntry& child : children) {
+      ASSIGN_OR_RETURN(const std::optional<Marker> marker, ReadMarker(parent, child.name));
+      is_missed |= !marker && GetContainerKind(child.name) == ContainerKind::kRevoked;
+      if (marker && (child.name.ends_with(id_) ||
+                     (marker->GetOwner() == id_ && marker->kind == ContainerKind::kLock))) {
+        RETURN_IF_ERROR(RevokeMarker(*file_system_, parent, child.name));
+        has_revoked = true;
+      } else if (marker && marker->GetOwner() == id_) {
+        markers.push_back(*marker);
+      }
+    }
+    if (!has_revoked && (!is_missed || ++miss_count == kMaxRaceCount)) {
+      return markers;
+    }
   }
 }
 
 Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool keeps_markers) const {
+  Result<bool> result = TryCollectStages(home, keeps_markers);
+  for (int count = 1; count < kMaxRaceCount && HasFileError(result, FileError::kNotFound);
+       ++count) {
+    result = TryCollectStages(home, keeps_markers);
+  }
+  return result;
+}
+
+Result<bool> TransactionDirectory::TryCollectStages(const Directory& home,
+                                                    bool keeps_markers) const {
   std::vector<std::pair<std::string, Marker>> collected;
   for (const std::string& path : record_.staged_directories) {
     ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));

@@ -79,6 +79,9 @@ class TransactionDirectory {
   void ReportProgress() const;
   bool IsStalled(Duration timeout) const;
 
+  // Tells it, even while it runs, that a later commit has confirmed the files in `snapshots`.
+  Result<> AddConfirmedFiles(const std::string& commit_id, const SnapshotTable& snapshots) const;
+
   // The remaining methods require the lock.
 
   // False if the owner only looks dead.
@@ -96,6 +99,8 @@ class TransactionDirectory {
   // Returns no bytes for a missing file.
   Result<Bytes> LoadFile(const Directory& parent, const std::string& name,
                          const std::string& path = "") const;
+  // Replaces the observation of those files.
+  Result<> ReadConfirmedFiles(SnapshotTable& observed) const;
   // Adds to the snapshots of the entries that may be displaced, and later deleted.
   Result<> AddExpectedEntries(const SnapshotTable& expected);
   // Revokes its locks, and moves the content of its stages here. Their markers stay if
@@ -127,6 +132,7 @@ class TransactionDirectory {
 
   Result<> ReadRecord();
   Result<std::string> GetLockScope() const;
+  Result<bool> TryCollectStages(const Directory& home, bool keeps_markers) const;
   Result<std::vector<Marker>> RevokeMarkers(const Directory& parent) const;
   Result<> CollectStage(const Directory& parent, const std::string& path,
                         const Marker& marker) const;

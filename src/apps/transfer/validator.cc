@@ -22,12 +22,15 @@ Result<bool> LeadsTo(const Directory& parent, const std::string& path, const Dir
 
 // An interrupted commit may change only the directories that it has marked, and only while all of
 // its markers stand. Otherwise a second application could undo another commit.
-bool MayComplete(const TransactionRecord& record, const CommitPlan& plan) {
-  return plan.changes.empty() ||
-         (std::ranges::includes(plan.marked_directories, record.marked_directories) &&
-          std::ranges::all_of(plan.changes, [&](const auto& item) {
-            return record.marked_directories.contains(item.first);
-          }));
+bool MayComplete(const TransactionRecord& record, const CommitPlan& plan, bool is_conditional) {
+  // Equal content can be another's, and only one of two conditional commits may succeed.
+  if (plan.changes.empty()) {
+    return !is_conditional || record.marked_directories.empty();
+  }
+  return std::ranges::includes(plan.marked_directories, record.marked_directories) &&
+         std::ranges::all_of(plan.changes, [&](const auto& item) {
+           return record.marked_directories.contains(item.first);
+         });
 }
 
 }  // namespace
@@ -49,6 +52,7 @@ Result<CommitPlan> Validator::Validate(const Manifest& manifest, RehashScope reh
     if (transaction_ != nullptr) {
       RETURN_IF_ERROR(CheckIdentity().and_then([this] { return CheckAncestorLocks(); }));
       ASSIGN_OR_RETURN(const FileStatus status, transaction_->GetDirectory().GetStatus());
+      RETURN_IF_ERROR(transaction_->ReadConfirmedFiles(destination_.observed));
       plan_options.transaction_id = transaction_->GetId();
       plan_options.home_path = transaction_->GetRecord().home_path;
       plan_options.owner_id = status.owner_id;
@@ -58,10 +62,11 @@ Result<CommitPlan> Validator::Validate(const Manifest& manifest, RehashScope reh
     return ComputePlan(destination_, manifest, plan_options);
   };
   Result<CommitPlan> plan = compute_plan();
-  if (is_recovering && (plan ? !MayComplete(transaction_->GetRecord(), *plan)
-                             : plan.error().code == ErrorCode::kConflict)) {
+  if (is_recovering &&
+      (plan ? !MayComplete(transaction_->GetRecord(), *plan, destination_.IsConditional())
+            : plan.error().code == ErrorCode::kConflict)) {
     return MakeError(ErrorCode::kOutcomeUnknown,
-                     "the commit to {} was interrupted, and another transfer or program has "
+                     "the commit to {} was interrupted, and another transfer or program may have "
                      "written there since; check the destination before repeating it",
                      QuoteText(destination_.GetDisplayPath()));
   }
