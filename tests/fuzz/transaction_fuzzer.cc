@@ -41,7 +41,7 @@ std::vector<Bytes> ListSeedInputs() {
       .is_upload = true, .name = "game", .staged_directories{"", "a"}};
   record.summary.failures.AddItem("unreadable");
   transfer::SnapshotTable table;
-  table.PutSnapshot("a/b", transfer::Snapshot{.size = 1, .digest = Sha256Digest{}}).value();
+  std::ignore = table.PutSnapshot("a/b", transfer::Snapshot{.size = 1, .digest = Sha256Digest{}});
   return {RemoveChecksum(record.Encode()), RemoveChecksum(table.Encode().value()),
           RemoveChecksum(transfer::EncodeNames({"a", "b"})),
           CopyBytes(AsBytes(std::string_view("\0/origin\0a/b\0///origin\0c\0", 25)))};

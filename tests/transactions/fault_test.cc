@@ -18,9 +18,9 @@ constexpr VolumeOptions kNativeVolume;
 constexpr VolumeOptions kFuseVolume{
     .traits{.is_remote = true}, .ignores_case = true, .supports_exchange = false};
 
-Request MakePut(const std::string& path, Tree files, bool deletes_extra_entries = false,
+Request MakePut(const std::string& path, const Tree& files, bool deletes_extra_entries = false,
                 Precondition precondition = Precondition::kUnchanged) {
-  return {path, AddDirectories(std::move(files), path), deletes_extra_entries, precondition};
+  return {path, AddDirectories(files, path), deletes_extra_entries, precondition};
 }
 
 Request MakeDownload(Request request) {
@@ -62,6 +62,8 @@ std::vector<Scenario> ListScenarios() {
       {"DeletedDirectory", mixed,
        MakePut("tree", {{"tree/a/d", "d1"}, {"tree/link", "->b"}, {"tree/readonly/b", "b1"}}, true),
        MakePut("tree/old/c", {{"tree/old/c", "c2"}})},
+      {"DeletedHome", initial, MakePut("tree/sub", {{"tree/sub/b", "b1"}, {"tree/sub/c", "c1"}}),
+       MakePut("tree", {{"tree/a", "a2"}}, true)},
       {"NestedMount", AddDirectories({{"tree/a", "a0"}, {"tree/mount/b", "b0"}}),
        MakePut("tree", {{"tree/a", "a1"}, {"tree/mount/b", "b1"}}),
        MakePut("tree/mount", {{"tree/mount/b", "b2"}})},

@@ -149,8 +149,9 @@ class MemoryDirectory final : public MemoryHandle<Directory> {
   }
 
   Result<FilePointer> OpenFile(const std::string& path, OpenMode mode) const override {
-    RETURN_IF_ERROR(mode == OpenMode::kCreate ? Create(path, FileType::kFile, 0600).map([](auto) {})
-                                              : process_.BeginCall(false));
+    RETURN_IF_ERROR(mode == OpenMode::kCreate
+                        ? Create(path, FileType::kFile, 0600).map([](const auto&) {})
+                        : process_.BeginCall(false));
     ASSIGN_OR_RETURN(const NodePointer node, Resolve(path, FileType::kFile));
     if (mode == OpenMode::kReadWrite && (node->data.status.mode & kOwnerWriteBit) == 0) {
       return MakeFileError(FileError::kNoPermission, GetDisplayPath(path));
@@ -181,11 +182,13 @@ class MemoryDirectory final : public MemoryHandle<Directory> {
 
   Result<std::string> ReadSymlink(const std::string& name) const override {
     RETURN_IF_ERROR(process_.BeginCall(false));
-    return Resolve(name, FileType::kSymlink).map([](auto node) { return node->data.content; });
+    return Resolve(name, FileType::kSymlink).map([](const auto& node) {
+      return node->data.content;
+    });
   }
 
   Result<> CreateDirectory(const std::string& name, std::optional<uint16_t> mode) const override {
-    return Create(name, FileType::kDirectory, mode.value_or(0755)).map([](auto) {});
+    return Create(name, FileType::kDirectory, mode.value_or(0755)).map([](const auto&) {});
   }
 
   Result<> CreateSymlink(const std::string& name, const std::string& target,

@@ -170,7 +170,7 @@ class Scheduler {
 
 }  // namespace
 
-Tree AddDirectories(Tree files, const std::string& root_path) {
+Tree AddDirectories(const Tree& files, const std::string& root_path) {
   Tree tree = files;
   for (const auto& [path, content] : files) {
     for (std::string parent = path; parent != root_path;) {

@@ -72,7 +72,7 @@ class Simulation {
 };
 
 // Adds the directories above its entries, as far as `root_path`.
-Tree AddDirectories(Tree files, const std::string& root_path = "tree");
+Tree AddDirectories(const Tree& files, const std::string& root_path = "tree");
 // Replaces or creates a file as another program would, by a rename.
 Result<> WriteExternally(FileSystem& file_system, const std::string& path,
                          const std::string& content);

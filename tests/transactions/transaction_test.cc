@@ -20,8 +20,8 @@ using testing::Pair;
 constexpr VolumeOptions kCaseInsensitiveVolume{
     .traits{.is_remote = true}, .ignores_case = true, .supports_exchange = false};
 
-Request MakePut(Tree files, bool deletes_extra_entries = false) {
-  return {"tree", AddDirectories(std::move(files)), deletes_extra_entries};
+Request MakePut(const Tree& files, bool deletes_extra_entries = false) {
+  return {"tree", AddDirectories(files), deletes_extra_entries};
 }
 
 Result<> Sweep(Simulation& simulation) {

@@ -105,6 +105,9 @@ class Planner {
         parent.names.push_back(std::move(child.name));
       } else if (reads_markers) {
         RETURN_IF_ERROR(InspectReservedEntry(parent, child.name));
+      } else {
+        plan_.displaced_homes.insert(parent.path);
+        destination_.nested_homes.insert(parent.path);
       }
     }
     return {};

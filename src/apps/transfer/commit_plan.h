@@ -42,6 +42,8 @@ struct CommitPlan {
   std::multimap<std::string, std::string> garbage;
   // The directories that an earlier attempt of this transaction has left marked.
   std::set<std::string> marked_directories;
+  // The displaced directories that have a reserved name in them.
+  std::set<std::string> displaced_homes;
   // Directories to delete once the changes have emptied them, children first.
   std::vector<std::string> emptied_directories;
   // Files that keep their content, but get a new mode or time.

@@ -157,8 +157,9 @@ Result<std::optional<std::string>> FindEqualName(FileSystem& file_system,
     return std::nullopt;
   };
   const std::string probe_name = GenerateContainerName(file_system, ContainerKind::kIdle);
-  const auto result = CreateDirectory(directory, probe_name, kOwnerBits).and_then(search);
-  return RemoveTree(directory, probe_name).and_then([&] { return result; });
+  auto result = CreateDirectory(directory, probe_name, kOwnerBits).and_then(search);
+  RETURN_IF_ERROR(RemoveTree(directory, probe_name));
+  return result;
 }
 
 tl::unexpected<Error> MakeCollisionError(std::string_view display_path, std::string_view name,

@@ -140,6 +140,31 @@ Result<> StagingArea::RecoverTransactions() {
   return {};
 }
 
+Result<> StagingArea::ExtractTransactions(const std::set<std::string>& paths) const {
+  const auto extract = [&](TransactionDirectory& other, Overlap /*overlap*/) -> Result<> {
+    ASSIGN_OR_RETURN(const std::string home_path, destination_.home->ResolvePath());
+    ASSIGN_OR_RETURN(const std::string other_path, other.GetParent()->ResolvePath());
+    const auto is_displaced = [&](const std::string& path) {
+      const auto own_path = GetRelativePath(JoinPath(other_path, path), home_path);
+      return own_path && paths.contains(*own_path);
+    };
+    if (!other.IsApplying() || !other.GetRecord().is_upload ||
+        (!is_displaced("") &&
+         std::ranges::none_of(other.GetRecord().staged_directories, is_displaced))) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
+    if (!has_ended && !other.IsStalled(kProgressTimeout)) {
+      return MakeBusyError(other.GetParent()->GetDisplayPath());
+    }
+    RETURN_IF_ERROR(other.CollectStages(*other.GetParent(), /*keeps_markers=*/true));
+    return is_displaced("") ? other.MoveToHistory(*destination_.options.base) : Result<>();
+  };
+  return paths.empty() || !destination_.options.retention
+             ? Result<>()
+             : VisitNearbyTransactions(destination_, transaction_.GetId(), extract);
+}
+
 Result<> StagingArea::RetireTransactions() const {
   const auto retire = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
     ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
@@ -237,14 +262,15 @@ Result<bool> StagingArea::TakeFile(const Directory& source, const std::string& n
 Result<> StagingArea::ReplaceByCopy(const Directory& source, const std::string& name) const {
   const Directory& directory = transaction_.GetDirectory();
   const std::string copy_name = GetStagedName("/copy");
-  const Result<> result =
+  Result<> result =
       RemoveTree(directory, copy_name)
           .and_then([&] { return CopyTree(source, name, directory, copy_name); })
           .and_then([&] { return directory.OpenFile(copy_name, OpenMode::kReadOwn); })
-          .and_then([](auto file) { return file->SetAttributes(kAllModeBits, kStagedMode); })
+          .and_then([](const auto& file) { return file->SetAttributes(kAllModeBits, kStagedMode); })
           .and_then(
               [&] { return directory.Rename(copy_name, directory, name, RenameMode::kReplace); });
-  return RemoveTree(directory, copy_name).and_then([&] { return result; });
+  RETURN_IF_ERROR(RemoveTree(directory, copy_name));
+  return result;
 }
 
 Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {

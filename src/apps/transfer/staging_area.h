@@ -39,6 +39,9 @@ class StagingArea {
   // Ends the locks that interrupted transactions and earlier attempts hold, and finds the partial
   // data that OpenFile() can take.
   Result<> RecoverTransactions();
+  // Before an upload displaces the directories `paths`, takes out what interrupted commits have
+  // displaced there, which the history could not find afterwards.
+  Result<> ExtractTransactions(const std::set<std::string>& paths) const;
   // After a commit, removes the interrupted transactions that it has superseded.
   Result<> RetireTransactions() const;
   // After a commit of `manifest`, keeps the earlier transactions that it has passed from replacing

@@ -341,6 +341,7 @@ class FileTransaction final : public Transaction {
     if (plan.changes != plan_->changes || plan.failed_names != plan_->failed_names) {
       return MakeBusyError(GetDisplayPath());
     }
+    RETURN_IF_ERROR(staging_->ExtractTransactions(plan.displaced_homes));
     return plan;
   }
 
@@ -413,7 +414,7 @@ class FileTransaction final : public Transaction {
     static_cast<void>(staging_->RetireTransactions());
     for (const std::string& path : plan.emptied_directories) {
       const Result<> result =
-          destination_.home->OpenDirectory(GetParentPath(path)).and_then([&](auto parent) {
+          destination_.home->OpenDirectory(GetParentPath(path)).and_then([&](const auto& parent) {
             return RemoveEntry(*parent, GetFileName(path), /*is_directory=*/true);
           });
       if (!result) {

@@ -252,9 +252,10 @@ Result<bool> TransactionDirectory::Lock() {
 }
 
 void TransactionDirectory::ReportProgress() const {
-  static_cast<void>(directory_->OpenFile(kRecordName, OpenMode::kRead).and_then([this](auto file) {
-    return file->SetAttributes(0, 0, ToFileTime(file_system_->GetTime()));
-  }));
+  static_cast<void>(
+      directory_->OpenFile(kRecordName, OpenMode::kRead).and_then([this](const auto& file) {
+        return file->SetAttributes(0, 0, ToFileTime(file_system_->GetTime()));
+      }));
 }
 
 bool TransactionDirectory::IsStalled(Duration timeout) const {
@@ -354,6 +355,10 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home,
           DeleteContainer(*parent, marker, !syncs_volume || parent_status.device != status.device));
     } else if (!keeps_markers) {
       RETURN_IF_ERROR(ClearMarker(*file_system_, *parent, marker));
+    } else {
+      ASSIGN_OR_RETURN(const auto stage,
+                       parent->OpenDirectory(JoinPath(marker.name, marker.stage_name)));
+      RETURN_IF_ERROR(syncs_volume ? Result<>() : stage->Sync());
     }
     has_markers |= marker.IsActive() && keeps_markers;
   }
@@ -418,7 +423,7 @@ Result<> TransactionDirectory::CollectOldEntry(const Directory& stage, const std
   const std::string new_name = GetFileName(new_path);
   const Result<> moved =
       CreateDirectories(*directory_, GetParentPath(new_path), /*is_synced=*/false)
-          .and_then([&](auto parent) {
+          .and_then([&](const auto& parent) {
             Result<> result = RenameEntry(stage, name, *parent, new_name);
             if (!HasFileError(result, FileError::kCrossVolume)) {
               return result;

@@ -82,7 +82,7 @@ class TransactionDirectory {
   // Tells it, even while it runs, that a later commit has confirmed the files in `snapshots`.
   Result<> AddConfirmedFiles(const std::string& commit_id, const SnapshotTable& snapshots) const;
 
-  // The remaining methods require the lock.
+  // The remaining methods require the lock, unless the owner is stalled: they fence it.
 
   // False if the owner only looks dead.
   bool HasExclusiveLock() const { return has_exclusive_lock_; }
