@@ -287,14 +287,13 @@ def test_interrupted_transfers_do_not_undo_a_later_put_across_restarts(office, h
         get.assert_conflict(upload.destination)
 
 
-def test_resumed_put_retains_a_file_that_an_equal_put_has_confirmed(office, upload):
+def test_resumed_put_does_not_replace_a_file_that_an_equal_put_has_confirmed(office, upload):
     write_versions(upload)
     write_texts(upload.destination, {"data/asset": "later"})
     with upload.start_staging() as command:
         restart_node(office)
         upload.run("later/game/data/asset", "game/data/asset")
-        commit_id = json.loads(command.finish()[0])["commit_id"]
-    assert read_texts(upload.get_before(commit_id)) == {"data/asset": "later"}
+        command.assert_conflict(upload.destination)
 
 
 def test_interrupted_put_resumes_after_a_transfer_outside_its_scope(office, upload):

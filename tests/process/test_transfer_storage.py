@@ -278,3 +278,20 @@ def test_tree_with_a_nested_subvolume_or_mount_is_updated(start_transfer_to, tmp
         if transfer.operation == "put":
             before = transfer.get_before(summary["commit_id"])
             assert read_texts(before) == old_texts | {"engine": "1"}
+
+
+def test_directory_of_a_lower_layer_is_deleted_on_overlayfs(start_transfer_to, tmp_path):
+    old_texts = {"data/asset": "old", "deleted/deep/map": "old", "replaced/map": "old"}
+    with mount_tmpfs(tmp_path / "layers", "8M") as layers:
+        write_texts(layers / "lower/game", old_texts)
+        for name in ("upper", "work"):
+            (layers / name).mkdir()
+        options = f"lowerdir={layers}/lower,upperdir={layers}/upper,workdir={layers}/work"
+        with mount_directory(["mount", "-t", "overlay", "-o", f"{options},redirect_dir=off",
+                              "overlay"], tmp_path / "overlay") as directory:
+            transfer = start_transfer_to(directory)
+            write_texts(transfer.source, {"data/asset": "new", "replaced": "new"})
+            summary = transfer.run(options=["--delete"])
+            transfer.assert_copied()
+            if transfer.operation == "put":
+                assert read_texts(transfer.get_before(summary["commit_id"])) == old_texts
