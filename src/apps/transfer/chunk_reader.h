@@ -24,6 +24,7 @@ class ChunkReader {
   // `file` must be open for reading only.
   static Result<ChunkReader> Open(FileSystem& file_system, FilePointer file, TransferCache& cache);
 
+  std::string GetDisplayPath() const { return file_->GetDisplayPath(); }
   // The file's status when it was opened.
   const FileStatus& GetStatus() const { return status_; }
   // True if every write since Open() changes the file's status. Otherwise the cache is not used,

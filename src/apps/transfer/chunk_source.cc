@@ -21,9 +21,11 @@ uint64_t ComputeChunkChecksum(uint64_t offset, ByteView content) {
 }  // namespace
 
 Result<> IncomingFile::Begin() {
+  if (entry_.size != 0 && !context_.transaction.MayHavePartialData(entry_)) {
+    return {};
+  }
   RETURN_IF_ERROR(Open());
   ASSIGN_OR_RETURN(const FileStatus status, file_->GetStatus());
-  inode_ = status.inode;
   if (status.size != 0) {
     // An earlier attempt's writes may have failed unnoticed, and still be in the page cache.
     partial_size_ =
@@ -112,6 +114,7 @@ Result<> IncomingFile::Finish() {
     return MakeError(ErrorCode::kIo, "the partial copy of {} changed during the transfer",
                      QuoteText(GetDisplayPath()));
   }
+  context_.on_complete(entry_, status);
   return {};
 }
 

@@ -18,17 +18,16 @@ class IncomingFile {
     Progress& progress;
     // Names the destination in errors.
     std::string display_path;
+    std::function<void(const Entry& entry, const FileStatus& staged_status)> on_complete;
   };
 
   IncomingFile(const Context& context, Entry entry)
       : context_(context), entry_(std::move(entry)), missing_size_(entry_.size) {}
 
   const Entry& GetEntry() const { return entry_; }
-  // That of the staged copy. Valid after Begin().
-  uint64_t GetInode() const { return inode_; }
   std::string GetDisplayPath() const { return JoinPath(context_.display_path, entry_.path); }
 
-  // Opens the staged copy and finds its partial data. An empty file is then complete.
+  // Finds the partial data. An empty file is then complete.
   Result<> Begin();
   // These two return false, and have no effect, unless the data has the digest of `chunk`. The last
   // missing chunk completes the file.
@@ -49,7 +48,6 @@ class IncomingFile {
   const Context& context_;
   const Entry entry_;
   FilePointer file_;
-  uint64_t inode_ = 0;
   // What an interrupted transfer has left.
   uint64_t partial_size_ = 0;
   bool rewrites_kept_chunks_ = false;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/range_set.h"
+#include "transfer/batch_hasher.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
@@ -19,16 +20,39 @@ uint64_t GetKey(const Sha256Digest& digest) { return ByteReader(digest).ReadU64(
 
 }  // namespace
 
+Result<ChunkReader> DestinationHasher::OpenReader(const Directory& root, const std::string& path,
+                                                  OpenMode mode) const {
+  ASSIGN_OR_RETURN(FilePointer file, root.OpenFile(path, mode));
+  ASSIGN_OR_RETURN(ChunkReader reader, ChunkReader::Open(file_system_, std::move(file), cache_));
+  reader.RequireFreshHashes(command_id_);
+  return reader;
+}
+
 Result<Sha256Digest> DestinationHasher::HashFile(const Directory& root, const std::string& path,
-                                                 const ChunkReader::Visitor& visit) const {
-  ASSIGN_OR_RETURN(FilePointer file, root.OpenFile(path, OpenMode::kReadOwn));
-  ASSIGN_OR_RETURN(ChunkReader reader, ChunkReader::Open(file_system, std::move(file), cache));
-  reader.RequireFreshHashes(command_id);
-  return reader.VisitSegments(visit);
+                                                 const ChunkReader::Visitor& visit) {
+  ASSIGN_OR_RETURN(ChunkReader reader, OpenReader(root, path, OpenMode::kReadOwn));
+  ASSIGN_OR_RETURN(const Sha256Digest digest, reader.VisitSegments(visit));
+  if (reader.IsStatusReliable()) {
+    AddDigest(reader.GetStatus(), digest);
+  }
+  return digest;
+}
+
+void DestinationHasher::AddDigest(const FileStatus& status, const Sha256Digest& digest) {
+  digests_.RunStatement("REPLACE INTO digests VALUES(?, ?)", EncodeStamp(status), digest);
+}
+
+std::optional<Sha256Digest> DestinationHasher::FindDigest(const FileStatus& status) {
+  Database::Cursor row =
+      digests_.RunQuery("SELECT digest FROM digests WHERE stamp = ?", EncodeStamp(status));
+  if (!row.ReadRow()) {
+    return std::nullopt;
+  }
+  return ByteReader(row.GetBlob(0)).ReadArray<sizeof(Sha256Digest)>();
 }
 
 OldFileSource::OldFileSource(const TransactionOptions& options, const std::string& target_path,
-                             const DestinationHasher& hasher)
+                             DestinationHasher& hasher)
     : options_(options),
       hasher_(hasher),
       lone_file_name_(options.is_tree ? "" : GetFileName(target_path)),
@@ -44,21 +68,58 @@ Result<Sha256Digest> OldFileSource::IndexFile(const Directory& root, const std::
                                               const ChunkReader::Visitor& visit) {
   uint64_t size = 0;
   const auto add_segment = [&](uint64_t offset, const Segment& segment) {
-    for (const Chunk& chunk : segment.chunks) {
-      if (size + chunk.size >= kMinIndexedFileSize) {
-        database_.RunStatement("REPLACE INTO chunks VALUES(?, ?, ?)", GetKey(chunk.digest), path,
-                               size);
-      }
-      size += chunk.size;
-    }
+    AddSegment(path, offset, segment);
+    size += segment.GetSize();
     return visit ? visit(offset, segment) : Result<>();
   };
   ASSIGN_OR_RETURN(const Sha256Digest digest, hasher_.HashFile(root, path, add_segment));
+  AddFile(path, size, digest);
+  return digest;
+}
+
+Result<> OldFileSource::IndexOldFiles(const Manifest& manifest, const ChunkReader::Visitor& visit) {
+  // Elsewhere no status is reliable, so the transaction would hash each file again.
+  if (!options_.is_tree || !root_ || !root_->GetVolumeTraits().is_native) {
+    return {};
+  }
+  BatchHasher batches(
+      {[this](const Entry& file) { return hasher_.OpenReader(*root_, file.path, OpenMode::kRead); },
+       [&](const Entry& file, uint64_t offset, const Segment& segment) {
+         AddSegment(file.path, offset, segment);
+         return visit(offset, segment);
+       },
+       [this](const HashedFile& file) {
+         if (file.digest && file.reliable_status) {
+           AddFile(file.entry.path, file.entry.size, *file.digest);
+           hasher_.AddDigest(*file.reliable_status, *file.digest);
+         }
+         return Result<>();
+       }});
+  RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry& entry) {
+    const Result<FileStatus> status = root_->GetChildStatus(entry.path);
+    return entry.type == EntryType::kFile && status && status->type == FileType::kFile &&
+                   !hasher_.FindDigest(*status)
+               ? batches.AddFile({.path = entry.path, .size = status->size})
+               : Result<>();
+  }));
+  return batches.Flush();
+}
+
+void OldFileSource::AddSegment(const std::string& path, uint64_t offset, const Segment& segment) {
+  for (const Chunk& chunk : segment.chunks) {
+    if (offset + chunk.size >= kMinIndexedFileSize) {
+      database_.RunStatement("REPLACE INTO chunks VALUES(?, ?, ?)", GetKey(chunk.digest), path,
+                             offset);
+    }
+    offset += chunk.size;
+  }
+}
+
+void OldFileSource::AddFile(const std::string& path, uint64_t size, const Sha256Digest& digest) {
   if (size >= kMinIndexedFileSize) {
     database_.RunStatement("REPLACE INTO indexed_files VALUES(?, ?)", path, size);
     database_.RunStatement("REPLACE INTO file_digests VALUES(?)", GetKey(digest));
   }
-  return digest;
 }
 
 Result<> OldFileSource::FetchChunks(ChunkRequest& request) {

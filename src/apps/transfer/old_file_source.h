@@ -9,14 +9,31 @@
 
 namespace vantage::transfer {
 
-// Hashes a file of the destination as it is on the disk during one command.
-struct DestinationHasher {
-  FileSystem& file_system;
-  TransferCache& cache;
-  std::string command_id;
+// Hashes the files of the destination as they are on the disk during one command.
+class DestinationHasher {
+ public:
+  DestinationHasher(FileSystem& file_system, TransferCache& cache)
+      : file_system_(file_system), cache_(cache) {}
 
+  // Lets the attempts of one transaction share their cached hashes.
+  void SetCommandId(std::string command_id) { command_id_ = std::move(command_id); }
+
+  // May run on any thread.
+  Result<ChunkReader> OpenReader(const Directory& root, const std::string& path,
+                                 OpenMode mode) const;
   Result<Sha256Digest> HashFile(const Directory& root, const std::string& path,
-                                const ChunkReader::Visitor& visit) const;
+                                const ChunkReader::Visitor& visit);
+  // `status` must be reliable.
+  void AddDigest(const FileStatus& status, const Sha256Digest& digest);
+  // Returns the digest that this command has found for a file with `status`.
+  std::optional<Sha256Digest> FindDigest(const FileStatus& status);
+
+ private:
+  FileSystem& file_system_;
+  TransferCache& cache_;
+  std::string command_id_ = fmt::format("{:x}", file_system_.DrawRandom());
+  Database digests_ =
+      Database::CreateTemporary("CREATE TABLE digests(stamp PRIMARY KEY, digest) WITHOUT ROWID");
 };
 
 // Finds chunks in the destination's files, in constant memory. It knows the files that the
@@ -26,8 +43,11 @@ class OldFileSource final : public ChunkSource {
  public:
   // `options` must outlive this object. `target_path` is that of the transaction.
   OldFileSource(const TransactionOptions& options, const std::string& target_path,
-                const DestinationHasher& hasher);
+                DestinationHasher& hasher);
 
+  // Hashes the old files at the paths of `manifest` on several threads, so that the transaction
+  // need not wait for each one. Fails only if `visit` does.
+  Result<> IndexOldFiles(const Manifest& manifest, const ChunkReader::Visitor& visit);
   // Hashes the file at `path` in `root`, which is the destination tree or a lone file's parent.
   Result<Sha256Digest> IndexFile(const Directory& root, const std::string& path,
                                  const ChunkReader::Visitor& visit = nullptr);
@@ -47,6 +67,8 @@ class OldFileSource final : public ChunkSource {
     int64_t shift = 0;
   };
 
+  void AddSegment(const std::string& path, uint64_t offset, const Segment& segment);
+  void AddFile(const std::string& path, uint64_t size, const Sha256Digest& digest);
   bool IsUsefulFor(const Entry& file) const;
   std::optional<FileRange> FindChunk(const Chunk& chunk);
   bool IsMostlyMissing(const Segment& segment);
@@ -58,7 +80,7 @@ class OldFileSource final : public ChunkSource {
   bool IndexNearestFile(uint64_t size, uint64_t tolerance);
 
   const TransactionOptions& options_;
-  const DestinationHasher& hasher_;
+  DestinationHasher& hasher_;
   // Empty for a tree.
   const std::string lone_file_name_;
   // Null if it does not exist.

@@ -17,9 +17,7 @@ constexpr int kMaxPlanCount = 8;
 }  // namespace
 
 Receiver::Receiver(Options options)
-    : options_(std::move(options)),
-      hasher_{options_.transaction.file_system, options_.cache,
-              fmt::format("{:x}", options_.transaction.file_system.DrawRandom())} {
+    : options_(std::move(options)), hasher_(options_.transaction.file_system, options_.cache) {
   options_.transaction.hash_file = [this](const Directory& root, const std::string& path) {
     return HashFile(root, path);
   };
@@ -39,7 +37,7 @@ Result<> Receiver::Register(const std::function<Result<>(const std::string& reas
   }
   RETURN_IF_ERROR(is_registered_ ? Result<>() : transaction_->Register(on_wait));
   is_registered_ = true;
-  hasher_.command_id = transaction_->GetId();
+  hasher_.SetCommandId(transaction_->GetId());
   return {};
 }
 
@@ -95,15 +93,22 @@ Result<> Receiver::ReceiveManifest(MessageStream& messages) {
 }
 
 Result<Sha256Digest> Receiver::HashFile(const Directory& root, const std::string& path) {
-  const auto count_segment = [this](uint64_t, const Segment& segment) {
-    options_.progress.compared_byte_count += segment.GetSize();
-    // Any other code would make the file count as unreadable.
-    return planning_messages_ == nullptr || planning_messages_->CheckStream()
-               ? Result<>()
-               : MakeError(ErrorCode::kOverloaded, "the stream has failed");
-  };
+  if (const Result<FileStatus> status = root.GetChildStatus(path)) {
+    if (const std::optional<Sha256Digest> digest = hasher_.FindDigest(*status)) {
+      return *digest;
+    }
+  }
+  const auto count_segment = std::bind_front(&Receiver::CountSegment, this);
   return planning_messages_ != nullptr ? old_files_->IndexFile(root, path, count_segment)
                                        : hasher_.HashFile(root, path, count_segment);
+}
+
+Result<> Receiver::CountSegment(uint64_t /*offset*/, const Segment& segment) {
+  options_.progress.compared_byte_count += segment.GetSize();
+  // Any other code would make the file count as unreadable.
+  return planning_messages_ == nullptr || planning_messages_->CheckStream()
+             ? Result<>()
+             : MakeError(ErrorCode::kOverloaded, "the stream has failed");
 }
 
 Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
@@ -111,11 +116,14 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
   missing_files_.RunStatement("DELETE FROM files");
   missing_byte_count_ = 0;
   planning_messages_ = &messages;
-  Result<Summary> plan = transaction_->Plan(snapshot_.manifest, [this](const Entry& file) {
+  const auto add_missing_file = [this](const Entry& file) {
     missing_byte_count_ += file.size;
-    missing_files_.RunStatement("INSERT INTO files VALUES(?, ?, 0)", file.path, file.Encode());
+    missing_files_.RunStatement("INSERT INTO files VALUES(?, ?)", file.path, file.Encode());
     return missing_files_.GetStatus();
-  });
+  };
+  Result<Summary> plan =
+      old_files_->IndexOldFiles(snapshot_.manifest, std::bind_front(&Receiver::CountSegment, this))
+          .and_then([&] { return transaction_->Plan(snapshot_.manifest, add_missing_file); });
   planning_messages_ = nullptr;
   RETURN_IF_ERROR(plan ? Result<>() : messages.CheckStream());
   return plan;
@@ -124,8 +132,14 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
 Result<> Receiver::FetchFiles(MessageStream& messages) {
   const uint64_t byte_count = snapshot_.header.byte_count;
   options_.progress.finished_byte_count = byte_count - std::min(byte_count, missing_byte_count_);
-  const IncomingFile::Context context{*transaction_, snapshot_.manifest, snapshot_.segments,
-                                      options_.progress, GetDisplayPath()};
+  const auto add_received_file = [this](const Entry& file, const FileStatus& status) {
+    if (file.size >= ChunkReader::kMinCachedFileSize) {
+      received_files_.RunStatement("INSERT INTO files VALUES(?, ?, ?)", file.path, file.Encode(),
+                                   status.inode);
+    }
+  };
+  const IncomingFile::Context context{*transaction_,     snapshot_.manifest, snapshot_.segments,
+                                      options_.progress, GetDisplayPath(),   add_received_file};
   const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
   PartialDataSource partial_data;
   OriginSource origin(messages,
@@ -134,15 +148,11 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
   const std::vector<ChunkSource*> sources =
       is_pushed ? std::vector<ChunkSource*>{&origin}
                 : std::vector<ChunkSource*>{&partial_data, &*old_files_, &origin};
-  for (Database::Cursor row = missing_files_.RunQuery("SELECT path, entry, rowid FROM files");
+  for (Database::Cursor row = missing_files_.RunQuery("SELECT path, entry FROM files");
        row.ReadRow();) {
     ASSIGN_OR_RETURN(Entry entry, Entry::Decode(row.GetText(0), row.GetBlob(1)));
     const auto file = std::make_shared<IncomingFile>(context, std::move(entry));
     RETURN_IF_ERROR(file->Begin());
-    if (file->GetEntry().size >= ChunkReader::kMinCachedFileSize) {
-      missing_files_.RunStatement("UPDATE files SET inode = ? WHERE rowid = ?", file->GetInode(),
-                                  row.GetInteger(2));
-    }
     const auto fetch_segment = [&](LocatedSegment located) -> Result<> {
       const uint64_t chunk_mask = UINT64_MAX >> (64 - located.segment.chunks.size());
       ChunkRequest request{file, std::move(located), chunk_mask};
@@ -190,9 +200,7 @@ void Receiver::CacheReceivedHashes() {
       });
     });
   };
-  for (Database::Cursor row =
-           missing_files_.RunQuery("SELECT path, entry, inode FROM files WHERE inode != 0");
-       row.ReadRow();) {
+  for (Database::Cursor row = received_files_.RunQuery("SELECT * FROM files"); row.ReadRow();) {
     static_cast<void>(cache_file(row));
   }
 }

@@ -44,6 +44,7 @@ class Receiver {
   std::string GetDisplayPath() const;
   Result<> ReceiveManifest(MessageStream& messages);
   Result<Sha256Digest> HashFile(const Directory& root, const std::string& path);
+  Result<> CountSegment(uint64_t offset, const Segment& segment);
   Result<Summary> PlanFiles(MessageStream& messages);
   Result<> FetchFiles(MessageStream& messages);
 
@@ -57,8 +58,9 @@ class Receiver {
   // Set while the transaction compares the destination.
   MessageStream* planning_messages_ = nullptr;
   // The files that the last plan had to stage, and their total size.
-  Database missing_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry, inode)");
+  Database missing_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry)");
   uint64_t missing_byte_count_ = 0;
+  Database received_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry, inode)");
   // True while chunks that nobody has requested follow in the stream.
   bool has_pushed_chunks_ = false;
 };

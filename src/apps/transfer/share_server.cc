@@ -110,7 +110,7 @@ void ShareServer::StartMaintenance() {
       if (root && !share.allow_write.empty()) {
         if (const Result<> status = SweepShare(GetPosixFileSystem(), **root, GetRetention(share));
             !status) {
-          spdlog::warn("cannot delete expired data: {}", status.error().message);
+          spdlog::warn("share {}: {}", QuoteText(share.name), status.error().message);
         }
       }
       const std::lock_guard end_lock(state->mutex);

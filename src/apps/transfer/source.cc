@@ -1,11 +1,9 @@
 #include "transfer/source.h"
 
 #include "base/text.h"
-#include "file_system/activity.h"
-#include "transfer/chunk_reader.h"
+#include "transfer/batch_hasher.h"
 #include "transfer/marker.h"
 #include "transfer/result_macros.h"
-#include "transfer/task_queue.h"
 
 namespace vantage::transfer {
 namespace {
@@ -13,9 +11,6 @@ namespace {
 // Excluded files can keep a directory changing for ever. An entry that keeps moving would have to
 // escape each of this many walks.
 constexpr int kMaxFinalWalkCount = 24;
-// One task hashes files up to these totals. A larger file has tasks of its own.
-constexpr size_t kMaxBatchFileCount = 256;
-constexpr uint64_t kMaxBatchSize = uint64_t{8} << 20;
 
 // Returns `name`, or a distinct substitute if it is too long, as it can be on exFAT and NTFS.
 std::string ShortenName(const std::string& name) {
@@ -188,19 +183,19 @@ class Source::Scanner {
 
   Result<SourceSnapshot> Run() {
     const auto add_entry = [this](const InspectedEntry& item) {
-      return item.entry.type == EntryType::kFile ? AddFile(item.entry)
+      return item.entry.type == EntryType::kFile ? hasher_.AddFile(item.entry)
                                                  : snapshot_.manifest.PutEntry(item.entry);
     };
     ASSIGN_OR_RETURN(TreeWalk::Digests digests, WalkSource(add_entry));
-    RETURN_IF_ERROR(FinishBatches());
+    RETURN_IF_ERROR(hasher_.Flush());
     is_rehashing_ = true;
     for (Database::Cursor row = unreliable_files_.RunQuery("SELECT path, entry FROM files");
          row.ReadRow();) {
       ASSIGN_OR_RETURN(const Entry file, Entry::Decode(row.GetText(0), row.GetBlob(1)));
-      RETURN_IF_ERROR(AddFile(file));
+      RETURN_IF_ERROR(hasher_.AddFile(file));
     }
     RETURN_IF_ERROR(unreliable_files_.GetStatus());
-    RETURN_IF_ERROR(FinishBatches());
+    RETURN_IF_ERROR(hasher_.Flush());
     for (int walk_count = 0; walk_count < kMaxFinalWalkCount; ++walk_count) {
       ASSIGN_OR_RETURN(const TreeWalk::Digests next,
                        WalkSource([](const InspectedEntry&) { return Result<>(); }));
@@ -216,16 +211,6 @@ class Source::Scanner {
   }
 
  private:
-  struct HashedFile {
-    Entry entry;
-    Result<Sha256Digest> digest;
-    bool is_status_reliable = false;
-    // Those that are not yet in the snapshot.
-    std::vector<Segment> segments;
-    FileNode node;
-  };
-  using Batch = std::vector<HashedFile>;
-
   Result<TreeWalk::Digests> WalkSource(const TreeWalk::Visitor& visit) const {
     if (!source_.IsTree()) {
       ASSIGN_OR_RETURN(const FileStatus status, source_.file_->GetStatus());
@@ -239,69 +224,14 @@ class Source::Scanner {
     return TreeWalk(*source_.file_system_, excludes_, check_and_visit).Run(source_.tree_);
   }
 
-  Result<> AddFile(const Entry& entry) {
-    if (entry.size > kMaxBatchSize) {
-      HashedFile file{entry};
-      Result<> status;
-      HashFile(file, [&](uint64_t offset, const Segment& segment) {
-        return status = AddSegment(file, offset, segment).and_then(check_cancellation_);
-      });
-      return status.and_then([&] { return FinishFile(file); });
-    }
-    batch_.push_back({entry});
-    batch_size_ += entry.size;
-    return batch_.size() < kMaxBatchFileCount && batch_size_ < kMaxBatchSize
-               ? Result<>()
-               : batches_.AddTask(TakeBatch());
+  Result<ChunkReader> OpenReader(const Entry& file) const {
+    ASSIGN_OR_RETURN(FilePointer handle, source_.ReopenFile(file.path));
+    return ChunkReader::Open(*source_.file_system_, std::move(handle), cache_);
   }
 
-  Result<> FinishBatches() { return batches_.Finish(TakeBatch()); }
-
-  // The result may run on any thread.
-  std::function<Batch()> TakeBatch() {
-    batch_size_ = 0;
-    return [this, batch = std::exchange(batch_, {})]() mutable {
-      for (HashedFile& file : batch) {
-        HashFile(file, [&](uint64_t, const Segment& segment) {
-          file.segments.push_back(segment);
-          return Result<>();
-        });
-      }
-      return std::move(batch);
-    };
-  }
-
-  void HashFile(HashedFile& file, const ChunkReader::Visitor& visit) const {
-    file.digest = [&]() -> Result<Sha256Digest> {
-      ASSIGN_OR_RETURN(FilePointer handle, source_.ReopenFile(file.entry.path));
-      ASSIGN_OR_RETURN(ChunkReader reader,
-                       ChunkReader::Open(*source_.file_system_, std::move(handle), cache_));
-      file.is_status_reliable = reader.IsStatusReliable();
-      if (reader.GetStatus().size != file.entry.size) {
-        return MakeChangedFileError(source_.GetRoot().GetDisplayPath(file.entry.path));
-      }
-      return reader.VisitSegments(visit);
-    }();
-  }
-
-  Result<> FinishBatch(Batch batch) {
-    ReportActivity();
-    for (HashedFile& file : batch) {
-      for (uint64_t offset = 0; const Segment& segment : file.segments) {
-        RETURN_IF_ERROR(AddSegment(file, offset, segment));
-        offset += segment.GetSize();
-      }
-      RETURN_IF_ERROR(FinishFile(file));
-    }
-    return check_cancellation_();
-  }
-
-  Result<> AddSegment(HashedFile& file, uint64_t offset, const Segment& segment) {
-    if (!IsSmallFile(file.entry.size)) {
-      file.node.AddSegment(segment);
-    }
-    return is_rehashing_ ? Result<>()
-                         : snapshot_.segments.AddSegment(file.entry.path, offset, segment);
+  Result<> AddSegment(const Entry& file, uint64_t offset, const Segment& segment) {
+    RETURN_IF_ERROR(check_cancellation_());
+    return is_rehashing_ ? Result<>() : snapshot_.segments.AddSegment(file.path, offset, segment);
   }
 
   Result<> FinishFile(HashedFile& file) {
@@ -323,7 +253,7 @@ class Source::Scanner {
     entry.digest = *file.digest;
     ++snapshot_.header.file_count;
     snapshot_.header.byte_count += entry.size;
-    if (!file.is_status_reliable) {
+    if (!file.reliable_status) {
       unreliable_files_.RunStatement("INSERT INTO files VALUES(?, ?)", entry.path, entry.Encode());
     }
     RETURN_IF_ERROR(IsSmallFile(entry.size) ? Result<>()
@@ -339,9 +269,9 @@ class Source::Scanner {
   // The files that can change without a change of their status. They are hashed twice.
   Database unreliable_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry)");
   bool is_rehashing_ = false;
-  Batch batch_;
-  uint64_t batch_size_ = 0;
-  TaskQueue<Batch> batches_{[this](Batch batch) { return FinishBatch(std::move(batch)); }};
+  BatchHasher hasher_{{std::bind_front(&Scanner::OpenReader, this),
+                       std::bind_front(&Scanner::AddSegment, this),
+                       std::bind_front(&Scanner::FinishFile, this)}};
 };
 
 Result<Source> Source::Open(FileSystem& file_system, DirectoryPointer base,
