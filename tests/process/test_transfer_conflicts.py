@@ -13,8 +13,8 @@ import pytest
 from cluster import VANTAGE, wait_until
 from disks import mount_directory, requires_loop_devices
 from shares import (LARGE_SIZE, PROGRESS_TIMEOUT_S, WITHOUT_CAPABILITIES, Transfer, add_share,
-                    allow_group_access, back_up_state, describe_tree, make_user_wrapper, read_texts,
-                    requires_root, restart_node, write_random_file, write_texts)
+                    allow_group_access, back_up_state, describe_tree, list_paths, make_user_wrapper,
+                    read_texts, requires_root, restart_node, write_random_file, write_texts)
 
 requires_fuse = pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")
 
@@ -36,6 +36,17 @@ def test_later_transfer_waits_for_an_earlier_one_that_makes_progress(transfer, f
             transfer.start_waiting(f"later/{second_path}", second_path, options=["--exclude=.*"]):
         command.finish()
     assert read_texts(transfer.destination) == {"data/asset": "later"}
+
+
+@pytest.mark.parametrize("directory", ["new", "extra"])
+def test_transfer_waits_for_an_earlier_one_whose_source_lacks_its_directory(transfer, directory):
+    write_versions(transfer)
+    write_texts(transfer.destination, {"extra/old": "old"})
+    with transfer.start_staging("--delete") as command, \
+            transfer.start_waiting("later/game/data/asset", f"game/{directory}/"):
+        command.finish()
+    assert read_texts(transfer.destination) == read_texts(transfer.source) | {
+        f"{directory}/asset": "later"}
 
 
 def test_later_transfer_waits_as_long_as_the_progress_lasts(upload):
@@ -186,7 +197,7 @@ def test_if_absent_only_creates(upload, path):
 def test_if_version_replaces_only_that_version(upload, download, path):
     write_texts(upload.source, {"data/asset": "first"})
     assert "conflict: " in upload.run_failing(path, path, options=["--if-version", "0" * 64])
-    assert not upload.destination.exists()
+    assert list_paths(upload.destination_directory) == []
     upload.run()
     options = ["--if-version", download.run(path)["version"]]
     write_texts(upload.source, {"data/asset": "second"})
