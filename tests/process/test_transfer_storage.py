@@ -291,7 +291,10 @@ def test_directory_of_a_lower_layer_is_deleted_on_overlayfs(start_transfer_to, t
                               "overlay"], tmp_path / "overlay") as directory:
             transfer = start_transfer_to(directory)
             write_texts(transfer.source, {"data/asset": "new", "replaced": "new"})
-            summary = transfer.run(options=["--delete"])
+            # A directory that cannot be renamed is emptied, so its replacement takes two commits.
+            assert "repeat the transfer" in transfer.run_failing(options=["--delete"])
+            transfer.run(options=["--delete"])
             transfer.assert_copied()
             if transfer.operation == "put":
-                assert read_texts(transfer.get_before(summary["commit_id"])) == old_texts
+                first_id = transfer.list_commits()[-1]["id"]
+                assert read_texts(transfer.get_before(first_id)) == old_texts

@@ -157,13 +157,22 @@ Tree GetSubtree(const Tree& tree, const std::string& path) {
 std::string FormatTree(const Tree& tree) { return fmt::format("{}", tree); }
 
 bool IsLinearizable(const Tree& initial, const std::vector<Operation>& operations) {
-  std::set<size_t> indexes;
-  for (size_t index = 0; index < operations.size(); ++index) {
-    if (operations[index].outcome != Outcome::kFailed) {
-      indexes.insert(index);
+  std::vector<Operation> steps;
+  for (const Operation& operation : operations) {
+    if (operation.outcome != Outcome::kFailed) {
+      steps.push_back(operation);
+    }
+    if (const std::string path = GetParentPath(operation.request.path);
+        !operation.request.source.empty() && !path.empty()) {
+      steps.push_back({.request{path, {{path, kDirectoryContent}}, false, Precondition::kNone},
+                       .start_time = operation.start_time});
     }
   }
-  return Search(initial, operations).FindOrder(initial, indexes);
+  std::set<size_t> indexes;
+  for (size_t index = 0; index < steps.size(); ++index) {
+    indexes.insert(index);
+  }
+  return Search(initial, steps).FindOrder(initial, indexes);
 }
 
 std::optional<std::string> FindLostFile(const Tree& initial,

@@ -48,6 +48,7 @@ struct Operation {
 // True if some order that respects real time explains every result. In it, a failed write has no
 // effect, and a successful one has its whole effect once, with its precondition satisfied. A write
 // with an unknown outcome may also make entries unreadable until another write replaces them.
+// Any write may create its missing parent as a step of its own.
 bool IsLinearizable(const Tree& initial, const std::vector<Operation>& operations);
 
 // Returns a file that the share had at first or that a successful write put there, and that is in

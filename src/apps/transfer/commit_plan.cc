@@ -191,6 +191,13 @@ class Planner {
     if (HasContent(snapshot, &entry) && PlanAttributes(parent, entry, *status)) {
       return {};
     }
+    if (!destination_.moves_directories && status->type == FileType::kDirectory) {
+      RETURN_IF_ERROR(PlanExtraEntry(parent, old_name, /*is_reported=*/false));
+      return AddFailure(parent, entry,
+                        fmt::format("the directory {} had to be deleted first; repeat the transfer",
+                                    QuoteText(parent.directory->GetDisplayPath(name))),
+                        /*is_marked=*/true);
+    }
     RETURN_IF_ERROR(AddDisplacedEntry(parent, name, old_name, *snapshot));
     return AddNewEntry(parent.path, entry, ChangeKind::kReplace);
   }

@@ -53,27 +53,33 @@ Result<> VisitEntry(const Destination& destination, const Directory& parent,
 }  // namespace
 
 Result<Destination> Destination::Open(TransactionOptions options) {
+  ExcludeList folded_excludes = options.excludes.IgnoreCase();
+  Destination destination{std::move(options), std::move(folded_excludes)};
+  return destination.FindHome().map([&] { return std::move(destination); });
+}
+
+Result<> Destination::FindHome() {
   const std::string last_name = GetFileName(options.path);
   bool goes_inside = last_name.empty() || last_name == "." || last_name == "..";
   if (!goes_inside && !options.is_tree) {
     ASSIGN_OR_RETURN(const auto directory, AllowMissing(options.base->OpenDirectory(options.path)));
     goes_inside = directory.has_value();
   }
-  std::string path = goes_inside ? JoinPath(options.path, options.source_name) : options.path;
-  std::string name;
-  Result<DirectoryPointer> home = options.is_tree ? options.base->OpenDirectory(path) : nullptr;
-  if (!options.is_tree || HasFileError(home, FileError::kNotFound)) {
-    name = GetFileName(path);
+  target_path = goes_inside ? JoinPath(options.path, options.source_name) : options.path;
+  name.clear();
+  Result<DirectoryPointer> found =
+      options.is_tree ? options.base->OpenDirectory(target_path) : nullptr;
+  if (!options.is_tree || HasFileError(found, FileError::kNotFound)) {
+    name = GetFileName(target_path);
     if (!IsValidName(name)) {
       return MakeError(ErrorCode::kInvalidArgument, "cannot create {}: its name is not allowed",
-                       QuoteText(options.base->GetDisplayPath(path)));
+                       QuoteText(GetDisplayPath()));
     }
-    home = options.base->OpenDirectory(GetParentPath(path));
+    found = options.base->OpenDirectory(GetParentPath(target_path));
   }
-  RETURN_IF_ERROR(HasFileError(home, FileError::kNotFound) ? nullptr : home);
-  ExcludeList folded_excludes = options.excludes.IgnoreCase();
-  return Destination{std::move(options), std::move(folded_excludes), std::move(path),
-                     home.value_or(nullptr), std::move(name)};
+  RETURN_IF_ERROR(HasFileError(found, FileError::kNotFound) ? nullptr : found);
+  home = found.value_or(nullptr);
+  return {};
 }
 
 std::string Destination::ToEntryPath(std::string_view path) const {

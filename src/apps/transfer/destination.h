@@ -12,8 +12,9 @@ namespace vantage::transfer {
 // The file or tree that a transaction changes, and what it has observed there. Paths are relative
 // to the transaction's home.
 struct Destination {
-  // Finds the home. That stays null if the destination's parent is missing.
   static Result<Destination> Open(TransactionOptions options);
+  // Sets `target_path`, `name` and `home`, which is null if the destination's parent is missing.
+  Result<> FindHome();
 
   // Returns the home's path in `options.base`.
   std::string GetHomePath() const {

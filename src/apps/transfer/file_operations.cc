@@ -123,6 +123,16 @@ Result<DirectoryPointer> OpenNearestDirectory(const Directory& base, const std::
              : directory;
 }
 
+Result<std::string> ResolvePath(const Directory& base, const std::string& path) {
+  const Result<DirectoryPointer> directory = base.OpenDirectory(path);
+  const std::string name = GetFileName(path);
+  if (!HasFileError(directory, FileError::kNotFound) || GetParentPath(path) == path) {
+    return directory.and_then(&Directory::ResolvePath);
+  }
+  ASSIGN_OR_RETURN(const std::string parent_path, ResolvePath(base, GetParentPath(path)));
+  return name == ".." ? GetParentPath(parent_path) : JoinPath(parent_path, name == "." ? "" : name);
+}
+
 Result<> CopyTree(const Directory& parent, const std::string& name, const Directory& new_parent,
                   const std::string& new_name) {
   ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));

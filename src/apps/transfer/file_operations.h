@@ -34,6 +34,8 @@ Result<DirectoryPointer> CreateDirectories(const Directory& base, const std::str
                                            bool is_synced = true);
 // Opens `path`, or its nearest ancestor that is a directory.
 Result<DirectoryPointer> OpenNearestDirectory(const Directory& base, const std::string& path);
+// Returns the absolute `path` without the symlinks that lead to directories. It need not exist.
+Result<std::string> ResolvePath(const Directory& base, const std::string& path);
 // Copies a file, symlink or tree with its modes and times, and syncs the copy.
 Result<> CopyTree(const Directory& parent, const std::string& name, const Directory& new_parent,
                   const std::string& new_name);

@@ -117,17 +117,9 @@ uint64_t ComputeSize(const Directory& parent, const std::string& name) {
 }  // namespace
 
 Result<std::string> ResolveSharePath(const Directory& share, const std::string& path) {
-  ASSIGN_OR_RETURN(const auto directory, AllowMissing(share.OpenDirectory(path)));
-  const std::string name = GetFileName(path);
-  std::optional<std::string> resolved_path;
-  if (directory) {
-    ASSIGN_OR_RETURN(const std::string share_path, share.ResolvePath());
-    ASSIGN_OR_RETURN(const std::string directory_path, (*directory)->ResolvePath());
-    resolved_path = GetRelativePath(directory_path, share_path);
-  } else if (GetParentPath(path) != path && name != "..") {
-    ASSIGN_OR_RETURN(const std::string parent_path, ResolveSharePath(share, GetParentPath(path)));
-    resolved_path = JoinPath(parent_path, name == "." ? "" : name);
-  }
+  ASSIGN_OR_RETURN(const std::string share_path, share.ResolvePath());
+  ASSIGN_OR_RETURN(const std::string absolute_path, ResolvePath(share, path));
+  std::optional<std::string> resolved_path = GetRelativePath(absolute_path, share_path);
   for (std::string rest = resolved_path.value_or(""); !rest.empty(); rest = GetParentPath(rest)) {
     resolved_path = IsReservedName(GetFileName(rest)) ? std::nullopt : resolved_path;
   }
@@ -221,15 +213,13 @@ Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& h
 Result<bool> EvictPartialData(FileSystem& file_system, const Directory& share,
                               const Directory& home, const std::string& spared_path) {
   ASSIGN_OR_RETURN(const FileStatus home_status, home.GetStatus());
-  ASSIGN_OR_RETURN(const std::string resolved_path, ResolveSharePath(share, spared_path));
+  ASSIGN_OR_RETURN(const std::string resolved_path, ResolvePath(share, spared_path));
   bool has_deleted = false;
   RETURN_IF_ERROR(VisitRelatedTransactions(file_system, share, "", [&](auto& other) -> Result<> {
     ASSIGN_OR_RETURN(const FileStatus status, other.GetDirectory().GetStatus());
     ASSIGN_OR_RETURN(const std::string home_path, other.GetParent()->ResolvePath());
-    ASSIGN_OR_RETURN(const std::string share_path, share.ResolvePath());
     if (!other.IsInHistory() && status.device == home_status.device &&
-        JoinPath(home_path, other.GetRecord().name) != JoinPath(share_path, resolved_path) &&
-        other.Lock() == true) {
+        JoinPath(home_path, other.GetRecord().name) != resolved_path && other.Lock() == true) {
       has_deleted |= other.DeleteStagedFiles() == true;
     }
     return {};

@@ -35,26 +35,30 @@ Result<std::vector<DirectoryPointer>> ListEnclosingDirectories(const Destination
 Result<> VisitNearbyTransactions(
     const Destination& destination, const std::string& id,
     const std::function<Result<>(TransactionDirectory& other, Overlap overlap)>& visit) {
-  if (!destination.home) {
-    return {};
-  }
-  ASSIGN_OR_RETURN(const std::string home_path, destination.home->ResolvePath());
+  ASSIGN_OR_RETURN(const auto ancestors, ListEnclosingDirectories(destination));
+  ASSIGN_OR_RETURN(const std::string target_path,
+                   destination.home
+                       ? destination.home->ResolvePath().map([&](const std::string& path) {
+                           return JoinPath(path, destination.name);
+                         })
+                       : ResolvePath(*destination.options.base, destination.target_path));
   const auto visit_home = [&](const DirectoryPointer& home) {
     return TransactionDirectory::VisitAll(
         destination.options.file_system, home, [&](TransactionDirectory& other) -> Result<> {
           ASSIGN_OR_RETURN(const std::string path, home->ResolvePath());
           return other.GetId() == id
                      ? Result<>()
-                     : visit(other, GetOverlap(JoinPath(path, other.GetRecord().name),
-                                               JoinPath(home_path, destination.name)));
+                     : visit(other,
+                             GetOverlap(JoinPath(path, other.GetRecord().name), target_path));
         });
   };
-  ASSIGN_OR_RETURN(const auto ancestors, ListEnclosingDirectories(destination));
   for (const DirectoryPointer& ancestor : ancestors) {
     RETURN_IF_ERROR(visit_home(ancestor));
   }
   for (const std::string& path : destination.nested_homes) {
-    ASSIGN_OR_RETURN(const auto home, AllowMissing(destination.home->OpenDirectory(path)));
+    ASSIGN_OR_RETURN(const auto home, destination.home
+                                          ? AllowMissing(destination.home->OpenDirectory(path))
+                                          : std::nullopt);
     RETURN_IF_ERROR(home && !path.empty() ? visit_home(*home) : Result<>());
   }
   return {};

@@ -52,8 +52,9 @@ class FileTransaction final : public Transaction {
     }
     destination_.name = record.name;
     ASSIGN_OR_RETURN(destination_.home, options_.base->OpenDirectory(destination_.GetHomePath()));
-    RETURN_IF_ERROR(directory_->IsInHistory() ? directory_->MoveToHome(destination_.home)
-                                              : Result<>());
+    // One that has displaced entries returns only with its locks, since a commit may delete its
+    // home.
+    RETURN_IF_ERROR(IsRecovering() ? Result<>() : directory_->MoveToHome(destination_.home));
     // Without its observation, it can only create entries.
     ASSIGN_OR_RETURN(const Bytes content,
                      directory_->LoadFile(directory_->GetDirectory(), kObservedName));
@@ -66,7 +67,7 @@ class FileTransaction final : public Transaction {
   }
 
   Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait) override {
-    Result<> result = CreateDirectory().and_then([&] { return WaitForTurn(on_wait); });
+    Result<> result = WaitForTurn(on_wait);
     if (!result) {
       Abort();
     }
@@ -266,18 +267,29 @@ class FileTransaction final : public Transaction {
   // The wait only spares ordinary scripts a conflict. No guarantee depends on it.
   Result<> WaitForTurn(const std::function<Result<>(const std::string& reason)>& on_wait) {
     const ActivityObserver observer([this] { ReportProgress(); });
-    // A transaction below the home is found by the observation.
-    for (bool needs_observation = !is_observed_;;) {
-      const size_t home_count = destination_.nested_homes.size();
+    for (bool has_waited = false;;) {
+      // An earlier transaction may have created or deleted the home.
+      if (has_waited && (!directory_ || !MakeValidator().CheckIdentity())) {
+        Abort();
+        is_observed_ = false;
+        RETURN_IF_ERROR(destination_.FindHome());
+      }
+      // A new parent would conflict with an earlier transaction, so that waits too.
+      RETURN_IF_ERROR(!directory_ && destination_.home ? CreateDirectory() : Result<>());
       ASSIGN_OR_RETURN(const bool has_predecessor, HasPredecessor());
       if (has_predecessor) {
         RETURN_IF_ERROR(on_wait(MakeBusyError(GetDisplayPath()).value().message));
         file_system_.Sleep(kTurnPollInterval);
-      } else if (needs_observation) {
-        RETURN_IF_ERROR(Observe());
+        has_waited = true;
+        is_observed_ = false;
+        continue;
       }
-      needs_observation = has_predecessor;
-      if (!has_predecessor && home_count == destination_.nested_homes.size()) {
+      RETURN_IF_ERROR(directory_ ? Result<>() : CreateDirectory());
+      // The observation finds the transactions below the home.
+      const size_t home_count = destination_.nested_homes.size();
+      RETURN_IF_ERROR(is_observed_ ? Result<>() : Observe());
+      if (home_count == destination_.nested_homes.size() &&
+          (!has_waited || MakeValidator().CheckIdentity())) {
         break;
       }
     }
@@ -341,6 +353,7 @@ class FileTransaction final : public Transaction {
     if (plan.changes != plan_->changes || plan.failed_names != plan_->failed_names) {
       return MakeBusyError(GetDisplayPath());
     }
+    RETURN_IF_ERROR(plan.changes.empty() ? Result<>() : directory_->MoveToHome(destination_.home));
     RETURN_IF_ERROR(staging_->ExtractTransactions(plan.displaced_homes));
     return plan;
   }

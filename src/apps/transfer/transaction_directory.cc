@@ -332,33 +332,33 @@ Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool kee
 
 Result<bool> TransactionDirectory::TryCollectStages(const Directory& home,
                                                     bool keeps_markers) const {
+  ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
+  const bool syncs_volume = record_.staged_directories.size() > kMaxSingleSyncCount &&
+                            directory_->GetVolumeTraits().is_native;
   std::vector<std::pair<std::string, Marker>> collected;
   for (const std::string& path : record_.staged_directories) {
     ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));
     ASSIGN_OR_RETURN(const auto markers, parent ? RevokeMarkers(**parent) : std::vector<Marker>());
     for (const Marker& marker : markers) {
-      RETURN_IF_ERROR(marker.stage_name.empty() ? Result<>()
-                                                : CollectStage(**parent, path, marker));
       collected.emplace_back(path, marker);
+      ASSIGN_OR_RETURN(const auto container, (*parent)->OpenDirectory(marker.name));
+      ASSIGN_OR_RETURN(const auto stage, container->OpenDirectory(marker.stage_name));
+      ASSIGN_OR_RETURN(const FileStatus stage_status, stage->GetStatus());
+      RETURN_IF_ERROR(CollectStage(**parent, path, *stage));
+      if (!syncs_volume || stage_status.device != status.device) {
+        RETURN_IF_ERROR(stage->Sync().and_then([&] { return container->Sync(); }));
+      }
     }
   }
-  ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
-  const bool syncs_volume =
-      collected.size() > kMaxSingleSyncCount && directory_->GetVolumeTraits().is_native;
-  RETURN_IF_ERROR(syncs_volume ? directory_->Sync(SyncScope::kVolume) : Result<>());
+  RETURN_IF_ERROR(syncs_volume && !collected.empty() ? directory_->Sync(SyncScope::kVolume)
+                                                     : Result<>());
   bool has_markers = false;
   for (const auto& [path, marker] : collected) {
     ASSIGN_OR_RETURN(const DirectoryPointer parent, home.OpenDirectory(path));
-    ASSIGN_OR_RETURN(const FileStatus parent_status, parent->GetStatus());
     if (!marker.IsActive()) {
-      RETURN_IF_ERROR(
-          DeleteContainer(*parent, marker, !syncs_volume || parent_status.device != status.device));
+      RETURN_IF_ERROR(DeleteContainer(*parent, marker, /*needs_sync=*/false));
     } else if (!keeps_markers) {
       RETURN_IF_ERROR(ClearMarker(*file_system_, *parent, marker));
-    } else {
-      ASSIGN_OR_RETURN(const auto stage,
-                       parent->OpenDirectory(JoinPath(marker.name, marker.stage_name)));
-      RETURN_IF_ERROR(syncs_volume ? Result<>() : stage->Sync());
     }
     has_markers |= marker.IsActive() && keeps_markers;
   }
@@ -366,10 +366,7 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home,
 }
 
 Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::string& path,
-                                            const Marker& marker) const {
-  ASSIGN_OR_RETURN(const auto opened,
-                   parent.OpenDirectory(JoinPath(marker.name, marker.stage_name)));
-  const Directory& stage = *opened;
+                                            const Directory& stage) const {
   ASSIGN_OR_RETURN(const auto entries, stage.ListChildren());
   ASSIGN_OR_RETURN(const Bytes content, LoadFile(stage, kNamesFile, path));
   const auto names = DecodeNames(content).value_or(std::vector<std::string>());
@@ -509,7 +506,7 @@ Result<> TransactionDirectory::MoveToHistory(const Directory& share) {
 }
 
 Result<> TransactionDirectory::MoveToHome(const DirectoryPointer& home) {
-  return Move(home, std::string(kReservedPrefix) + id_);
+  return IsInHistory() ? Move(home, std::string(kReservedPrefix) + id_) : Result<>();
 }
 
 Result<> TransactionDirectory::Move(const DirectoryPointer& parent, const std::string& name) {

@@ -135,7 +135,7 @@ class TransactionDirectory {
   Result<bool> TryCollectStages(const Directory& home, bool keeps_markers) const;
   Result<std::vector<Marker>> RevokeMarkers(const Directory& parent) const;
   Result<> CollectStage(const Directory& parent, const std::string& path,
-                        const Marker& marker) const;
+                        const Directory& stage) const;
   Result<> CollectNewEntry(const Directory& parent, const std::string& name,
                            const std::string& path) const;
   Result<> CollectOldEntry(const Directory& stage, const std::string& name, const std::string& path,

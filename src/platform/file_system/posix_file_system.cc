@@ -90,8 +90,10 @@ Result<> CheckCall(bool has_succeeded, std::string_view operation, const FileHan
 
 Result<FileStatus> ReadStatus(const FileHandle& handle, int descriptor, const std::string& name) {
   struct statx status{};
-  const int result = statx(descriptor, name.c_str(), AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW,
-                           STATX_BASIC_STATS | STATX_MNT_ID | kUniqueMountIdMask, &status);
+  // A network or FUSE file system would otherwise answer from its cache.
+  const int result =
+      statx(descriptor, name.c_str(), AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC,
+            STATX_BASIC_STATS | STATX_MNT_ID | kUniqueMountIdMask, &status);
   return CheckCall(result == 0, "inspect", handle, name).map([&] {
     FileType type = S_ISREG(status.stx_mode) ? FileType::kFile : FileType::kSpecial;
     type = S_ISDIR(status.stx_mode) ? FileType::kDirectory : type;
