@@ -12,6 +12,7 @@ namespace vantage::transfer {
 namespace {
 
 constexpr Duration kWaitingReportInterval = 1s;
+constexpr int kMaxOpenAttemptCount = 3;
 
 Result<> CheckNoReservedName(const std::filesystem::path& path, std::string_view display_path) {
   if (std::ranges::any_of(path, [](const auto& name) { return IsReservedName(name.native()); })) {
@@ -28,6 +29,20 @@ Result<std::string> ResolveInShare(const OpenShare& share, const FileHandle& ent
   return CheckNoReservedName(path, entry.GetDisplayPath()).map([&] { return path.string(); });
 }
 
+// Returns the source at `path`, and that path without symlinks.
+Result<std::pair<Source, std::string>> OpenInShare(const OpenShare& share,
+                                                   const std::string& path) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    ASSIGN_OR_RETURN(Source source, Source::Open(share.file_system, share.root, path));
+    Result<std::string> resolved_path = ResolveInShare(share, source.GetRoot());
+    // A commit may have displaced the entry between the two calls.
+    if (resolved_path || attempt_count == kMaxOpenAttemptCount) {
+      RETURN_IF_ERROR(resolved_path);
+      return std::pair(std::move(source), std::move(*resolved_path));
+    }
+  }
+}
+
 // Sets the fields of `accept` that describe the source.
 Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept& accept) {
   accept.resolved_path = request.path;
@@ -37,19 +52,17 @@ Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept
                                        share.retention, request.transaction_id));
     return Source::Open(share.file_system, retained.root, retained.path);
   }
-  ASSIGN_OR_RETURN(Source source, Source::Open(share.file_system, share.root, request.path));
-  ASSIGN_OR_RETURN(std::string resolved_path, ResolveInShare(share, source.GetRoot()));
+  ASSIGN_OR_RETURN(auto opened, OpenInShare(share, request.path));
+  const std::string& resolved_path = opened.second;
   if (resolved_path.size() <= kMaxPathSize) {
-    accept.resolved_path = std::move(resolved_path);
+    accept.resolved_path = resolved_path;
   }
-  if (request.path.find("..") != std::string::npos) {
-    const Result<std::string> lexical_path =
-        share.root
-            ->OpenFile(std::filesystem::path(request.path).lexically_normal(), OpenMode::kRead)
-            .and_then([&](const FilePointer& file) { return ResolveInShare(share, *file); });
-    accept.matches_lexical_path = lexical_path == accept.resolved_path;
+  if (const std::string lexical_path = std::filesystem::path(request.path).lexically_normal();
+      lexical_path != request.path) {
+    const auto other = OpenInShare(share, lexical_path);
+    accept.matches_lexical_path = other && other->second == resolved_path;
   }
-  return source;
+  return std::move(opened.first);
 }
 
 Result<Summary> HandleGet(MessageStream& messages, const Request& request, const OpenShare& share,
@@ -144,9 +157,8 @@ Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& auth
 }
 
 Result<> SendListing(MessageStream& messages, const Request& request, const OpenShare& share) {
-  ASSIGN_OR_RETURN(const Source source, Source::Open(share.file_system, share.root, request.path));
-  RETURN_IF_ERROR(ResolveInShare(share, source.GetRoot()));
-  return source.VisitListing([&](const Entry& entry) {
+  ASSIGN_OR_RETURN(const auto opened, OpenInShare(share, request.path));
+  return opened.first.VisitListing([&](const Entry& entry) {
     return messages.Send(MessageType::kEntry, ListedEntry::FromEntry(entry).Encode());
   });
 }
