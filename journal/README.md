@@ -69,6 +69,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Enrolment and renewal](enrolment.md)
 - [Replicating the directory](directory.md)
 - [Transfers as transactions](transfer_transactions.md)
+- [A version is the root of a Merkle manifest](transfer_manifest.md)
 - [A transfer is one version of a tree](transfer_versions.md)
 - [File transfer](file_transfer.md) (0.1.0)
 - [Running the daemon in an imperfect environment](daemon_operation.md)
