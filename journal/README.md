@@ -63,7 +63,9 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 ## Membership, transfers and operation
 
 - [True diagnoses, or "unknown"](status_diagnosis.md)
-- [One set of offices and one quorum rule](office_quorum.md)
+- [One membership log with named voters](membership_log.md)
+- [One readiness rule and one lease](membership_readiness.md)
+- [One set of offices and one quorum rule](office_quorum.md) (0.2.1)
 - [Membership that fails closed](fail_closed_membership.md)
 - [Identity, revocation and setup keys](identity.md)
 - [Enrolment and renewal](enrolment.md)
@@ -90,4 +92,6 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [An independent check of transfers as transactions](transfer_check.md)
 - [The network model and the simulator](simulator.md)
 - [The WAN emulator](emulator.md)
+- [Dividing the emulator among threads](emulator_shards.md)
+- [Generating paths that degrade](degrading_paths.md)
 - [Architecture review](architecture_review.md)

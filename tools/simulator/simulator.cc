@@ -38,6 +38,7 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     }
   });
   FastRandom random(scenario.seed, 6ULL << 56);
+  OfficeOrigin next_origin{.is_first_office = true};
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     const NodeSpec& spec = scenario.nodes[node];
     Identity identity =
@@ -51,13 +52,17 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
     if (spec.is_office) {
       offices_.push_back(node);
     }
+    const OfficeOrigin origin =
+        std::exchange(next_origin, spec.is_office && next_origin.is_first_office
+                                       ? OfficeOrigin{.certificates = {identity.certificate}}
+                                       : next_origin);
     const Duration spread = spec.is_office ? std::min(options_.start_spread, kDefaultStartSpread)
                                            : options_.start_spread;
     const Duration start_time = now_ + Scale(spread, random.DrawFraction());
     if (IsLocal(node)) {
       machines_[node] = std::make_unique<Machine>(*this, node, std::move(identity));
       if (spec.is_office) {
-        InitializeOfficeState(*machines_[node], {.is_first_office = offices_.size() == 1});
+        InitializeOfficeState(*machines_[node], origin);
       }
       Schedule(start_time, [this, node] { Restart(node); });
     }

@@ -314,8 +314,8 @@ class ConfigParser {
   }
 
   void ReadLimits() {
-    std::optional<TableReader> table =
-        root_.ReadTable("limits", {"max_streams", "stall_timeout_s", "access_log_mb"});
+    std::optional<TableReader> table = root_.ReadTable(
+        "limits", {"max_streams", "stall_timeout_s", "access_log_mb", "max_isolation_s"});
     if (!table) {
       return;
     }
@@ -326,6 +326,9 @@ class ConfigParser {
       config_.max_access_log_size = static_cast<uint64_t>(*size_mb) * 1'000'000;
     }
     config_.stall_timeout = ReadStallTimeout(*table).value_or(config_.stall_timeout);
+    if (const auto seconds = table->ReadInteger("max_isolation_s", 60, 365 * 86'400)) {
+      config_.max_isolation = std::chrono::seconds(*seconds);
+    }
   }
 
   void ReadTuning() {

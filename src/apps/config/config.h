@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "config/host_port.h"
 #include "membership/access_rule.h"
+#include "membership/lease_duration.h"
 #include "membership/name.h"
 #include "wire/stream_class.h"
 
@@ -77,6 +78,7 @@ struct Config {
   RelayConfig relay;
   size_t max_streams = 131'072;
   Duration stall_timeout = 10s;
+  Duration max_isolation = kDefaultMaxIsolation;
   uint64_t max_access_log_size = 200'000'000;
   Tuning tuning;
   // The file that holds this configuration.
