@@ -84,10 +84,12 @@ validation and its end, would leave a wrong hash. Receivers that need the edited
 | A marker file in the share | A read-only share cannot get one, and demanding it breaks every existing configuration |
 | Refuse an empty share | A mount point need not be empty, and a new share is |
 | Remember the device or the inode | Both change when a disk is replaced or plugged in again, which must keep working |
-| **Remember the mount point** | Chosen: a share may move to a deeper mount, never to a shallower one. The record is in `state_dir`, so it holds across a restart |
+| **Remember the mount points** | Chosen: a request fails if its path is at, above or below one that is no longer mounted. The record is in `state_dir`, so it holds across a restart |
 
 A bind mount of a directory onto itself does not count as a mount, because systemd makes one for `ReadWritePaths` whether or not the disk is there.
 
 No rule covers a daemon that has never seen the disk mounted, or has lost its state. Its inputs are then identical to those of a
-share that is an ordinary empty directory, which must work. A container that is given the host's empty mount point is not covered either, and neither is a mount
-below the share's root.
+share that is an ordinary empty directory, which must work. A container that is given the host's empty mount point is not covered either.
+
+The first version remembered only the mount that holds the share's root, and the independent check repeated the loss with a disk
+mounted inside the share. A mount point whose directory has been removed is forgotten, since that is how one retires it.

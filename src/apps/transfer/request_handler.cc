@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "file_system/activity.h"
+#include "transfer/file_operations.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
 #include "transfer/sender.h"
@@ -27,6 +28,23 @@ Result<std::string> ResolveInShare(const OpenShare& share, const FileHandle& ent
   ASSIGN_OR_RETURN(const std::filesystem::path entry_path, entry.ResolvePath());
   const std::filesystem::path path = entry_path.lexically_relative(root_path);
   return CheckNoReservedName(path, entry.GetDisplayPath()).map([&] { return path.string(); });
+}
+
+// Fails if `path`, which has no symlink, or with `is_tree` an entry below it that `request` does
+// not exclude, belongs to a file system that is not mounted.
+Result<> CheckIsMounted(const OpenShare& share, const Request& request, std::string_view path,
+                        bool is_tree) {
+  path = path == "." ? "" : path;
+  for (const std::string& mount_point : share.unmounted_paths) {
+    const std::optional<std::string> inner_path = GetRelativePath(mount_point, path);
+    if (GetRelativePath(path, mount_point) ||
+        (is_tree && inner_path &&
+         !ExcludeList(request.exclude_patterns).IsBelowExcludedPath(*inner_path))) {
+      return MakeError(ErrorCode::kIo, "the file system at {} is not mounted",
+                       QuoteText(share.root->GetDisplayPath(mount_point)));
+    }
+  }
+  return {};
 }
 
 // Returns the source at `path`, and that path without symlinks.
@@ -54,6 +72,7 @@ Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept
   }
   ASSIGN_OR_RETURN(auto opened, OpenInShare(share, request.path));
   const std::string& resolved_path = opened.second;
+  RETURN_IF_ERROR(CheckIsMounted(share, request, resolved_path, opened.first.IsTree()));
   if (resolved_path.size() <= kMaxPathSize) {
     accept.resolved_path = resolved_path;
   }
@@ -131,7 +150,9 @@ Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& auth
   RETURN_IF_ERROR(receiver.OpenTransaction(request.is_dry_run ? "" : request.transaction_id));
   // No transfer creates a symlink to a reserved name, so a member cannot change this outcome.
   if (!receiver.GetTransaction().GetResult()) {
-    RETURN_IF_ERROR(ResolveSharePath(*share.root, receiver.GetTransaction().GetTargetPath()));
+    ASSIGN_OR_RETURN(const std::string path,
+                     ResolveSharePath(*share.root, receiver.GetTransaction().GetTargetPath()));
+    RETURN_IF_ERROR(CheckIsMounted(share, request, path, request.is_tree));
   }
   return ReceiveUpload(messages, request, receiver).or_else([&](const Error& error) {
     if (IsPermanentError(error)) {
@@ -158,6 +179,7 @@ Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& auth
 
 Result<> SendListing(MessageStream& messages, const Request& request, const OpenShare& share) {
   ASSIGN_OR_RETURN(const auto opened, OpenInShare(share, request.path));
+  RETURN_IF_ERROR(CheckIsMounted(share, request, opened.second, /*is_tree=*/false));
   return opened.first.VisitListing([&](const Entry& entry) {
     return messages.Send(MessageType::kEntry, ListedEntry::FromEntry(entry).Encode());
   });

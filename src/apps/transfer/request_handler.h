@@ -20,6 +20,8 @@ struct AuthorizedRequest {
 struct OpenShare {
   FileSystem& file_system;
   DirectoryPointer root;
+  // See ShareRoot.
+  std::vector<std::string> unmounted_paths;
   Duration retention;
   TransferCache& cache;
 };

@@ -11,6 +11,7 @@
 #include "file_system/posix_file_system.h"
 #include "io/durable_file.h"
 #include "io/mount_table.h"
+#include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
@@ -21,6 +22,7 @@ namespace {
 constexpr int kMaxSymlinkCount = 40;
 
 constexpr uint8_t kMountRecordVersion = 1;
+constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
 
 bool IsInodeAtPath(const struct stat& status, const std::filesystem::path& path) {
   struct stat other;
@@ -43,39 +45,46 @@ bool ContainsPath(const struct stat& status, const std::filesystem::path& path) 
 }
 
 // An unmounted disk leaves an ordinary directory, so only a record tells it from an empty share.
-// `root_path` is that of the share without symlinks.
-Result<> CheckAndRecordMount(const ShareConfig& share, const Config& config,
-                             const std::filesystem::path& root_path) {
+// `root_path` is that of the share without symlinks. Returns ShareRoot::unmounted_paths.
+Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
+                                                      const Config& config,
+                                                      const std::string& root_path) {
   const std::filesystem::path record_path = config.state_directory / "share-mounts" / share.name;
-  ASSIGN_OR_RETURN(const std::filesystem::path mount_point, FindMountPoint(root_path));
+  ASSIGN_OR_RETURN(std::set<std::filesystem::path> mount_points, ListMountPoints(root_path));
   ASSIGN_OR_RETURN(const Bytes old_record, IsMissingPath(record_path)
                                                ? Bytes()
-                                               : ReadBoundedFile(record_path, 4 * PATH_MAX));
+                                               : ReadBoundedFile(record_path, kMaxMountRecordSize));
   ByteReader reader(old_record);
   const bool has_same_path =
-      reader.ReadU8() == kMountRecordVersion && reader.ReadText() == root_path.native();
-  const std::filesystem::path old_mount_point = has_same_path ? reader.ReadText() : "/";
-  if (mount_point == old_mount_point) {
-    return {};
-  }
-  // Both are at or above `root_path`.
-  if (mount_point.native().size() < old_mount_point.native().size()) {
-    spdlog::warn("share {}: {} is not mounted; if the share has moved, delete {}",
-                 QuoteText(share.name), old_mount_point.string(), record_path.string());
-    return MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
-                     QuoteText(share.name));
+      reader.ReadU8() == kMountRecordVersion && reader.ReadText() == root_path;
+  std::vector<std::string> unmounted_paths;
+  while (has_same_path && !reader.IsEmpty()) {
+    const std::string mount_point(reader.ReadText());
+    if (mount_points.contains(mount_point) || IsMissingPath(mount_point)) {
+      continue;
+    }
+    spdlog::warn("share {}: {} is not mounted; if that is permanent, delete {}",
+                 QuoteText(share.name), QuoteText(mount_point), record_path.string());
+    unmounted_paths.push_back(GetRelativePath(mount_point, root_path).value_or(""));
+    if (unmounted_paths.back().empty()) {
+      return MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
+                       QuoteText(share.name));
+    }
+    mount_points.insert(mount_point);
   }
   Bytes record;
   ByteWriter writer(record);
   writer.WriteU8(kMountRecordVersion);
-  writer.WriteText(root_path.native());
-  writer.WriteText(mount_point.native());
-  // The share is mounted now, and the next request tries again.
-  if (const Result<> status = WriteDurableFile(record_path, record, ExistingFile::kReplace);
-      !status) {
-    spdlog::warn("{}", status.error().message);
+  writer.WriteText(root_path);
+  for (const std::filesystem::path& mount_point : mount_points) {
+    writer.WriteText(mount_point.native());
   }
-  return {};
+  // What the record lacks is mounted now, and the next request tries again.
+  if (record != old_record && (!old_record.empty() || !mount_points.empty())) {
+    static_cast<void>(WriteDurableFile(record_path, record, ExistingFile::kReplace)
+                          .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
+  }
+  return unmounted_paths;
 }
 
 // Resolves a share's path one component at a time, so that it can inspect each symlink.
@@ -98,17 +107,18 @@ class RootResolver {
                                        : Result<>();
   }
 
-  Result<DirectoryPointer> TakeMountedDirectory() {
+  Result<ShareRoot> TakeMountedDirectory() {
     DirectoryPointer root =
         AdoptDirectory(std::move(descriptor_), share_.name, Confinement::kBeneath);
     ASSIGN_OR_RETURN(const std::string root_path, root->ResolvePath());
-    RETURN_IF_ERROR(CheckAndRecordMount(share_, config_, root_path));
+    ASSIGN_OR_RETURN(std::vector<std::string> unmounted_paths,
+                     CheckAndRecordMounts(share_, config_, root_path));
     // The check applies to the opened directory only if no mount has come or gone meanwhile.
     if (!IsInodeAtPath(status_, root_path)) {
       return MakeError(ErrorCode::kOverloaded, "the path of share {} is changing",
                        QuoteText(share_.name));
     }
-    return root;
+    return ShareRoot{std::move(root), std::move(unmounted_paths)};
   }
 
  private:
@@ -185,8 +195,8 @@ class RootResolver {
 
 }  // namespace
 
-Result<DirectoryPointer> OpenShareRoot(const ShareConfig& share, const Config& config,
-                                       PathInspector& inspector) {
+Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
+                                PathInspector& inspector) {
   RootResolver resolver(share, config, inspector);
   RETURN_IF_ERROR(resolver.EnterPath(share.path));
   RETURN_IF_ERROR(resolver.CheckExcludesPath(config.state_directory, "state_dir"));

@@ -6,11 +6,17 @@
 
 namespace vantage::transfer {
 
+struct ShareRoot {
+  DirectoryPointer directory;
+  // The paths in the share at which a file system was mounted earlier, and is not now.
+  std::vector<std::string> unmounted_paths;
+};
+
 // Opens the directory of `share` for one request. Fails with kDenied if its path passes through a
 // symlink that a member or an unprivileged user could have aimed at another's files, or if the
 // opened directory violates the conditions of CheckShares(). Fails with kIo while the file system
 // that last held the share is not mounted.
-Result<DirectoryPointer> OpenShareRoot(const ShareConfig& share, const Config& config,
-                                       PathInspector& inspector);
+Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
+                                PathInspector& inspector);
 
 }  // namespace vantage::transfer

@@ -103,19 +103,20 @@ void ShareServer::StartMaintenance() {
     if (shared_state_->maintained_paths.contains(share.path)) {
       continue;
     }
-    std::jthread thread = TryStartThread([state = shared_state_, config = config_,
-                                          &share](const std::stop_token&) {
-      LowerThreadPriority();
-      const Result<DirectoryPointer> root = OpenShareRoot(share, *config, state->path_inspector);
-      if (root && !share.allow_write.empty()) {
-        if (const Result<> status = SweepShare(GetPosixFileSystem(), **root, GetRetention(share));
-            !status) {
-          spdlog::warn("share {}: {}", QuoteText(share.name), status.error().message);
-        }
-      }
-      const std::lock_guard end_lock(state->mutex);
-      state->maintained_paths.erase(share.path);
-    });
+    std::jthread thread =
+        TryStartThread([state = shared_state_, config = config_, &share](const std::stop_token&) {
+          LowerThreadPriority();
+          const Result<ShareRoot> root = OpenShareRoot(share, *config, state->path_inspector);
+          if (root && !share.allow_write.empty()) {
+            if (const Result<> status =
+                    SweepShare(GetPosixFileSystem(), *root->directory, GetRetention(share));
+                !status) {
+              spdlog::warn("share {}: {}", QuoteText(share.name), status.error().message);
+            }
+          }
+          const std::lock_guard end_lock(state->mutex);
+          state->maintained_paths.erase(share.path);
+        });
     if (thread.joinable()) {
       shared_state_->maintained_paths.insert(share.path);
       thread.detach();
@@ -242,11 +243,12 @@ Result<Summary> ShareServer::ServeRequest(Worker& worker, MessageStream& message
   RETURN_IF_ERROR(AuthorizeWorker(worker, request));
   const Config& config = *worker.config;
   const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
-  ASSIGN_OR_RETURN(DirectoryPointer root,
+  ASSIGN_OR_RETURN(const ShareRoot root,
                    OpenShareRoot(share, config, shared_state_->path_inspector));
-  return HandleRequest(messages, *worker.request,
-                       {GetPosixFileSystem(), std::move(root), GetRetention(share), cache_},
-                       worker.progress);
+  return HandleRequest(
+      messages, *worker.request,
+      {GetPosixFileSystem(), root.directory, root.unmounted_paths, GetRetention(share), cache_},
+      worker.progress);
 }
 
 Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,

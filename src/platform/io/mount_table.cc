@@ -96,21 +96,24 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
   return {aliases.begin(), aliases.end()};
 }
 
-Result<fs::path> FindMountPoint(const fs::path& path) {
+Result<std::set<fs::path>> ListMountPoints(const fs::path& path) {
   const std::vector<Mount> mounts = ReadMounts();
   if (mounts.empty()) {
     return MakeSystemError("cannot read /proc/self/mountinfo", errno);
   }
-  const Mount* mount = FindNearestMount(mounts, path);
-  while (mount != nullptr && mount->mount_point.has_relative_path()) {
-    const Mount* parent = FindNearestMount(mounts, mount->mount_point.parent_path());
-    if (parent == nullptr || parent->device != mount->device ||
-        ReplacePrefix(mount->mount_point, parent->mount_point, parent->root) != mount->root) {
-      return mount->mount_point;
+  std::set<fs::path> mount_points;
+  for (const auto& [device, root, mount_point] : mounts) {
+    if (!mount_point.has_relative_path() ||
+        (!HasPrefix(path, mount_point) && !HasPrefix(mount_point, path))) {
+      continue;
     }
-    mount = parent;
+    const Mount* parent = FindNearestMount(mounts, mount_point.parent_path());
+    if (parent == nullptr || parent->device != device ||
+        ReplacePrefix(mount_point, parent->mount_point, parent->root) != root) {
+      mount_points.insert(mount_point);
+    }
   }
-  return "/";
+  return mount_points;
 }
 
 }  // namespace vantage
