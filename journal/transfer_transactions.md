@@ -43,7 +43,7 @@ The simulation has 113 tests. Each row removes one mechanism from the production
 | The test for locks of ancestors | 1 |
 
 The checkers also detect five faults that are planted in the file system or the reader. Without the fence, two overlapping updates of the same files still end well, because
-the check of the displaced entry reverts the loser. Only write skew exposes it.
+the check of the displaced entry reverts the loser. Write skew exposes it.
 
 ## What the simulation found
 
@@ -59,7 +59,7 @@ An exhaustive model of two directories had found no violation in the design. It 
 | One schedule in thousands | Two `--if-absent` both succeeded: the resumed one took the other's equal content for its own | A conditional commit records its last rename, and is unknown without that |
 | | A directory was deleted with an interrupted commit's displaced entries in it, which `history` could then not find | Take them out first |
 
-The checker itself needed three corrections, all for specified behaviour: missing parents are created outside the commit, and a created or deleted directory is whole, and so readable, inside an incomplete one.
+The checker itself needed two corrections, both for specified behaviour: missing parents are created outside the commit, and a created or deleted directory is whole, and so readable, inside an incomplete one.
 
 Tests on real file systems found what the model lacked: `--delete` needed free space for its own records; a revert hid an edit that another program had made to an already exchanged file;
 a `get` that expected to wait observed too late; a waiting `put` created its parent and made the running one conflict; overlayfs cannot rename a lower directory.
@@ -81,5 +81,5 @@ Three alternating runs on loopback, on three cores of a machine with a load of a
 That `get` makes 22 calls per directory that change names, and reads each displaced file twice. Nothing has been optimized yet. The first candidates are the second read, which could be limited
 to files whose stamp is unreliable, and one stage for a whole subtree.
 
-The estimate for this part was 1,000 lines in place of 3,850. It has about 3,600, besides 850 for the file system layer. The protocol itself is a small share. The rest is what 0.2.1 also did or what is new: read-only
+The estimate for this part was 1,000 lines in place of 3,850. It has 4,500, besides 830 for the file system layer. Much of that is what 0.2.1 also did or what is new: read-only
 directories, full disks, excludes, case, old markers, reuse of partial data, history and eviction.

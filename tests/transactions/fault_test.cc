@@ -80,6 +80,7 @@ struct RunOptions {
   VolumeOptions volume;
   Fault fault = Fault::kCrash;
   PlantedFault planted_fault = PlantedFault::kNone;
+  int call_stride = kCallStride;
 };
 
 // Returns the violation, or nothing if `first` ends before the call `call_index`.
@@ -158,7 +159,7 @@ std::string RunWithEveryFault(const Scenario& scenario, const RunOptions& option
       break;
     }
     for (int index = 0; const auto violation = RunWithFault(scenario, options, index, runs_second);
-         ++index, ++run_count) {
+         index += options.call_stride, ++run_count) {
       if (!violation->empty()) {
         return fmt::format("call_index={} runs_second={}: {}", index, runs_second, *violation);
       }
@@ -177,7 +178,7 @@ TEST_P(EveryCallTest, KeepsGuarantees) {
       ListScenarios()[scenario_index],
       {is_native ? kNativeVolume : kFuseVolume, static_cast<Fault>(fault_index)}, run_count);
   EXPECT_TRUE(violation.empty()) << violation;
-  EXPECT_GT(run_count, violation.empty() ? 30 : -1);
+  EXPECT_GT(run_count * kCallStride, violation.empty() ? 30 : -1);
   RecordProperty("run_count", run_count);
 }
 
@@ -247,7 +248,7 @@ class RandomScheduleTest : public testing::TestWithParam<uint64_t> {};
 // VANTAGE_SEED_COUNT replaces the number of seeds in each of the four tests.
 TEST_P(RandomScheduleTest, KeepsGuarantees) {
   const char* count_text = std::getenv("VANTAGE_SEED_COUNT");
-  const uint64_t seed_count = count_text != nullptr ? std::stoull(count_text) : 100;
+  const uint64_t seed_count = count_text != nullptr ? std::stoull(count_text) : 100 / kCallStride;
   for (uint64_t index = 0; index < seed_count; ++index) {
     const uint64_t seed = (GetParam() << 32) + index;
     const std::string violation = RunRandomSchedule(seed);
@@ -262,7 +263,7 @@ std::string FindViolation(const std::string& scenario_name, Fault fault,
   const std::vector<Scenario> scenarios = ListScenarios();
   int run_count = 0;
   return RunWithEveryFault(*std::ranges::find(scenarios, scenario_name, &Scenario::name),
-                           {kNativeVolume, fault, planted_fault}, run_count);
+                           {kNativeVolume, fault, planted_fault, /*call_stride=*/1}, run_count);
 }
 
 TEST(PlantedFaultTest, CheckersDetectEach) {

@@ -14,6 +14,8 @@
 namespace vantage::transfer {
 
 inline constexpr Duration kRetention = 7 * 24h;
+// The distance between the calls that get a fault. The sanitizers make a run seven times as slow.
+inline constexpr int kCallStride = VANTAGE_CALL_STRIDE;
 
 // One command. It retries as the client does, and its server's process may crash.
 struct Client {

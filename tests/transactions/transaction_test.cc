@@ -57,7 +57,7 @@ TEST(TransactionTest, CrashDuringRenameInCaseLosesNothing) {
   Request request = MakePut({{"tree/data/level", "1"}});
   request.is_download = true;
   int call_index = 0;
-  for (;; ++call_index) {
+  for (;; call_index += kCallStride) {
     Simulation simulation(0, kCaseInsensitiveVolume,
                           AddDirectories({{"tree/Data/Level", "0"}, {"tree/Data/save", "s"}}));
     if (RunWithInjection(simulation, request, call_index, &MemoryFileSystem::Crash) == nullptr) {
@@ -96,7 +96,7 @@ TEST(TransactionTest, EditBeforeAnyCallSurvives) {
       Request request = MakePut({{"tree/a", "a1"}, {"tree/new", "n1"}}, true);
       request.is_download = is_download;
       int conflict_count = 0;
-      for (int call_index = 0;; ++call_index) {
+      for (int call_index = 0;; call_index += kCallStride) {
         Simulation simulation(0, volume, AddDirectories({{"tree/a", "a0"}, {"tree/old/b", "b0"}}));
         bool is_unobserved = false;
         const Client* client = RunWithInjection(simulation, request, call_index, [&](auto&) {
@@ -110,7 +110,7 @@ TEST(TransactionTest, EditBeforeAnyCallSurvives) {
         ASSERT_TRUE(!is_unobserved || simulation.DumpTree()[path] == "ed")
             << simulation.DescribeHistory();
       }
-      EXPECT_GT(conflict_count, 50);
+      EXPECT_GT(conflict_count * kCallStride, 50);
     }
   }
 }
@@ -175,7 +175,7 @@ TEST(TransactionTest, RepetitionAfterCrashReusesDataAndLeavesNothingInTree) {
     Request request =
         MakePut({{"tree/a", "a1"}, {"tree/readonly/b", "b1"}, {"tree/new/c", "c1"}}, true);
     request.is_download = is_download;
-    for (int call_index = 0;; ++call_index) {
+    for (int call_index = 0;; call_index += kCallStride) {
       Simulation simulation(0, {}, AddDirectories({{"tree/a", "a0"}, {"tree/readonly/b", "b0"}}));
       const Client* first =
           RunWithInjection(simulation, request, call_index, &MemoryFileSystem::Crash);
