@@ -6,7 +6,7 @@
 45 ms, and the result was 1.7-2.1 instead of 1.09. The goal is 1,000 daemons on 32 cores with under 1 ms at p99.
 
 The figures below are from four cores of a 32-core virtual machine whose other cores were busy. The hypervisor withheld 0.01 to 0.4
-of those four. **No valid run of 1,000 daemons is among them.**
+of those four. The runs of 1,000 daemons are in the last section.
 
 ## The stalls
 
@@ -105,3 +105,20 @@ be excused more often. The window is therefore two floors from the start, whatev
 
 The figure can exceed that of all requests, as the 2.12 above does. The sample is smaller, and it sees neither a stall of a daemon's own core nor
 of a relay's machine. A real-time probe on every core would see the former, but would preempt the daemons 1,000 times a second.
+
+## 1,003 daemons
+
+`studio/all_pull --scale 0.166` on an idle machine with 32 cores, 1761b07 and ea345587 in turn, without `--keep-awake`:
+
+| | Error p99, ms | Steal, cores | p99 / floor | Goodput ratio | `lookup-10k` that met no stall: count; p99 / floor |
+|---|---|---|---|---|---|
+| 1761b07 | 11.7, 19.1, 34.2 | 2.37, 1.86, 0.11 | 2.25, 2.36, 2.23 | 0.65, 0.66, 0.68 | |
+| ea345587 | 0.77, 0.69, 1.38 | 0.20, 0.11, 0.51 | 1.41, 1.50, 1.55 | 0.84, 0.83, 0.82 | 557, 809, 196; 1.60, 1.74, 1.81 |
+
+The busiest emulator thread was 47-53% busy. The old emulator had its largest error in the run with the least steal, so the hypervisor
+does not explain it. The product changed between the two commits too, but not on the packet path, so the gain is attributed to the test bed.
+
+Two things remain. The simulator gives about 1.09 at 0.88 for this scenario, and an emulator error under 1 ms does not account for the
+difference; the wait of 1,000 daemons for 22 cores is the next suspect, and nothing measures it yet. And with 1,000 to 2,700 stalls in a run,
+only 2-7% of the requests meet none. Those have short floors, which is probably why their ratio is *worse* than that of all requests. At this
+size the figure needs a threshold relative to the floor before it says anything.
