@@ -59,6 +59,8 @@ An exhaustive model of two directories had found no violation in the design. It 
 | One schedule in thousands | Two `--if-absent` both succeeded: the resumed one took the other's equal content for its own | A conditional commit records its last rename, and is unknown without that |
 | | A directory was deleted with an interrupted commit's displaced entries in it, which `history` could then not find | Take them out first |
 
+Three rarer forms of the same bugs took 12,000 to 20,000 schedules each. After their fixes, 120,000 schedules had no violation.
+
 The checker itself needed two corrections, both for specified behaviour: missing parents are created outside the commit, and a created or deleted directory is whole, and so readable, inside an incomplete one.
 
 Tests on real file systems found what the model lacked: `--delete` needed free space for its own records; a revert hid an edit that another program had made to an already exchanged file;
