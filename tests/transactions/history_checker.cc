@@ -46,11 +46,11 @@ Tree ApplyRequest(const Request& request, Tree state, bool is_partial) {
   std::erase_if(state, [](const auto& entry) { return entry.second.empty(); });
   for (auto& [path, content] : state) {
     if (!is_partial && IsUncertain(content) && GetRelativePath(path, request.path)) {
-      content.insert(0, kUnreadable);
+      content = fmt::format("{}{}", kUnreadable, content);
     }
   }
   for (std::string path = GetParentPath(request.path); !path.empty(); path = GetParentPath(path)) {
-    state[path] = kDirectoryContent;
+    state.insert_or_assign(path, std::string(kDirectoryContent));
   }
   return state;
 }
