@@ -38,6 +38,7 @@ add_subdirectory(src/core/node)
 
 # The operating system: event loop, sockets and files.
 add_subdirectory(src/platform/io)
+add_subdirectory(src/platform/file_system)
 add_subdirectory(src/platform/identity)
 
 # The daemon, its clients and the command line.
@@ -65,6 +66,7 @@ add_subdirectory(tools/fault_simulation)
 # Tests that span directories. Unit tests sit beside their sources.
 add_subdirectory(tests/simulation)
 add_subdirectory(tests/faults)
+add_subdirectory(tests/transactions)
 add_subdirectory(tests/compatibility)
 add_subdirectory(tests/fuzz)
 add_subdirectory(tests/noise_driver)

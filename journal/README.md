@@ -71,6 +71,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Identity, revocation and setup keys](identity.md)
 - [Enrolment and renewal](enrolment.md)
 - [Replicating the directory](directory.md)
+- [Transfers as transactions](transfer_transactions.md)
+- [A version is the root of a Merkle manifest](transfer_manifest.md)
 - [A transfer is one version of a tree](transfer_versions.md)
 - [File transfer](file_transfer.md) (0.1.0)
 - [Running the daemon in an imperfect environment](daemon_operation.md)
@@ -88,6 +90,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Failover to a late peer](late_peer_failover.md)
 - [Bulk streams that stall on working routes](stalled_bulk.md)
 - [Fault testing of transfers and membership](command_fault_testing.md)
+- [An independent check of transfers as transactions](transfer_check.md)
 - [The network model and the simulator](simulator.md)
 - [The WAN emulator](emulator.md)
 - [Dividing the emulator among threads](emulator_shards.md)

@@ -7,93 +7,67 @@
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/error.h"
-#include "base/units.h"
-#include "crypto/hash.h"
+#include "transfer/content.h"
+#include "transfer/history.h"
+#include "transfer/manifest.h"
+#include "transfer/transaction.h"
 
 namespace vantage::transfer {
 
 inline constexpr std::string_view kServiceName = "vantage-share";
-inline constexpr uint8_t kProtocolVersion = 2;
-// Names with this prefix hold partial data. They are never transferred.
-inline constexpr std::string_view kStagingPrefix = ".vantage-partial-";
+inline constexpr uint8_t kProtocolVersion = 3;
 
-// Only the last chunk of a file may be smaller than kMinChunkSize.
-inline constexpr size_t kMinChunkSize = size_t{32} << 10;
-inline constexpr size_t kMaxChunkSize = size_t{256} << 10;
 inline constexpr size_t kMaxPayloadSize = size_t{1} << 20;
-inline constexpr size_t kMaxSegmentChunkCount = 64;
-// Limits on the segments that the sender has listed but not yet served, and on their file bytes.
+// Limits on a receiver's unanswered kNeed messages, and on the pieces of their signatures.
 inline constexpr size_t kMaxWindowSegmentCount = 16'384;
-inline constexpr uint64_t kMaxWindowSize = uint64_t{1} << 30;
-// The receiver sends no further signature while those of the window have this many pieces.
 inline constexpr size_t kMaxWindowPieceCount = size_t{1} << 19;
-// Below PATH_MAX, because the kernel resolves each path whole.
-inline constexpr size_t kMaxPathSize = 4000;
-// The sender keeps one descriptor open per level.
-inline constexpr size_t kMaxDirectoryDepth = 128;
 inline constexpr size_t kMaxExcludePatternCount = 256;
 inline constexpr size_t kMaxExcludePatternSize = 512;
+inline constexpr size_t kMaxIdSize = 64;
 
+// kRequest and kError have these values in every version, so that a refusal is understood.
 enum class MessageType : uint8_t {
   kRequest = 1,
   kError = 2,
-  // From the sender.
-  kHeader = 3,
-  kEntry = 4,
-  kSegment = 5,
-  kChunk = 6,
-  kDelta = 7,
-  kEnd = 8,
-  // From the receiver.
-  kAccept = 9,
-  kNeed = 10,
-  kDone = 11,
-  // The server's query and the client's answer, only if Request::has_extensions.
-  kAgeQuery = 12,
-  kAge = 13,
-  // From the sender of a tree, with a message: these two replace the last listed file's remaining
-  // segments, and the oldest needed chunk. That file fails.
-  kFileError = 14,
-  kChunkError = 15,
   // From the server.
-  kWaiting = 128,
-  kWorking = 129,
-  // Before the refusal of a kGet.
-  kSourceIsFile = 130,
+  kAccept = 3,
+  kWaiting = 4,
+  kCommit = 5,
+  // From the sender.
+  kHeader = 6,
+  kEntry = 7,
+  kSegment = 8,
+  kEnd = 9,
+  kChunk = 10,
+  kDelta = 11,
+  kChunkError = 12,
+  // From the receiver.
+  kNeed = 13,
+  kDone = 14,
+  // From either side.
+  kWorking = 128,
 };
 // A message of this type or a higher one is optional: a peer that does not know it skips it.
 inline constexpr uint8_t kFirstOptionalMessageType = 128;
 
-enum class Operation : uint8_t { kGet = 0, kPut = 1, kList = 2 };
+enum class Operation : uint8_t { kGet = 0, kPut = 1, kList = 2, kHistory = 3 };
 
 struct Request {
   Operation operation = Operation::kGet;
   std::string share;
   // Relative to the share.
   std::string path;
-  // kPut: the name of the uploaded file or directory.
-  std::string source_name;
-  // kPut: random, and the same in every attempt of one command.
-  std::string transfer_id;
-  // kGet: the Header::version of an earlier attempt. Valid if `is_resumed`.
-  Sha256Digest version{};
-  // An earlier attempt received kHeader (kGet) or kAccept (kPut).
-  bool is_resumed = false;
-  // kGet: the client has no data that it could reuse.
-  bool is_destination_empty = false;
-  // kPut: entries that the source lacks are deleted.
-  bool deletes_extra_entries = false;
   std::vector<std::string> exclude_patterns;
-  // kPut: an earlier attempt received kWaiting.
-  bool has_waited = false;
-  // The client knows the types 12 to 15. So does a server that sends kAgeQuery.
-  bool has_extensions = false;
-  // kPut: a digest of the source's absolute path. Zeros from a client of 0.2.0.
-  Sha256Digest source_path_digest{};
+  // kGet: the commit whose displaced data is the source. kPut: the transaction that it resumes.
+  std::string transaction_id;
 
-  static constexpr size_t kTransferIdSize = 32;
+  // The remaining fields are for kPut.
+  std::string source_name;
+  bool is_tree = false;
+  bool deletes_extra_entries = false;
+  bool is_dry_run = false;
+  Precondition precondition = Precondition::kUnchanged;
+  Version expected_version{};
 
   static Result<Request> Decode(ByteView payload);
   Bytes Encode() const;
@@ -101,71 +75,30 @@ struct Request {
   bool operator==(const Request&) const = default;
 };
 
-// The payload of kAge.
-struct UploadAge {
-  // Since the upload's first attempt began, including any suspend.
-  Duration elapsed_time{};
-  bool is_retry = false;
+// The server has opened the source of a kGet, or observed the destination of a kPut.
+struct Accept {
+  // kPut, unless it is a dry run.
+  std::string transaction_id;
+  // The remaining fields are for kGet. This is Request::path without symlinks.
+  std::string resolved_path;
+  bool is_tree = false;
+  // Request::path names the same entry after each "NAME/.." is removed from its text.
+  bool matches_lexical_path = true;
 
-  static Result<UploadAge> Decode(ByteView payload);
+  static Result<Accept> Decode(ByteView payload);
   Bytes Encode() const;
 
-  bool operator==(const UploadAge&) const = default;
+  bool operator==(const Accept&) const = default;
 };
 
-struct FileTime {
-  int64_t seconds = 0;
-  uint32_t nanoseconds = 0;
-
-  bool operator==(const FileTime&) const = default;
-};
-
-enum class EntryType : uint8_t {
-  kFile = 0,
-  // A directory's entries lie between its kDirectory and its kDirectoryEnd.
-  kDirectory = 1,
-  kDirectoryEnd = 2,
-  kSymlink = 3,
-  // Exists, but cannot be transferred.
-  kUnavailable = 4,
-};
-
-struct Entry {
-  EntryType type = EntryType::kFile;
-  // One path component. Empty for the root and for kDirectoryEnd.
-  std::string name;
-  // Permission bits only.
-  uint16_t mode = 0;
-  FileTime modification_time;
-  uint64_t size = 0;
-  // The target of a kSymlink, or the error message of a kUnavailable.
-  std::string content;
-  // A kUnavailable that no transfer carries: a special file, or a symlink that can leave the tree.
-  bool is_unsupported = false;
-
-  static Result<Entry> Decode(ByteView payload);
-  Bytes Encode() const;
-
-  bool operator==(const Entry&) const = default;
-};
-
-// The sender's first message.
+// Precedes a manifest.
 struct Header {
-  Entry root;
-  // A digest of the source's metadata, by which a later attempt recognizes the same version.
-  Sha256Digest version{};
+  Version version{};
   // Totals of the regular files.
   uint64_t file_count = 0;
   uint64_t byte_count = 0;
-  // kGet: Request::path without symlinks, which a later attempt requests.
-  std::string resolved_path;
-  // kGet: the server is newer than 0.2.0.
-  bool has_extensions = false;
-  // kGet: Request::path names the same entry after each "NAME/.." is removed from its text.
-  bool matches_lexical_path = false;
-
-  // True if every chunk follows its segment without a kNeed, which saves a round trip.
-  bool IsPushed(bool is_destination_empty) const;
+  // kPut: the observation came too long after the command's start to permit a replacement.
+  bool is_late = false;
 
   static Result<Header> Decode(ByteView payload);
   Bytes Encode() const;
@@ -173,27 +106,19 @@ struct Header {
   bool operator==(const Header&) const = default;
 };
 
-struct Chunk {
-  uint32_t size = 0;
-  Sha256Digest digest{};
+// The payload of kEntry.
+struct ListedEntry {
+  // The number of names in the entry's path.
+  uint8_t depth = 0;
+  // Its `path` has only the last name.
+  Entry entry;
 
-  static Chunk FromContent(ByteView content);
+  static ListedEntry FromEntry(Entry entry);
 
-  bool operator==(const Chunk&) const = default;
-};
-
-// Consecutive chunks of one file: kMaxSegmentChunkCount of them, or fewer at the file's end.
-struct Segment {
-  std::vector<Chunk> chunks;
-
-  uint64_t GetSize() const;
-  // A file's digest starts as zeros, and is extended by each of its segments in order.
-  void ExtendFileDigest(Sha256Digest& file_digest) const;
-
-  static Result<Segment> Decode(ByteView payload);
+  static Result<ListedEntry> Decode(ByteView payload);
   Bytes Encode() const;
 
-  bool operator==(const Segment&) const = default;
+  bool operator==(const ListedEntry&) const = default;
 };
 
 // Describes old data of the receiver, to which a kDelta may refer. See delta.h.
@@ -208,13 +133,15 @@ struct Signature {
   bool operator==(const Signature&) const = default;
 };
 
-// The receiver's answer to a segment.
+// Requests chunks of any segment of the manifest.
 struct Need {
-  // Bit N is set if the receiver lacks the chunk with index N.
+  Sha256Digest segment_digest{};
+  // Bit N stands for the chunk with index N.
   uint64_t chunk_mask = 0;
+  // For the sender's progress: the bytes that the receiver has found elsewhere since its last
+  // kNeed.
+  uint64_t reused_byte_count = 0;
   Signature signature;
-
-  bool HasChunk(size_t index) const { return (chunk_mask >> index & 1) != 0; }
 
   static Result<Need> Decode(ByteView payload);
   Bytes Encode() const;
@@ -222,49 +149,18 @@ struct Need {
   bool operator==(const Need&) const = default;
 };
 
-// Counts every item, and keeps the first kMaxItemCount.
-struct TruncatedList {
-  static constexpr size_t kMaxItemCount = 100;
+// The payload of kCommit.
+Result<HistoryEntry> DecodeHistoryEntry(ByteView payload);
+Bytes EncodeHistoryEntry(const HistoryEntry& entry);
 
-  uint64_t total_count = 0;
-  std::vector<std::string> items;
-
-  void AddItem(std::string item);
-
-  bool operator==(const TruncatedList&) const = default;
-};
-
-// The payload of kDone.
-struct Summary {
-  uint64_t unchanged_file_count = 0;
-  // The destination's entries that the source lacks. A directory counts once and ends with "/".
-  TruncatedList extra_paths;
-  // An error message for each entry that was not transferred or deleted.
-  TruncatedList failures;
-  // For each tree that stays incomplete although nothing failed, an entry that an unfinished
-  // transfer has written or deleted in it.
-  TruncatedList unfinished_paths;
-
-  // Returns an error that lists `failures`, if there are any.
-  Result<> CheckFailures() const;
-
-  static Result<Summary> Decode(ByteView payload);
-  Bytes Encode() const;
-
-  bool operator==(const Summary&) const = default;
-};
-
-// True for one path component other than ".", ".." and a staging directory's name.
-bool IsValidName(std::string_view name);
-// Fails unless a symlink at `path` in a tree stays in that tree, whatever its other symlinks are.
-Result<> CheckSymlinkTarget(std::string_view path, std::string_view target);
+// True if the chunks of a source with this `root` follow its manifest without a kNeed.
+bool IsPushed(const Entry& root);
 Result<> CheckExcludePatterns(const std::vector<std::string>& patterns);
-// Fails for a pattern that release 0.2.0 may match differently, so that one side would delete what
-// the other excludes.
-Result<> CheckPatternsForOldPeer(const std::vector<std::string>& patterns);
-// Appends `name` to `directory`. Either may be empty.
-std::string JoinPath(std::string_view directory, std::string_view name);
-
-tl::unexpected<Error> MakeProtocolError(std::string_view problem);
+// True if a retry would fail again, so that a transaction can be aborted.
+bool IsPermanentError(const Error& error);
+// Returns an error that lists the failures of `summary`, if there are any.
+Result<> CheckFailures(const Summary& summary);
+// True for a text that a transaction's ID could be.
+bool IsValidId(std::string_view id);
 
 }  // namespace vantage::transfer

@@ -1,14 +1,19 @@
 #include "transfer/share_root.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <climits>
 #include <vector>
 
 #include "base/text.h"
+#include "file_system/posix_file_system.h"
+#include "io/durable_file.h"
 #include "io/mount_table.h"
+#include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
+#include "wire/byte_io.h"
 
 namespace vantage::transfer {
 namespace {
@@ -16,9 +21,70 @@ namespace {
 // The kernel's limit for one path.
 constexpr int kMaxSymlinkCount = 40;
 
+constexpr uint8_t kMountRecordVersion = 1;
+constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
+
 bool IsInodeAtPath(const struct stat& status, const std::filesystem::path& path) {
-  struct stat path_status;
-  return stat(path.c_str(), &path_status) == 0 && IsSameInode(status, path_status);
+  struct stat other;
+  return stat(path.c_str(), &other) == 0 && other.st_dev == status.st_dev &&
+         other.st_ino == status.st_ino;
+}
+
+// True if the directory with `status` is at or above `path` in any mount.
+bool ContainsPath(const struct stat& status, const std::filesystem::path& path) {
+  for (const std::filesystem::path& alias : ListPathAliases(path)) {
+    std::filesystem::path ancestor;
+    for (const std::filesystem::path& component : alias) {
+      ancestor /= component;
+      if (IsInodeAtPath(status, ancestor)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// An unmounted disk leaves an ordinary directory, so only a record tells it from an empty share.
+// `root_path` is that of the share without symlinks. Returns ShareRoot::unmounted_paths.
+Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
+                                                      const Config& config,
+                                                      const std::string& root_path) {
+  const std::filesystem::path record_path = config.state_directory / "share-mounts" / share.name;
+  ASSIGN_OR_RETURN(std::set<std::filesystem::path> mount_points, ListMountPoints(root_path));
+  ASSIGN_OR_RETURN(const Bytes old_record, IsMissingPath(record_path)
+                                               ? Bytes()
+                                               : ReadBoundedFile(record_path, kMaxMountRecordSize));
+  ByteReader reader(old_record);
+  const bool has_same_path =
+      reader.ReadU8() == kMountRecordVersion && reader.ReadText() == root_path;
+  std::vector<std::string> unmounted_paths;
+  while (has_same_path && !reader.IsEmpty()) {
+    const std::string mount_point(reader.ReadText());
+    if (mount_points.contains(mount_point) || IsMissingPath(mount_point)) {
+      continue;
+    }
+    spdlog::warn("share {}: {} is not mounted; if that is permanent, delete {}",
+                 QuoteText(share.name), QuoteText(mount_point), record_path.string());
+    unmounted_paths.push_back(GetRelativePath(mount_point, root_path).value_or(""));
+    if (unmounted_paths.back().empty()) {
+      return MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
+                       QuoteText(share.name));
+    }
+    mount_points.insert(mount_point);
+  }
+  Bytes record;
+  ByteWriter writer(record);
+  writer.WriteU8(kMountRecordVersion);
+  writer.WriteText(root_path);
+  for (const std::filesystem::path& mount_point : mount_points) {
+    writer.WriteText(mount_point.native());
+  }
+  // What the record lacks is mounted now, and the next request tries again.
+  if (record != old_record && (!old_record.empty() || !mount_points.empty())) {
+    static_cast<void>(WriteDurableFile(record_path, record, ExistingFile::kReplace)
+                          .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
+  }
+  return unmounted_paths;
 }
 
 // Resolves a share's path one component at a time, so that it can inspect each symlink.
@@ -37,19 +103,23 @@ class RootResolver {
 
   // Fails if the current directory contains `path`.
   Result<> CheckExcludesPath(const std::filesystem::path& path, std::string_view name) const {
-    for (const std::filesystem::path& alias : ListPathAliases(path)) {
-      std::filesystem::path ancestor;
-      for (const std::filesystem::path& component : alias) {
-        ancestor /= component;
-        if (IsInodeAtPath(status_, ancestor)) {
-          return MakeDeniedError(fmt::format("contains {}", name));
-        }
-      }
-    }
-    return {};
+    return ContainsPath(status_, path) ? MakeDeniedError(fmt::format("contains {}", name))
+                                       : Result<>();
   }
 
-  Directory TakeDirectory() { return {std::move(descriptor_), share_.name, Confinement::kBeneath}; }
+  Result<ShareRoot> TakeMountedDirectory() {
+    DirectoryPointer root =
+        AdoptDirectory(std::move(descriptor_), share_.name, Confinement::kBeneath);
+    ASSIGN_OR_RETURN(const std::string root_path, root->ResolvePath());
+    ASSIGN_OR_RETURN(std::vector<std::string> unmounted_paths,
+                     CheckAndRecordMounts(share_, config_, root_path));
+    // The check applies to the opened directory only if no mount has come or gone meanwhile.
+    if (!IsInodeAtPath(status_, root_path)) {
+      return MakeError(ErrorCode::kOverloaded, "the path of share {} is changing",
+                       QuoteText(share_.name));
+    }
+    return ShareRoot{std::move(root), std::move(unmounted_paths)};
+  }
 
  private:
   Result<> EnterChild(const std::filesystem::path& name) {
@@ -59,15 +129,15 @@ class RootResolver {
     if (!child.IsOpen() && errno == ENOTDIR) {
       child = Descriptor(openat(descriptor_.Get(), name.c_str(), kFlags));
     }
-    if (!child.IsOpen()) {
-      return MakeFileError("open", share_.name);
+    struct stat status;
+    if (!child.IsOpen() || fstat(child.Get(), &status) != 0) {
+      return MakeOpenError(errno);
     }
-    ASSIGN_OR_RETURN(const struct stat status, InspectFile(child.Get(), share_.name));
     if (S_ISLNK(status.st_mode)) {
       return FollowSymlink(child, status.st_uid);
     }
     if (!S_ISDIR(status.st_mode)) {
-      return MakeSystemError("cannot open " + QuoteText(share_.name), ENOTDIR);
+      return MakeOpenError(ENOTDIR);
     }
     descriptor_ = std::move(child);
     status_ = status;
@@ -77,12 +147,12 @@ class RootResolver {
   Result<> FollowSymlink(const Descriptor& link, uid_t owner) {
     RETURN_IF_ERROR(CheckOutsideWritableShares());
     if (++symlink_count_ > kMaxSymlinkCount) {
-      return MakeSystemError("cannot open " + QuoteText(share_.name), ELOOP);
+      return MakeOpenError(ELOOP);
     }
     std::string target(PATH_MAX, '\0');
     const ssize_t target_size = readlinkat(link.Get(), "", target.data(), target.size());
     if (target_size < 0) {
-      return MakeFileError("open", share_.name);
+      return MakeOpenError(errno);
     }
     RETURN_IF_ERROR(EnterPath(target.substr(0, target_size)));
     if (owner != 0 && owner != geteuid() && owner != status_.st_uid) {
@@ -93,32 +163,20 @@ class RootResolver {
   }
 
   Result<> CheckOutsideWritableShares() const {
-    std::vector<std::pair<const ShareConfig*, struct stat>> writable_roots;
     for (const ShareConfig& other : config_.shares) {
       ASSIGN_OR_RETURN(
           const std::optional<struct stat> status,
           other.allow_write.empty() ? std::nullopt : inspector_.InspectPath(other.path));
-      if (status) {
-        writable_roots.emplace_back(&other, *status);
+      if (status && ContainsPath(*status, fmt::format("/proc/self/fd/{}", descriptor_.Get()))) {
+        return MakeDeniedError(fmt::format("passes through a symlink in the writable share {}",
+                                           QuoteText(other.name)));
       }
     }
-    const auto check_directory = [&](const Directory& directory) -> Result<> {
-      ASSIGN_OR_RETURN(const struct stat status, InspectFile(directory.Get(), share_.name));
-      for (const auto& [other, root_status] : writable_roots) {
-        if (IsSameInode(status, root_status)) {
-          return MakeDeniedError(fmt::format("passes through a symlink in the writable share {}",
-                                             QuoteText(other->name)));
-        }
-      }
-      return {};
-    };
-    Descriptor copy(fcntl(descriptor_.Get(), F_DUPFD_CLOEXEC, 0));
-    if (!copy.IsOpen()) {
-      return MakeFileError("open", share_.name);
-    }
-    const Directory directory(std::move(copy), share_.name, Confinement::kBeneath);
-    RETURN_IF_ERROR(check_directory(directory));
-    return VisitAncestors(directory, check_directory);
+    return {};
+  }
+
+  tl::unexpected<Error> MakeOpenError(int error_number) const {
+    return MakeSystemError("cannot open " + QuoteText(share_.name), error_number);
   }
 
   tl::unexpected<Error> MakeDeniedError(std::string_view problem) const {
@@ -137,7 +195,7 @@ class RootResolver {
 
 }  // namespace
 
-Result<Directory> OpenShareRoot(const ShareConfig& share, const Config& config,
+Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
                                 PathInspector& inspector) {
   RootResolver resolver(share, config, inspector);
   RETURN_IF_ERROR(resolver.EnterPath(share.path));
@@ -146,7 +204,7 @@ Result<Directory> OpenShareRoot(const ShareConfig& share, const Config& config,
     RETURN_IF_ERROR(resolver.CheckExcludesPath(config.file_path, "the configuration file"));
     RETURN_IF_ERROR(resolver.CheckExcludesPath(config.socket_path, "the daemon's socket"));
   }
-  return resolver.TakeDirectory();
+  return resolver.TakeMountedDirectory();
 }
 
 }  // namespace vantage::transfer

@@ -5,13 +5,10 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "io/mount_table.h"
+#include "file_system/posix_file_system.h"
 #include "io/system.h"
-#include "transfer/case_folding.h"
-#include "transfer/download_ticket.h"
-#include "transfer/file_system.h"
-#include "transfer/generation_file.h"
 #include "transfer/result_macros.h"
+#include "transfer/share_root.h"
 
 namespace vantage::transfer {
 namespace {
@@ -21,19 +18,18 @@ constexpr size_t kMaxTransferCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
 // Per share. These count towards no other limit, so that a stalled share does not block the others.
 constexpr size_t kMaxAbandonedTransferCount = 64;
-// Further streams are refused without a thread, and so without waiting for their requests.
-constexpr ptrdiff_t kMaxRefusingWorkerCount = 256;
 constexpr Duration kRequestTimeout = 30s;
-// Exceeds the retransmission of a lost request.
-constexpr Duration kRefusedRequestTimeout = 1s;
+constexpr Duration kMaintenanceInterval = 6h;
 constexpr const char* kUnknownRequest = "operation=unknown";
 
 bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
   return IsAllowed(rules, {.name = peer.name, .groups = peer.groups});
 }
 
+Duration GetRetention(const ShareConfig& share) { return Scale(24h, share.retention_days); }
+
 std::string DescribeRequest(const Request& request) {
-  constexpr std::array kOperationNames = {"get", "put", "ls"};
+  constexpr std::array kOperationNames = {"get", "put", "ls", "history"};
   std::string description =
       fmt::format("operation={} path={}", kOperationNames[static_cast<size_t>(request.operation)],
                   QuoteText(JoinPath(request.share, request.path), kMaxPathSize));
@@ -42,7 +38,10 @@ std::string DescribeRequest(const Request& request) {
         fmt::format(" source_name={} delete={}", QuoteText(request.source_name, kMaxPathSize),
                     request.deletes_extra_entries);
   }
-  return description;
+  if (request.operation == Operation::kGet && !request.transaction_id.empty()) {
+    description += " before=" + request.transaction_id;
+  }
+  return request.is_dry_run ? description + " dry_run=true" : description;
 }
 
 void LogAttempt(const client::Stream& stream, std::string_view description,
@@ -65,14 +64,8 @@ void RefuseStream(client::Stream& stream, const Error& error) {
 
 }  // namespace
 
-ShareServer::ShareServer(const Config& config, ByteView ca_key, std::string_view node_name)
-    : socket_path_(config.socket_path),
-      cache_(config.state_directory),
-      commit_records_(TransferCache::CreateForCommitRecords(config.state_directory)),
-      upload_queue_(config.state_directory, GetSharedTicketPath(socket_path_),
-                    GetGenerationPath(ca_key, node_name)) {
-  // Also without shares, because it orders the downloads.
-  CreateSharedTicketFile(socket_path_);
+ShareServer::ShareServer(const Config& config)
+    : socket_path_(config.socket_path), cache_(config.state_directory) {
   Reconfigure(config);
 }
 
@@ -90,6 +83,7 @@ void ShareServer::Reconfigure(const Config& config) {
       spdlog::error("cannot serve shares until a reload: the process is at its thread limit");
     }
   }
+  StartMaintenance();
   for (Worker& worker : workers_) {
     if (worker.request && !worker.is_finished &&
         AuthorizeRequest(worker.request->request, worker.stream.GetPeer()) != *worker.request) {
@@ -103,40 +97,31 @@ bool ShareServer::Stop(Duration timeout) {
   return !accept_thread_.joinable() || accept_thread_ended_.try_acquire_for(timeout);
 }
 
-std::optional<DownloadRecord> ShareServer::LocateInShares(DownloadRecord download) {
-  std::set<std::string> paths;
-  for (const std::filesystem::path& path : ResolveDevicePath(download.device_path)) {
-    paths.insert(NormalizeOverlapPath(path));
-  }
-  if (!paths.contains(download.path)) {
-    for (const std::string& path : paths) {
-      if (DownloadRecord translated{
-              .path = path, .start_time = download.start_time, .has_ticket = false};
-          MayOverlapUploads(translated)) {
-        return translated;
-      }
+void ShareServer::StartMaintenance() {
+  const std::lock_guard lock(shared_state_->mutex);
+  for (const ShareConfig& share : config_->shares) {
+    if (shared_state_->maintained_paths.contains(share.path)) {
+      continue;
+    }
+    std::jthread thread =
+        TryStartThread([state = shared_state_, config = config_, &share](const std::stop_token&) {
+          LowerThreadPriority();
+          const Result<ShareRoot> root = OpenShareRoot(share, *config, state->path_inspector);
+          if (root && !share.allow_write.empty()) {
+            if (const Result<> status =
+                    SweepShare(GetPosixFileSystem(), *root->directory, GetRetention(share));
+                !status) {
+              spdlog::warn("share {}: {}", QuoteText(share.name), status.error().message);
+            }
+          }
+          const std::lock_guard end_lock(state->mutex);
+          state->maintained_paths.erase(share.path);
+        });
+    if (thread.joinable()) {
+      shared_state_->maintained_paths.insert(share.path);
+      thread.detach();
     }
   }
-  return MayOverlapUploads(download) ? std::optional(std::move(download)) : std::nullopt;
-}
-
-bool ShareServer::MayOverlapUploads(const DownloadRecord& download) {
-  std::unique_lock lock(mutex_);
-  const std::shared_ptr<const Config> config = config_;
-  lock.unlock();
-  const auto overlaps_download = [&](const std::filesystem::path& alias) {
-    const std::string share_path = NormalizeOverlapPath(alias);
-    return download.path.starts_with(share_path) || share_path.starts_with(download.path);
-  };
-  return std::ranges::any_of(config->shares, [&](const ShareConfig& share) {
-    return !share.allow_write.empty() &&
-           std::ranges::any_of(path_inspector_.FindSubtreeAliases(share.path), overlaps_download);
-  });
-}
-
-Result<> ShareServer::RecordDownload(const DownloadRecord& download) {
-  upload_queue_.LoadUploads();
-  return upload_queue_.RecordDownload(download);
 }
 
 void ShareServer::AcceptTransfers(const std::stop_token& stop) {
@@ -149,31 +134,29 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
     return;
   }
   const std::stop_callback close_listener(stop, [&] { listener->Close(); });
-  upload_queue_.LoadUploads();
-  std::jthread expiry_thread = TryStartThread(
-      [this](const std::stop_token& expiry_stop) { upload_queue_.ExpireTickets(expiry_stop); });
-  if (!expiry_thread.joinable()) {
-    spdlog::error(
-        "a download may wait for a disconnected upload until a restart: the process is at its "
-        "thread limit");
-  }
-  while (Result<client::Stream> stream = listener->Accept()) {
+  for (Instant maintenance_time = ReadMonotonicClock() + kMaintenanceInterval;;) {
+    Result<client::Stream> stream = listener->Accept(kMaintenanceInterval);
+    if (!stream && stream.error().code != ErrorCode::kTimeout) {
+      break;
+    }
     std::unique_lock lock(mutex_);
+    if (const Instant now = ReadMonotonicClock(); now >= maintenance_time) {
+      maintenance_time = now + kMaintenanceInterval;
+      StartMaintenance();
+    }
     workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
-    const Result<> admission = AdmitPeer(stream->GetPeer());
-    const auto is_refusing = [](const Worker& worker) { return !worker.admission; };
-    if (!admission && (!IsOverloaded(admission) ||
-                       std::ranges::count_if(workers_, is_refusing) >= kMaxRefusingWorkerCount)) {
-      lock.unlock();
-      RefuseStream(*stream, admission.error());
+    if (!stream) {
       continue;
     }
-    Worker& worker = workers_.emplace_back(std::move(*stream), admission);
+    const Result<> admission = AdmitPeer(stream->GetPeer());
+    Worker* worker = admission ? &workers_.emplace_back(std::move(*stream)) : nullptr;
     lock.unlock();
-    StartWorker(worker);
+    if (worker != nullptr) {
+      StartWorker(*worker);
+    } else {
+      RefuseStream(*stream, admission.error());
+    }
   }
-  // The uploads that the shutdown disconnects keep their positions.
-  expiry_thread.request_stop();
   for (Worker& worker : workers_) {
     worker.stream.Reset("the peer's daemon is stopping");
   }
@@ -219,7 +202,7 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
   size_t transfer_count = 0;
   size_t peer_transfer_count = 0;
   for (const Worker& worker : workers_) {
-    if (worker.admission && !worker.IsAbandoned()) {
+    if (!worker.IsAbandoned()) {
       ++transfer_count;
       peer_transfer_count += worker.stream.GetPeer().name == peer.name ? 1 : 0;
     }
@@ -239,18 +222,15 @@ void ShareServer::ServeStream(Worker& worker) {
   Progress& progress = worker.progress;
   Summary summary;
   const Result<> status = CatchThreadFailure([&]() -> Result<> {
-    const Duration timeout = worker.admission ? kRequestTimeout : kRefusedRequestTimeout;
-    const Result<Request> request =
-        messages.ReceivePayload(MessageType::kRequest, timeout).and_then(Request::Decode);
-    if (!request) {
-      return worker.admission ? tl::unexpected(request.error()) : worker.admission;
-    }
-    description = DescribeRequest(*request);
-    ASSIGN_OR_RETURN(summary, ServeRequest(worker, messages, *request));
+    ASSIGN_OR_RETURN(
+        const Request request,
+        messages.ReceivePayload(MessageType::kRequest, kRequestTimeout).and_then(Request::Decode));
+    description = DescribeRequest(request);
+    ASSIGN_OR_RETURN(summary, ServeRequest(worker, messages, request));
     return {};
   });
   LogAttempt(stream, description, progress,
-             status.and_then([&] { return summary.CheckFailures(); }));
+             status.and_then([&] { return CheckFailures(summary); }));
   if (status) {
     stream.Close();
   } else {
@@ -260,18 +240,15 @@ void ShareServer::ServeStream(Worker& worker) {
 
 Result<Summary> ShareServer::ServeRequest(Worker& worker, MessageStream& messages,
                                           const Request& request) {
-  const Result<> authorization = AuthorizeWorker(worker, request);
-  if (IsOverloaded(authorization ? worker.admission : authorization)) {
-    RecordArrival(worker.stream, request, upload_queue_);
-  }
-  RETURN_IF_ERROR(authorization);
-  const ServerContext context{*worker.config, cache_, commit_records_, upload_queue_,
-                              path_inspector_};
-  if (!worker.admission) {
-    ReportSourceType(messages, request, context);
-    return tl::unexpected(worker.admission.error());
-  }
-  return HandleRequest(messages, *worker.request, context, worker.progress);
+  RETURN_IF_ERROR(AuthorizeWorker(worker, request));
+  const Config& config = *worker.config;
+  const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
+  ASSIGN_OR_RETURN(const ShareRoot root,
+                   OpenShareRoot(share, config, shared_state_->path_inspector));
+  return HandleRequest(
+      messages, *worker.request,
+      {GetPosixFileSystem(), root.directory, root.unmounted_paths, GetRetention(share), cache_},
+      worker.progress);
 }
 
 Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,
@@ -285,9 +262,6 @@ Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,
     return MakeError(ErrorCode::kDenied, "{} is not in the {} list of share {}",
                      QuoteText(peer.name), is_read ? "allow" : "allow_write",
                      QuoteText(share->name));
-  }
-  if (request.path.find(kStagingPrefix) != std::string::npos) {
-    return MakeError(ErrorCode::kDenied, "path {} names partial data", QuoteText(request.path));
   }
   return AuthorizedRequest{request, share->path, IsPeerAllowed(share->allow, peer)};
 }

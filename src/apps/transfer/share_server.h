@@ -7,11 +7,13 @@
 #include <mutex>
 #include <optional>
 #include <semaphore>
+#include <set>
 #include <thread>
 
 #include "client/client.h"
 #include "config/config.h"
 #include "transfer/message_stream.h"
+#include "transfer/path_inspector.h"
 #include "transfer/request_handler.h"
 
 namespace vantage::transfer {
@@ -21,8 +23,8 @@ namespace vantage::transfer {
 // loop. Without shares it has no thread and offers no service.
 class ShareServer {
  public:
-  // The LocalApiServer must already listen. `ca_key` and `node_name` identify this node.
-  ShareServer(const Config& config, ByteView ca_key, std::string_view node_name);
+  // The LocalApiServer must already listen.
+  explicit ShareServer(const Config& config);
   // Resets the running transfers and waits for their threads. Destroy the LocalApiServer first.
   ~ShareServer();
 
@@ -30,21 +32,10 @@ class ShareServer {
   void Reconfigure(const Config& config);
   // As the destructor, but returns false after `timeout`. Destruction may then block for ever.
   bool Stop(Duration timeout);
-  // False until it has had a share.
-  bool IsServing() const { return accept_thread_.joinable(); }
-  // Returns `download` with its path in this mount namespace, or nothing if no writable share is
-  // at, above or below that. May wait for the shares' file systems, and run on any thread.
-  std::optional<DownloadRecord> LocateInShares(DownloadRecord download);
-  // See UploadQueue::RecordDownload(). May wait for the state disk, and run on any thread.
-  Result<> RecordDownload(const DownloadRecord& download);
-  // See CreateSharedTicketFile(). May wait for the socket's file system, and run on any thread.
-  void RestoreTicketFile() const { CreateSharedTicketFile(socket_path_); }
 
  private:
   struct Worker {
     client::Stream stream;
-    // If it is an error, the worker only reads the request, and then refuses it.
-    Result<> admission;
     std::atomic<bool> is_finished = false;
     // Set once the request is authorized.
     std::optional<AuthorizedRequest> request;
@@ -53,13 +44,20 @@ class ShareServer {
     std::jthread thread;
 
     // True if it outlives its stream, as when it is blocked in a stalled file system.
-    bool IsAbandoned() const {
-      return !is_finished && request && !progress.is_waiting_for_turn && stream.GetError();
-    }
+    bool IsAbandoned() const { return !is_finished && request && stream.GetError(); }
+  };
+
+  // Outlives the server, because its detached threads can be blocked in a stalled file system.
+  struct SharedState {
+    PathInspector path_inspector;
+    std::mutex mutex;
+    // Those that have a thread.
+    std::set<std::filesystem::path> maintained_paths;
   };
 
   void AcceptTransfers(const std::stop_token& stop);
-  bool MayOverlapUploads(const DownloadRecord& download);
+  // Records the mount of each share and deletes its expired data. Requires `mutex_`.
+  void StartMaintenance();
   void StartWorker(Worker& worker);
   // Fails unless `peer` may use some share and is within the limits. Requires `mutex_`.
   Result<> AdmitPeer(const client::Peer& peer) const;
@@ -73,9 +71,7 @@ class ShareServer {
 
   const std::filesystem::path socket_path_;
   TransferCache cache_;
-  TransferCache commit_records_;
-  UploadQueue upload_queue_;
-  PathInspector path_inspector_;
+  const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
   // Guards `config_`, Worker::request and changes to `workers_`.
   mutable std::mutex mutex_;
   std::shared_ptr<const Config> config_;

@@ -1,143 +1,325 @@
 #include "transfer/source.h"
 
-#include <fcntl.h>
-
-#include <algorithm>
-
 #include "base/text.h"
+#include "transfer/batch_hasher.h"
+#include "transfer/marker.h"
 #include "transfer/result_macros.h"
-#include "transfer/staging.h"
 
 namespace vantage::transfer {
 namespace {
 
-// Omits what can change while the version does not: the device number at a reboot, inode numbers
-// on some file systems, and a directory's times when partial data appears in it.
-Sha256Digest HashMetadata(const TreeEntry& item, bool has_stable_inodes) {
-  FileStamp stamp = item.entry.type == EntryType::kDirectory ? FileStamp{} : item.stamp;
-  stamp.device = 0;
-  stamp.inode = has_stable_inodes ? item.stamp.inode : 0;
-  const bool is_symlink = item.entry.type == EntryType::kSymlink;
-  return ComputeSha256({std::array{static_cast<uint8_t>(item.entry.type)}, stamp.GetBytes(),
-                        AsBytes(item.path), is_symlink ? AsBytes(item.entry.content) : ByteView()});
+// Excluded files can keep a directory changing for ever. An entry that keeps moving would have to
+// escape each of this many walks.
+constexpr int kMaxFinalWalkCount = 24;
+
+// Returns `name`, or a distinct substitute if it is too long, as it can be on exFAT and NTFS.
+std::string ShortenName(const std::string& name) {
+  if (name.size() <= kMaxNameSize) {
+    return name;
+  }
+  const std::string suffix = fmt::format("...{:016x}", ComputeFingerprint(AsBytes(name)));
+  return name.substr(0, kMaxNameSize - suffix.size()) + suffix;
 }
+
+Entry MakeFailedEntry(std::string path, EntryType type, const Error& error) {
+  return {.path = std::move(path), .type = type, .text = error.message.substr(0, kMaxPathSize)};
+}
+
+// An entry without its digest, and the status from which it was made.
+struct InspectedEntry {
+  Entry entry;
+  FileStatus status;
+};
+
+InspectedEntry MakeEntry(std::string path, EntryType type, const FileStatus& status) {
+  return {{.path = std::move(path),
+           .type = type,
+           .mode = static_cast<uint16_t>(status.mode & 0777),
+           .time_s = status.modification_time.seconds,
+           .time_ns = status.modification_time.nanoseconds,
+           .size = type == EntryType::kFile ? status.size : 0},
+          status};
+}
+
+Result<InspectedEntry> InspectChild(const Directory& parent, const std::string& name,
+                                    const std::string& path) {
+  ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
+  if (status.type == FileType::kSpecial) {
+    return InspectedEntry{{.path = path,
+                           .type = EntryType::kUnsupported,
+                           .text = fmt::format("{} is not a regular file, directory or symlink",
+                                               QuoteText(parent.GetDisplayPath(name)))}};
+  }
+  if (status.type != FileType::kSymlink) {
+    return MakeEntry(
+        path, status.type == FileType::kFile ? EntryType::kFile : EntryType::kDirectory, status);
+  }
+  InspectedEntry link = MakeEntry(path, EntryType::kSymlink, status);
+  ASSIGN_OR_RETURN(link.entry.text, parent.ReadSymlink(name));
+  return link;
+}
+
+// One depth-first pass over the metadata of a tree. Follows no symlink.
+class TreeWalk {
+ public:
+  using Visitor = std::function<Result<>(const InspectedEntry& item)>;
+
+  struct Digests {
+    // Of all paths and types, and of the stamps of files and symlinks.
+    Sha256Digest entries{};
+    // Of the directories' stamps. A walk can miss an entry that is being moved, unless the next
+    // walk finds the same digest.
+    Sha256Digest directories{};
+  };
+
+  TreeWalk(FileSystem& file_system, const ExcludeList& excludes, Visitor visit)
+      : file_system_(file_system), excludes_(excludes), visit_(std::move(visit)) {}
+
+  Result<Digests> Run(const DirectoryPointer& root) {
+    has_stable_inodes_ = root->GetVolumeTraits().is_native;
+    ASSIGN_OR_RETURN(const FileStatus status, root->GetStatus());
+    RETURN_IF_ERROR(WalkDirectory({MakeEntry("", EntryType::kDirectory, status), root}, 1));
+    return Digests{entry_hasher_.Finish(), directory_hasher_.Finish()};
+  }
+
+ private:
+  struct Child {
+    InspectedEntry item;
+    // Set for a directory.
+    DirectoryPointer directory;
+  };
+
+  // One incomplete directory fails the whole walk, because its copy would mix two versions.
+  Result<> WalkDirectory(const Child& parent, size_t depth) {
+    const std::string& path = parent.item.entry.path;
+    const auto children = ListSourceDirectory(file_system_, *parent.directory);
+    if (!children) {
+      return !path.empty() && children.error().file_error != FileError::kOther
+                 ? AddFailure(path, children.error())
+                 : tl::unexpected(children.error());
+    }
+    RETURN_IF_ERROR(AddEntry(parent.item));
+    return WalkChildren(*parent.directory, path, *children, depth);
+  }
+
+  Result<> WalkChildren(const Directory& directory, const std::string& directory_path,
+                        const std::vector<DirectoryEntry>& children, size_t depth) {
+    for (const auto& [name, is_directory] : children) {
+      const std::string path = JoinPath(directory_path, name);
+      if (excludes_.IsExcluded(path, is_directory)) {
+        continue;
+      }
+      const Result<Child> child = OpenChild(directory, name, path, depth);
+      if (!child) {
+        RETURN_IF_ERROR(AddFailure(JoinPath(directory_path, ShortenName(name)), child.error()));
+      } else {
+        RETURN_IF_ERROR(child->directory ? WalkDirectory(*child, depth + 1)
+                                         : AddEntry(child->item));
+      }
+    }
+    return {};
+  }
+
+  Result<Child> OpenChild(const Directory& parent, const std::string& name, const std::string& path,
+                          size_t depth) {
+    if (name.size() > kMaxNameSize) {
+      return MakeError(ErrorCode::kIo, "the name of {} exceeds max_name_size={}",
+                       QuoteText(parent.GetDisplayPath(name)), kMaxNameSize);
+    }
+    if (path.size() > kMaxPathSize || depth > kMaxDirectoryDepth) {
+      return MakeError(ErrorCode::kIo, "path {} exceeds max_path_size={} or max_depth={}",
+                       QuoteText(path), kMaxPathSize, kMaxDirectoryDepth);
+    }
+    Child child;
+    ASSIGN_OR_RETURN(child.item, InspectChild(parent, name, path));
+    if (child.item.entry.type == EntryType::kDirectory) {
+      ASSIGN_OR_RETURN(child.directory, parent.OpenDirectory(name));
+    } else if (child.item.entry.type == EntryType::kSymlink) {
+      if (const Result<> status = CheckSymlinkTarget(path, child.item.entry.text); !status) {
+        child.item.entry = MakeFailedEntry(path, EntryType::kUnsupported, status.error());
+      }
+    }
+    return child;
+  }
+
+  // A shortage of descriptors is no property of an entry.
+  Result<> AddFailure(std::string path, const Error& error) {
+    return error.code == ErrorCode::kOverloaded
+               ? tl::unexpected(error)
+               : AddEntry({MakeFailedEntry(std::move(path), EntryType::kUnavailable, error)});
+  }
+
+  Result<> AddEntry(const InspectedEntry& item) {
+    entry_hasher_.Update(AsBytes(item.entry.path));
+    entry_hasher_.Update(std::array<uint8_t, 2>{0, static_cast<uint8_t>(item.entry.type)});
+    FileStatus status = item.status;
+    // Some file systems number an inode anew whenever the kernel has dropped it.
+    status.inode = 0;
+    (item.entry.type == EntryType::kDirectory ? directory_hasher_ : entry_hasher_)
+        .Update(AsBytes(EncodeStamp(has_stable_inodes_ ? item.status : status)));
+    return visit_(item);
+  }
+
+  FileSystem& file_system_;
+  const ExcludeList& excludes_;
+  const Visitor visit_;
+  bool has_stable_inodes_ = false;
+  Sha256Hasher entry_hasher_;
+  Sha256Hasher directory_hasher_;
+};
 
 }  // namespace
 
-Result<Source> Source::Open(const Directory& base, const std::string& path, ExcludeList excludes) {
-  ASSIGN_OR_RETURN(Descriptor descriptor, base.OpenFile(path, O_RDONLY));
-  Source source;
-  source.root_ = Directory(std::move(descriptor), base.GetDisplayPath(path),
-                           Confinement::kBeneathWithoutSymlinks);
-  source.excludes_ = std::move(excludes);
-  ASSIGN_OR_RETURN(source.header_, source.ScanEntries([](const TreeEntry&) { return Result<>(); }));
-  source.is_open_ = true;
+// Hashes each file during a first walk. If every entry is unchanged between that and a later check,
+// the manifest describes the source as it was when the first walk ended.
+class Source::Scanner {
+ public:
+  Scanner(const Source& source, const ExcludeList& excludes, TransferCache& cache,
+          const std::function<Result<>()>& check_cancellation)
+      : source_(source),
+        excludes_(excludes),
+        cache_(cache),
+        check_cancellation_(check_cancellation) {}
+
+  Result<SourceSnapshot> Run() {
+    const auto add_entry = [this](const InspectedEntry& item) {
+      return item.entry.type == EntryType::kFile ? hasher_.AddFile(item.entry)
+                                                 : snapshot_.manifest.PutEntry(item.entry);
+    };
+    ASSIGN_OR_RETURN(TreeWalk::Digests digests, WalkSource(add_entry));
+    RETURN_IF_ERROR(hasher_.Flush());
+    is_rehashing_ = true;
+    for (Database::Cursor row = unreliable_files_.RunQuery("SELECT path, entry FROM files");
+         row.ReadRow();) {
+      ASSIGN_OR_RETURN(const Entry file, Entry::Decode(row.GetText(0), row.GetBlob(1)));
+      RETURN_IF_ERROR(hasher_.AddFile(file));
+    }
+    RETURN_IF_ERROR(unreliable_files_.GetStatus());
+    RETURN_IF_ERROR(hasher_.Flush());
+    for (int walk_count = 0; walk_count < kMaxFinalWalkCount; ++walk_count) {
+      ASSIGN_OR_RETURN(const TreeWalk::Digests next,
+                       WalkSource([](const InspectedEntry&) { return Result<>(); }));
+      if (next.entries != digests.entries) {
+        return MakeChangedFileError(source_.GetRoot().GetDisplayPath());
+      }
+      if (std::exchange(digests, next).directories == next.directories) {
+        break;
+      }
+    }
+    ASSIGN_OR_RETURN(snapshot_.header.version, snapshot_.manifest.ComputeVersion());
+    return std::move(snapshot_);
+  }
+
+ private:
+  Result<TreeWalk::Digests> WalkSource(const TreeWalk::Visitor& visit) const {
+    if (!source_.IsTree()) {
+      ASSIGN_OR_RETURN(const FileStatus status, source_.file_->GetStatus());
+      RETURN_IF_ERROR(visit(MakeEntry("", EntryType::kFile, status)));
+      return TreeWalk::Digests{ComputeSha256(AsBytes(EncodeStamp(status)))};
+    }
+    RETURN_IF_ERROR(CheckEnclosingTrees(*source_.file_system_, *source_.tree_));
+    const auto check_and_visit = [&](const InspectedEntry& item) {
+      return check_cancellation_().and_then([&] { return visit(item); });
+    };
+    return TreeWalk(*source_.file_system_, excludes_, check_and_visit).Run(source_.tree_);
+  }
+
+  Result<ChunkReader> OpenReader(const Entry& file) const {
+    ASSIGN_OR_RETURN(FilePointer handle, source_.ReopenFile(file.path));
+    return ChunkReader::Open(*source_.file_system_, std::move(handle), cache_);
+  }
+
+  Result<> AddSegment(const Entry& file, uint64_t offset, const Segment& segment) {
+    RETURN_IF_ERROR(check_cancellation_());
+    return is_rehashing_ ? Result<>() : snapshot_.segments.AddSegment(file.path, offset, segment);
+  }
+
+  Result<> FinishFile(HashedFile& file) {
+    Entry& entry = file.entry;
+    if (!file.digest) {
+      const Error& error = file.digest.error();
+      if (is_rehashing_ || entry.path.empty() || error.code != ErrorCode::kIo ||
+          error.file_error == FileError::kNotFound) {
+        return tl::unexpected(error);
+      }
+      return snapshot_.manifest.PutEntry(
+          MakeFailedEntry(entry.path, EntryType::kUnavailable, error));
+    }
+    if (is_rehashing_) {
+      return entry.digest == *file.digest
+                 ? Result<>()
+                 : MakeChangedFileError(source_.GetRoot().GetDisplayPath(entry.path));
+    }
+    entry.digest = *file.digest;
+    ++snapshot_.header.file_count;
+    snapshot_.header.byte_count += entry.size;
+    if (!file.reliable_status) {
+      unreliable_files_.RunStatement("INSERT INTO files VALUES(?, ?)", entry.path, entry.Encode());
+    }
+    RETURN_IF_ERROR(IsSmallFile(entry.size) ? Result<>()
+                                            : snapshot_.segments.AddFileNode(file.node));
+    return snapshot_.manifest.PutEntry(entry);
+  }
+
+  const Source& source_;
+  const ExcludeList& excludes_;
+  TransferCache& cache_;
+  const std::function<Result<>()>& check_cancellation_;
+  SourceSnapshot snapshot_;
+  // The files that can change without a change of their status. They are hashed twice.
+  Database unreliable_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry)");
+  bool is_rehashing_ = false;
+  BatchHasher hasher_{{std::bind_front(&Scanner::OpenReader, this),
+                       std::bind_front(&Scanner::AddSegment, this),
+                       std::bind_front(&Scanner::FinishFile, this)}};
+};
+
+Result<Source> Source::Open(FileSystem& file_system, DirectoryPointer base,
+                            const std::string& path) {
+  Source source(file_system, std::move(base), path);
+  ASSIGN_OR_RETURN(source.file_, source.base_->OpenFile(path, OpenMode::kRead));
+  ASSIGN_OR_RETURN(const FileStatus status, source.file_->GetStatus());
+  if (status.type == FileType::kDirectory) {
+    source.file_ = nullptr;
+    ASSIGN_OR_RETURN(source.tree_, source.base_->OpenDirectory(path));
+  } else if (status.type != FileType::kFile) {
+    return MakeError(ErrorCode::kIo, "{} is not a regular file or directory",
+                     QuoteText(source.file_->GetDisplayPath()));
+  }
   return source;
 }
 
-Result<Descriptor> Source::OpenFile(const std::string& path) const {
-  if (!path.empty()) {
-    return root_.OpenFile(path, O_RDONLY);
-  }
-  Descriptor file(fcntl(root_.Get(), F_DUPFD_CLOEXEC, 0));
-  if (!file.IsOpen()) {
-    return MakeFileError("open", GetDisplayPath());
-  }
-  return file;
+Result<FilePointer> Source::OpenFile(const std::string& path) const {
+  return IsTree() ? tree_->OpenFile(path, OpenMode::kRead) : file_;
 }
 
-Result<Descriptor> Source::ReopenFile(const std::string& path) const {
-  ASSIGN_OR_RETURN(Descriptor file, OpenFile(path));
-  if (!IsRemoteFileSystem(file.Get())) {
-    return file;
+// A remote file system revalidates its caches at most when a file is opened.
+Result<FilePointer> Source::ReopenFile(const std::string& path) const {
+  if (!IsTree() && file_->GetVolumeTraits().is_remote) {
+    static_cast<void>(base_->OpenFile(path_, OpenMode::kRead));
   }
-  // Such a file system revalidates its caches at most in open(), which a lone file has not called.
-  if (path.empty()) {
-    const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.Get());
-    if (Descriptor reopened(open(descriptor_path.c_str(), O_RDONLY | O_CLOEXEC));
-        reopened.IsOpen()) {
-      file = std::move(reopened);
+  return OpenFile(path);
+}
+
+Result<SourceSnapshot> Source::TakeSnapshot(
+    const ExcludeList& excludes, TransferCache& cache,
+    const std::function<Result<>()>& check_cancellation) const {
+  return Scanner(*this, excludes, cache, check_cancellation).Run();
+}
+
+Result<> Source::VisitListing(const Manifest::Visitor& visit) const {
+  if (!IsTree()) {
+    ASSIGN_OR_RETURN(const FileStatus status, file_->GetStatus());
+    return visit(MakeEntry(ShortenName(GetFileName(path_)), EntryType::kFile, status).entry);
+  }
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, tree_->ListChildren());
+  for (const DirectoryEntry& child : children) {
+    if (!IsReservedName(child.name)) {
+      const std::string name = ShortenName(child.name);
+      const Result<InspectedEntry> item = InspectChild(*tree_, child.name, name);
+      RETURN_IF_ERROR(
+          visit(item ? item->entry : MakeFailedEntry(name, EntryType::kUnavailable, item.error())));
     }
-  }
-  return EvictCachedPages(file, GetDisplayPath(path)).map([&] { return std::move(file); });
-}
-
-Result<Sha256Digest> Source::VisitEntries(const Visitor& visit) const {
-  Sha256Hasher directory_hasher;
-  const auto hash_and_visit = [&](TreeEntry item) {
-    if (item.entry.type == EntryType::kDirectory) {
-      directory_hasher.Update(FileStamp{.modification_time_ns = item.stamp.modification_time_ns,
-                                        .change_time_ns = item.stamp.change_time_ns}
-                                  .GetBytes());
-    }
-    return visit(std::move(item));
-  };
-  ASSIGN_OR_RETURN(const Header header, ScanEntries(hash_and_visit));
-  if (header.version != header_.version) {
-    return MakeChangedFileError(GetDisplayPath());
-  }
-  return directory_hasher.Finish();
-}
-
-Result<Header> Source::ScanEntries(const Visitor& visit) const {
-  ASSIGN_OR_RETURN(const struct stat status, InspectFile(root_.Get(), GetDisplayPath()));
-  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) {
-    return MakeError(ErrorCode::kIo, "{} is not a regular file or directory",
-                     QuoteText(GetDisplayPath()));
-  }
-  const TreeEntry root = TreeEntry::FromStatus("", status);
-  const bool has_stable_inodes = IsNativeFileSystem(root_.Get());
-  Header header{.root = root.entry};
-  const auto add_entry = [&](TreeEntry item) {
-    // XOR makes the version independent of the order in which directories list their entries.
-    std::ranges::transform(header.version, HashMetadata(item, has_stable_inodes),
-                           header.version.begin(), std::bit_xor());
-    header.file_count += item.entry.type == EntryType::kFile ? 1 : 0;
-    header.byte_count += item.entry.size;
-    return visit(std::move(item));
-  };
-  RETURN_IF_ERROR(S_ISDIR(status.st_mode) ? WalkTree(add_entry) : add_entry(root));
-  return header;
-}
-
-Result<> Source::WalkTree(const Visitor& visit) const {
-  RETURN_IF_ERROR(VisitEnclosingTrees(
-      root_, [this](const Directory& tree) { return CheckTreeIsComplete(tree, root_); },
-      /*is_source=*/true));
-  for (TreeWalker walker(root_, excludes_); !walker.IsFinished();) {
-    ASSIGN_OR_RETURN(TreeEntry item, walker.ReadEntry());
-    if (item.IsStaging()) {
-      walker.SkipChildren(item);
-      continue;
-    }
-    if (Result<> status = CheckEntry(item); !status) {
-      // A transfer that has begun to write a subdirectory since Open() changes the version. It may
-      // be this one, so waiting for it would not end.
-      if (IsOverloaded(status) && !(is_open_ && IsLockedError(status.error()))) {
-        return status;
-      }
-      walker.SkipChildren(item);
-      item = item.entry.type == EntryType::kSymlink
-                 ? TreeEntry::FromUnsupportedEntry(item.path, status.error())
-                 : TreeEntry::FromError(item.path, status.error());
-    }
-    item.entry.name = ShortenName(item.entry.name);
-    RETURN_IF_ERROR(visit(std::move(item)));
-  }
-  return {};
-}
-
-Result<> Source::CheckEntry(const TreeEntry& item) const {
-  if (item.entry.name.size() > NAME_MAX) {
-    return MakeError(ErrorCode::kIo, "the name of {} exceeds max_name_size={}",
-                     QuoteText(GetDisplayPath(item.path)), NAME_MAX);
-  }
-  if (item.entry.type == EntryType::kSymlink) {
-    return CheckSymlinkTarget(item.path, item.entry.content);
-  }
-  if (item.entry.type == EntryType::kDirectory && !item.path.empty()) {
-    return root_.OpenDirectory(item.path).and_then(
-        [](const Directory& tree) { return CheckTreeIsComplete(tree, tree); });
   }
   return {};
 }

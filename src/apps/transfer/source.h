@@ -3,47 +3,55 @@
 #include <functional>
 #include <string>
 
+#include "file_system/file_system.h"
 #include "transfer/exclude_list.h"
-#include "transfer/file_system.h"
-#include "transfer/tree_walker.h"
+#include "transfer/messages.h"
+#include "transfer/segment_store.h"
+#include "transfer/transfer_cache.h"
 
 namespace vantage::transfer {
 
-// One version of the file or tree that a transfer sends. Its path is resolved once, by Open().
+// Everything that identifies one version of a file or tree, except the chunks' content.
+struct SourceSnapshot {
+  Header header;
+  Manifest manifest;
+  SegmentStore segments;
+};
+
+// The file or tree that a transfer sends. Its path is resolved once, by Open().
 class Source {
  public:
-  using Visitor = std::function<Result<>(TreeEntry entry)>;
+  static Result<Source> Open(FileSystem& file_system, DirectoryPointer base,
+                             const std::string& path);
 
-  // Reads the metadata of every entry, but no content.
-  static Result<Source> Open(const Directory& base, const std::string& path, ExcludeList excludes);
-
-  const Header& GetHeader() const { return header_; }
-  std::string GetDisplayPath(std::string_view path = {}) const {
-    return root_.GetDisplayPath(path);
+  bool IsTree() const { return tree_ != nullptr; }
+  const FileHandle& GetRoot() const {
+    return IsTree() ? static_cast<const FileHandle&>(*tree_) : *file_;
   }
-  // Opens the file with this TreeEntry::path for reading.
-  Result<Descriptor> OpenFile(const std::string& path) const;
-  // As OpenFile(), but reads also show what another machine has written since the last open.
-  Result<Descriptor> ReopenFile(const std::string& path) const;
+  // Opens the file with this Entry::path for reading.
+  Result<FilePointer> OpenFile(const std::string& path) const;
 
-  // Calls `visit` for each entry, starting with the root. Then fails if the entries differed from
-  // those that Open() found. Returns a digest of the directories' stamps. A walk can miss an entry
-  // that is being moved, unless the next walk returns the same digest.
-  Result<Sha256Digest> VisitEntries(const Visitor& visit) const;
+  // Hashes the source as it is at one instant of this call, or fails if it changes. An error of
+  // `check_cancellation`, which runs often, ends the call.
+  Result<SourceSnapshot> TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
+                                      const std::function<Result<>()>& check_cancellation) const;
+  // Visits the children of a tree, or a lone file, with names as paths and without digests.
+  Result<> VisitListing(const Manifest::Visitor& visit) const;
 
  private:
-  Source() = default;
-  // Returns the version and the totals of the visited entries.
-  Result<Header> ScanEntries(const Visitor& visit) const;
-  Result<> WalkTree(const Visitor& visit) const;
-  // Fails for an entry that must not be sent.
-  Result<> CheckEntry(const TreeEntry& item) const;
+  class Scanner;
 
-  // For a lone file, its descriptor is that file's.
-  Directory root_;
-  ExcludeList excludes_;
-  Header header_;
-  bool is_open_ = false;
+  Source(FileSystem& file_system, DirectoryPointer base, std::string path)
+      : file_system_(&file_system), base_(std::move(base)), path_(std::move(path)) {}
+  // As OpenFile(), but makes a remote file system revalidate a lone file too.
+  Result<FilePointer> ReopenFile(const std::string& path) const;
+
+  FileSystem* file_system_;
+  DirectoryPointer base_;
+  std::string path_;
+  // One of these two is set.
+  DirectoryPointer tree_;
+  FilePointer file_;
 };
 
 }  // namespace vantage::transfer

@@ -3,24 +3,11 @@
 #include <filesystem>
 #include <functional>
 #include <string>
-#include <string_view>
 
-#include "base/error.h"
-#include "base/units.h"
-#include "transfer/messages.h"
 #include "transfer/progress.h"
+#include "transfer/remote_path.h"
 
 namespace vantage::transfer {
-
-struct RemotePath {
-  std::string node;
-  std::string share;
-  // Relative to the share. May be empty.
-  std::string path;
-
-  // Parses "NODE:SHARE" or "NODE:SHARE/PATH". NODE may end with ".vantage".
-  static Result<RemotePath> Parse(std::string_view text);
-};
 
 struct TransferOptions {
   std::filesystem::path socket_path;
@@ -31,19 +18,27 @@ struct TransferOptions {
   std::string local_path;
   std::vector<std::string> exclude_patterns;
   bool deletes_extra_entries = false;
+  bool is_dry_run = false;
+  Precondition precondition = Precondition::kUnchanged;
+  Version expected_version{};
+  // kGet: unless it is empty, the source is what this commit displaced.
+  std::string commit_id;
   // The transfer fails after this long without progress.
   Duration retry_timeout = 1h;
-  // Runs before each retry.
+  // Runs before each retry, and while the transfer waits for another.
   std::function<void(const Error& error)> retry_callback;
+};
+
+struct TransferResult {
+  Summary summary;
+  Version version{};
+  // Names a kPut in the share's history.
+  std::string commit_id;
 };
 
 // Blocks until the destination is synced and matches one version of the source, except for the
 // entries in Summary::failures. Once the peer has answered, resumes that version after each failure
 // of the network or of either daemon.
-Result<Summary> RunTransfer(const TransferOptions& options, Progress& progress);
-
-// Returns the children of a remote directory sorted by name, or the entry of a remote file.
-Result<std::vector<Entry>> ListRemotePath(const std::filesystem::path& socket_path,
-                                          const RemotePath& remote);
+Result<TransferResult> RunTransfer(const TransferOptions& options, Progress& progress);
 
 }  // namespace vantage::transfer

@@ -1,0 +1,61 @@
+#pragma once
+
+// What the commits to a share have displaced. Paths are relative to `share`, the share's root.
+
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+#include "file_system/file_system.h"
+#include "transfer/manifest.h"
+
+namespace vantage::transfer {
+
+struct HistoryEntry {
+  std::string id;
+  std::string member;
+  FileSystem::Time time;
+  Version version{};
+  // The commit's destination, without symlinks.
+  std::string path;
+  // False if the commit was interrupted.
+  bool is_complete = true;
+};
+
+// Returns the retained commits at or below `path`, and those above it that displaced something
+// there, newest first.
+Result<std::vector<HistoryEntry>> ListHistory(FileSystem& file_system, const Directory& share,
+                                              const std::string& path, Duration retention);
+
+// An ordinary file or tree. `path` in `root` has no symlink and no reserved name.
+struct RetainedEntry {
+  DirectoryPointer root;
+  std::string path;
+};
+
+// Returns what the commit `id` replaced or deleted at or below `path`.
+Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory& share,
+                                        const std::string& path, Duration retention,
+                                        const std::string& id);
+
+// Deletes the expired commits and abandoned transactions. Lists every directory of the share, so
+// call it rarely: each commit also deletes the expired commits of its file system.
+Result<> SweepShare(FileSystem& file_system, const Directory& share, Duration retention);
+
+// `history` is a directory named kHistoryName.
+Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& history,
+                              Duration retention);
+
+// Deletes the staged files of the share's interrupted transactions on the file system of `home`,
+// unless their destination is `spared_path`. Returns true if there were any.
+Result<bool> EvictPartialData(FileSystem& file_system, const Directory& share,
+                              const Directory& home, const std::string& spared_path);
+// Deletes what the oldest commit on the file system of `home` displaced. Returns false if there is
+// none, or if deleting all would not make `needed_size` bytes available.
+Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,
+                               const Directory& home, uint64_t needed_size);
+
+// Returns `path` without the symlinks that lead to directories. It need not exist.
+Result<std::string> ResolveSharePath(const Directory& share, const std::string& path);
+
+}  // namespace vantage::transfer

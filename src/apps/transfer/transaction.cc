@@ -1,0 +1,520 @@
+#include "transfer/transaction.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "file_system/activity.h"
+#include "transfer/committer.h"
+#include "transfer/file_operations.h"
+#include "transfer/history.h"
+#include "transfer/result_macros.h"
+#include "transfer/staging_area.h"
+#include "transfer/validator.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr const char* kObservedName = "observed";
+constexpr Duration kTurnPollInterval = 50ms;
+// After this many collisions with other commits, the caller repeats the transfer.
+constexpr int kMaxCommitAttemptCount = 20;
+
+class FileTransaction final : public Transaction {
+ public:
+  explicit FileTransaction(Destination destination)
+      : destination_(std::move(destination)),
+        options_(destination_.options),
+        file_system_(options_.file_system),
+        id_(GenerateTransactionId(file_system_, file_system_.GetTime())) {}
+
+  ~FileTransaction() override {
+    if (!options_.retention) {
+      Abort();
+    }
+  }
+
+  // An upload is registered at once, and observes then.
+  Result<> Begin() { return options_.retention ? Result<>() : Observe(); }
+
+  Result<> Resume(const std::string& id) {
+    id_ = id;
+    ASSIGN_OR_RETURN(directory_, FindUpload(destination_, id));
+    if (!directory_) {
+      return MakeError(ErrorCode::kOutcomeUnknown,
+                       "the upload to {} cannot continue, because its record or its directory was "
+                       "moved or deleted; check the destination before repeating it",
+                       QuoteText(GetDisplayPath()));
+    }
+    const TransactionRecord& record = directory_->GetRecord();
+    if (record.state == TransactionState::kCommitted) {
+      // The attempt that wrote the record may have failed to sync its name.
+      return directory_->GetDirectory().Sync().map([&] { result_ = record.summary; });
+    }
+    destination_.name = record.name;
+    ASSIGN_OR_RETURN(destination_.home, options_.base->OpenDirectory(destination_.GetHomePath()));
+    // One that has displaced entries returns only with its locks, since a commit may delete its
+    // home.
+    RETURN_IF_ERROR(IsRecovering() ? Result<>() : directory_->MoveToHome(destination_.home));
+    // Without its observation, it can only create entries.
+    ASSIGN_OR_RETURN(const Bytes content,
+                     directory_->LoadFile(directory_->GetDirectory(), kObservedName));
+    RETURN_IF_ERROR(content.empty() ? Result<>() : destination_.observed.Decode(content));
+    is_observed_ = true;
+    staging_.emplace(destination_, *directory_);
+    return directory_->HasExclusiveLock()
+               ? Result<>()
+               : RetryWithSpace([&] { return directory_->WriteRecord(record); });
+  }
+
+  Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait) override {
+    Result<> result = WaitForTurn(on_wait);
+    if (!result) {
+      Abort();
+    }
+    return result;
+  }
+
+  void DiscardObservation() override {
+    destination_.observed = SnapshotTable();
+    is_observed_ = true;
+  }
+  const std::string& GetId() const override { return id_; }
+  const std::string& GetTargetPath() const override { return destination_.target_path; }
+  const std::optional<Summary>& GetResult() const override { return result_; }
+
+  Result<Summary> Plan(const Manifest& manifest,
+                       const Manifest::Visitor& visit_missing_file) override {
+    manifest_ = &manifest;
+    const ActivityObserver observer([this] { ReportProgress(); });
+    RETURN_IF_ERROR(is_observed_ ? Result<>() : Observe());
+    RETURN_IF_ERROR(directory_ ? ExplainLoss(staging_->RecoverTransactions()) : Result<>());
+    ASSIGN_OR_RETURN(plan_, Validate(RehashScope::kAll));
+    RETURN_IF_ERROR(directory_ ? RetryWithSpace([this] { return SaveObservation(); }) : Result<>());
+    RETURN_IF_ERROR(VisitNewEntries(destination_, manifest, *plan_, [&](const Entry& entry) {
+      if (entry.type != EntryType::kFile) {
+        return Result<>();
+      }
+      return (staging_ ? staging_->IsStaged(entry) : false).and_then([&](bool is_staged) {
+        return is_staged ? Result<>() : visit_missing_file(entry);
+      });
+    }));
+    return plan_->summary;
+  }
+
+  bool MayHavePartialData(const Entry& entry) const override {
+    return staging_->MayHaveFile(entry);
+  }
+
+  Result<FilePointer> OpenStagedFile(const Entry& entry) override {
+    return ExplainLoss(RetryWithSpace([&] { return staging_->OpenFile(entry); }));
+  }
+
+  Result<> FinishStagedFile(const Entry& entry, const File& file) override {
+    ReportProgress();
+    return ExplainLoss(staging_->FinishFile(entry, file));
+  }
+
+  void ReportProgress() override {
+    if (!directory_ ||
+        std::chrono::abs(file_system_.GetTime() - report_time_) < kProgressInterval) {
+      return;
+    }
+    // The calls below report activity themselves.
+    report_time_ = file_system_.GetTime();
+    directory_->ReportProgress();
+    if (committer_ != nullptr) {
+      committer_->ReportProgress();
+    }
+    report_time_ = file_system_.GetTime();
+  }
+
+  bool FreeSpace() override {
+    std::set<std::string> needed_names;
+    uint64_t needed_size = 0;
+    const auto add_file = [&](const Entry& entry) {
+      const std::string name =
+          GetStagedName(directory_->GetRecord(), destination_.ToPath(entry.path));
+      const auto status = directory_->GetDirectory().GetChildStatus(name);
+      needed_size += entry.size - std::min(entry.size, status ? status->size : 0);
+      needed_names.insert(entry.type == EntryType::kFile ? name : "");
+      return Result<>();
+    };
+    if (plan_ && directory_ && VisitNewEntries(destination_, *manifest_, *plan_, add_file) &&
+        staging_->DeleteUnneededFiles(needed_names).value_or(false)) {
+      return true;
+    }
+    if (!plan_ && TrimPartialData(destination_, id_)) {
+      return true;
+    }
+    if (!options_.retention || !destination_.home) {
+      return false;
+    }
+    // Partial data can be sent again, and retained data cannot. Finding it lists the whole share.
+    return (!std::exchange(has_evicted_partial_data_, true) &&
+            EvictPartialData(file_system_, *options_.base, *destination_.home, GetTargetPath()) ==
+                true) ||
+           EvictOldestCommit(file_system_, *options_.base, *destination_.home, needed_size) == true;
+  }
+
+  Result<std::optional<Summary>> Commit() override {
+    const ActivityObserver observer([this] { ReportProgress(); });
+    for (int attempt_count = 1;; ++attempt_count) {
+      const Result<bool> is_committed = RetryWithSpace([this] { return TryCommit(); });
+      if (is_committed) {
+        return *is_committed ? result_ : std::nullopt;
+      }
+      if (is_committed.error().code != ErrorCode::kOverloaded || !directory_ || IsRecovering() ||
+          attempt_count == kMaxCommitAttemptCount) {
+        return tl::unexpected(is_committed.error());
+      }
+      SleepRandomly(file_system_, attempt_count);
+    }
+  }
+
+  // Errors only leave more to the next transfer.
+  void Abort() override {
+    if (!directory_ || result_) {
+      return;
+    }
+    TransactionRecord record = directory_->GetRecord();
+    const Directory* share = options_.retention ? options_.base.get() : nullptr;
+    const bool is_clean = directory_->CollectStages(*destination_.home, IsRecovering()) == false;
+    if (IsRecovering()) {
+      static_cast<void>(is_clean && !directory_->IsInHistory() ? directory_->Retire(share)
+                                                               : Result<>());
+    } else if (!is_clean || staging_->HasFiles() != false || directory_->Remove() != true) {
+      // Nothing can resume a download, so the next transfer takes or deletes its files.
+      static_cast<void>(std::exchange(record.is_upload, false) ? directory_->WriteRecord(record)
+                                                               : Result<>());
+    }
+    staging_.reset();
+    directory_.reset();
+  }
+
+ private:
+  std::string GetDisplayPath() const { return destination_.GetDisplayPath(); }
+  bool IsRecovering() const { return directory_ && directory_->IsApplying(); }
+  Validator MakeValidator() {
+    return {destination_, directory_ ? &*directory_ : nullptr, committer_};
+  }
+  Result<CommitPlan> Validate(RehashScope scope) {
+    return MakeValidator().Validate(*manifest_, scope);
+  }
+
+  template <typename Call>
+  std::invoke_result_t<Call> RetryWithSpace(const Call& call) {
+    auto result = call();
+    while (HasFileError(result, FileError::kNoSpace) &&
+           (FreeSpace() || !std::exchange(is_disk_full_, true))) {
+      if (is_disk_full_ && directory_) {
+        directory_->AllowUnsavedFiles();
+      }
+      result = call();
+    }
+    return result;
+  }
+
+  // Returns the reason for an error if that is the loss of this transaction's directory.
+  template <typename T>
+  Result<T> ExplainLoss(Result<T> result) {
+    RETURN_IF_ERROR(result ? Result<>() : MakeValidator().CheckIdentity());
+    return result;
+  }
+
+  Result<> Observe() {
+    return destination_.Observe().map([this] { is_observed_ = true; });
+  }
+
+  Result<> SaveObservation() {
+    if (!options_.retention) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const Bytes content, destination_.observed.Encode());
+    return directory_->SaveFile(directory_->GetDirectory(), kObservedName, content);
+  }
+
+  Result<> CreateDirectory() {
+    TransactionRecord record{.is_upload = options_.retention.has_value(),
+                             .name = destination_.name,
+                             .member = options_.member};
+    const std::string home_path = destination_.GetHomePath();
+    ASSIGN_OR_RETURN(record.home_path,
+                     record.is_upload ? ResolveSharePath(*options_.base, home_path) : "");
+    if (!destination_.home) {
+      RETURN_IF_ERROR(MakeValidator().CheckWholeDestination());
+      ASSIGN_OR_RETURN(destination_.home, CreateDirectories(*options_.base, home_path));
+    }
+    ASSIGN_OR_RETURN(directory_, RetryWithSpace([&] {
+                       return TransactionDirectory::Create(file_system_, destination_.home, id_,
+                                                           record, is_disk_full_);
+                     }));
+    staging_.emplace(destination_, *directory_);
+    return {};
+  }
+
+  Result<bool> HasPredecessor() const {
+    bool has_predecessor = false;
+    const auto test = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
+      if (overlap != Overlap::kNone && other.GetId() < id_ && !other.IsStalled(kProgressTimeout)) {
+        ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
+        has_predecessor |= !has_ended;
+      }
+      return {};
+    };
+    return VisitNearbyTransactions(destination_, id_, test).map([&] { return has_predecessor; });
+  }
+
+  // The wait only spares ordinary scripts a conflict. No guarantee depends on it.
+  Result<> WaitForTurn(const std::function<Result<>(const std::string& reason)>& on_wait) {
+    const ActivityObserver observer([this] { ReportProgress(); });
+    for (bool has_waited = false;;) {
+      // An earlier transaction may have created or deleted the home.
+      if (has_waited && (!directory_ || !MakeValidator().CheckIdentity())) {
+        Abort();
+        is_observed_ = false;
+        RETURN_IF_ERROR(destination_.FindHome());
+      }
+      // A new parent would conflict with an earlier transaction, so that waits too.
+      RETURN_IF_ERROR(!directory_ && destination_.home ? CreateDirectory() : Result<>());
+      ASSIGN_OR_RETURN(const bool has_predecessor, HasPredecessor());
+      if (has_predecessor) {
+        RETURN_IF_ERROR(on_wait(MakeBusyError(GetDisplayPath()).value().message));
+        file_system_.Sleep(kTurnPollInterval);
+        has_waited = true;
+        is_observed_ = false;
+        continue;
+      }
+      RETURN_IF_ERROR(directory_ ? Result<>() : CreateDirectory());
+      // The observation finds the transactions below the home.
+      const size_t home_count = destination_.nested_homes.size();
+      RETURN_IF_ERROR(is_observed_ ? Result<>() : Observe());
+      if (home_count == destination_.nested_homes.size() &&
+          (!has_waited || MakeValidator().CheckIdentity())) {
+        break;
+      }
+    }
+    RETURN_IF_ERROR(options_.precondition == Precondition::kAbsent
+                        ? MakeValidator().CheckWholeDestination()
+                        : Result<>());
+    return RetryWithSpace([this] { return SaveObservation(); });
+  }
+
+  // Returns false if a file is missing.
+  Result<bool> TryCommit() {
+    RETURN_IF_ERROR(
+        directory_->CollectStages(*destination_.home, /*keeps_markers=*/IsRecovering()));
+    ASSIGN_OR_RETURN(plan_, Validate(RehashScope::kNone));
+    bool is_staged = true;
+    RETURN_IF_ERROR(VisitNewEntries(destination_, *manifest_, *plan_, [&](const Entry& entry) {
+      return entry.type != EntryType::kFile
+                 ? Result<>()
+                 : staging_->IsStaged(entry).map([&](bool value) { is_staged &= value; });
+    }));
+    if (!is_staged) {
+      return false;
+    }
+    Committer committer(destination_, *manifest_, *directory_, *plan_);
+    committer_ = &committer;
+    Result<CommitPlan> plan = LockAndValidate(committer).and_then([&](CommitPlan validated) {
+      return Apply(committer, validated).map([&] { return std::move(validated); });
+    });
+    committer_ = nullptr;
+    if (!plan) {
+      static_cast<void>(
+          directory_->CollectStages(*destination_.home, /*keeps_markers=*/IsRecovering()));
+      // The next validation finds why an entry or a lock has vanished.
+      if (HasFileError(plan, FileError::kNotFound) ||
+          (HasFileError(plan, FileError::kCrossVolume) &&
+           std::exchange(destination_.moves_directories, false))) {
+        plan.error().code = ErrorCode::kOverloaded;
+      }
+      return tl::unexpected(plan.error());
+    }
+    if (Result<> result = Finish(committer, *plan); !result) {
+      return MakeError(ErrorCode::kOutcomeUnknown,
+                       "{} has its new content, but that may not be durable: {}",
+                       QuoteText(GetDisplayPath()), result.error().message);
+    }
+    return true;
+  }
+
+  Result<CommitPlan> LockAndValidate(Committer& committer) {
+    TransactionRecord record = directory_->GetRecord();
+    for (const auto& [path, changes] : plan_->changes) {
+      record.staged_directories.insert(path);
+    }
+    RETURN_IF_ERROR(record != directory_->GetRecord() ? directory_->WriteRecord(record)
+                                                      : Result<>());
+    RETURN_IF_ERROR(committer.BuildStages());
+    RETURN_IF_ERROR(committer.LockDirectories([this](const auto& directory, const auto& path) {
+      return MakeValidator().CheckLock(directory, path, /*may_wait=*/true);
+    }));
+    ASSIGN_OR_RETURN(CommitPlan plan, Validate(RehashScope::kDisplaced));
+    if (plan.changes != plan_->changes || plan.failed_names != plan_->failed_names) {
+      return MakeBusyError(GetDisplayPath());
+    }
+    RETURN_IF_ERROR(plan.changes.empty() ? Result<>() : directory_->MoveToHome(destination_.home));
+    RETURN_IF_ERROR(staging_->ExtractTransactions(plan.displaced_homes));
+    return plan;
+  }
+
+  // After an error, the record is kApplying unless this attempt has changed nothing.
+  Result<> Apply(Committer& committer, const CommitPlan& plan) {
+    const TransactionRecord old_record = directory_->GetRecord();
+    TransactionRecord record = old_record;
+    record.state = TransactionState::kApplying;
+    record.time = IsRecovering() && plan.changes.empty() ? record.time : file_system_.GetTime();
+    record.marked_directories = record.staged_directories;
+    std::erase_if(record.marked_directories, [&](const std::string& path) {
+      return !plan.changes.contains(path) && !plan.marked_directories.contains(path);
+    });
+    ASSIGN_OR_RETURN(record.version, manifest_->ComputeVersion());
+    RETURN_IF_ERROR(directory_->AddExpectedEntries(plan.displaced));
+    RETURN_IF_ERROR(SaveObservation());
+    Result<> result = committer.ActivateMarkers()
+                          .and_then([&] { return directory_->WriteRecord(record); })
+                          .and_then([&] { return committer.ApplyChanges(plan.displaced); });
+    if (result ||
+        (committer.RevertChanges() && directory_->WriteRecord(old_record) &&
+         committer.DeactivateMarkers()) ||
+        HasFileError(result, FileError::kNotFound)) {
+      return result;
+    }
+    return MakeError(ErrorCode::kOutcomeUnknown, "{} may be incomplete; repeat the transfer: {}",
+                     QuoteText(GetDisplayPath()), result.error().message);
+  }
+
+  Result<> UpdateMarkers(const CommitPlan& plan) {
+    const auto visit = [&](const auto& items, const auto& call) -> Result<> {
+      for (const auto& [path, item] : items) {
+        const Result<> result = destination_.home->OpenDirectory(path).and_then(
+            [&, &item = item](const DirectoryPointer& directory) {
+              return call(*directory, item);
+            });
+        // It may be another user's, or a later commit may have deleted it.
+        if (!HasFileError(result, FileError::kNoPermission) &&
+            !HasFileError(result, FileError::kNotFound)) {
+          RETURN_IF_ERROR(result);
+        }
+      }
+      return {};
+    };
+    // A tree that nothing has changed is as whole as before.
+    if (!plan.changes.empty() || !plan.covered_markers.empty()) {
+      RETURN_IF_ERROR(
+          visit(plan.failed_names, std::bind_front(MarkFailures, std::ref(file_system_))));
+    }
+    // Another transaction may have renamed the entries that this one found equal.
+    RETURN_IF_ERROR(
+        visit(plan.covered_markers, [this](const auto& directory, const Marker& marker) {
+          return directory.Sync().and_then(
+              [&] { return ClearMarker(file_system_, directory, marker); });
+        }));
+    return visit(plan.garbage, RemoveTree);
+  }
+
+  Result<> Finish(Committer& committer, CommitPlan& plan) {
+    TransactionRecord record = directory_->GetRecord();
+    record.marked_directories.clear();
+    RETURN_IF_ERROR(destination_.IsConditional() ? directory_->WriteRecord(record) : Result<>());
+    RETURN_IF_ERROR(UpdateMarkers(plan));
+    RETURN_IF_ERROR(committer.DeactivateMarkers());
+    RETURN_IF_ERROR(RetryWithSpace(
+        [this] { return directory_->CollectStages(*destination_.home, /*keeps_markers=*/false); }));
+    RETURN_IF_ERROR(directory_->DeleteStagedFiles());
+    // No guarantee depends on these two.
+    static_cast<void>(staging_->ConfirmFiles(*manifest_));
+    static_cast<void>(staging_->RetireTransactions());
+    for (const std::string& path : plan.emptied_directories) {
+      const Result<> result =
+          destination_.home->OpenDirectory(GetParentPath(path)).and_then([&](const auto& parent) {
+            return RemoveEntry(*parent, GetFileName(path), /*is_directory=*/true);
+          });
+      if (!result) {
+        plan.summary.failures.AddItem(result.error().message);
+      }
+    }
+    RETURN_IF_ERROR(ApplyAttributes(destination_, *manifest_, plan));
+    record.state = TransactionState::kCommitted;
+    record.summary = plan.summary;
+    RETURN_IF_ERROR(options_.retention ? FinishUpload(record) : FinishDownload(record));
+    result_ = record.summary;
+    return {};
+  }
+
+  // Leaving the home sets its time, so the root's attributes follow.
+  Result<> FinishUpload(const TransactionRecord& record) {
+    const auto finish = [&]() -> Result<> {
+      RETURN_IF_ERROR(
+          CreateDirectories(directory_->GetDirectory(), kDisplacedName, /*is_synced=*/false));
+      RETURN_IF_ERROR(directory_->IsInHistory() ? Result<>()
+                                                : directory_->MoveToHistory(*options_.base));
+      RETURN_IF_ERROR(FinishRoot(destination_, *manifest_));
+      return directory_->WriteRecord(record);
+    };
+    Result<> result = RetryWithSpace(finish);
+    // On a full disk, this commit's data is the oldest that is left.
+    if (HasFileError(result, FileError::kNoSpace) || !directory_->CanRetain() ||
+        *options_.retention == 0s) {
+      static_cast<void>(directory_->DeleteDisplacedEntries());
+    }
+    RETURN_IF_ERROR(HasFileError(result, FileError::kNoSpace) ? finish() : result);
+    static_cast<void>(
+        RemoveEntry(directory_->GetDirectory(), kObservedName, /*is_directory=*/false));
+    if (directory_->IsInHistory()) {
+      static_cast<void>(
+          DeleteExpiredCommits(file_system_, directory_->GetParent(), *options_.retention));
+    }
+    return {};
+  }
+
+  Result<> FinishDownload(TransactionRecord& record) {
+    // Syncing this file also commits the journal below a FUSE file system that ignores the sync of
+    // a directory. A full disk must not prevent the deletion.
+    directory_->AllowUnsavedFiles();
+    RETURN_IF_ERROR(directory_->WriteRecord(record));
+    if (const Result<bool> is_removed = directory_->Remove(); !is_removed || !*is_removed) {
+      record.summary.failures.AddItem(fmt::format(
+          "displaced entries remain in {}: {}",
+          QuoteText(directory_->GetDirectory().GetDisplayPath()),
+          is_removed ? "another program has written to them" : is_removed.error().message));
+    }
+    return FinishRoot(destination_, *manifest_);
+  }
+
+  Destination destination_;
+  const TransactionOptions& options_;
+  FileSystem& file_system_;
+  std::string id_;
+  bool is_observed_ = false;
+  bool is_disk_full_ = false;
+  bool has_evicted_partial_data_ = false;
+  // These two are set once it is registered.
+  std::optional<TransactionDirectory> directory_;
+  std::optional<StagingArea> staging_;
+  const Manifest* manifest_ = nullptr;
+  std::optional<CommitPlan> plan_;
+  // Set while it may hold locks.
+  const Committer* committer_ = nullptr;
+  FileSystem::Time report_time_ = file_system_.GetTime();
+  std::optional<Summary> result_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Transaction>> Transaction::Begin(TransactionOptions options) {
+  ASSIGN_OR_RETURN(Destination destination, Destination::Open(std::move(options)));
+  auto transaction = std::make_unique<FileTransaction>(std::move(destination));
+  RETURN_IF_ERROR(transaction->Begin());
+  return transaction;
+}
+
+Result<std::unique_ptr<Transaction>> Transaction::Resume(TransactionOptions options,
+                                                         const std::string& id) {
+  ASSIGN_OR_RETURN(Destination destination, Destination::Open(std::move(options)));
+  auto transaction = std::make_unique<FileTransaction>(std::move(destination));
+  RETURN_IF_ERROR(transaction->Resume(id));
+  return transaction;
+}
+
+}  // namespace vantage::transfer
