@@ -31,6 +31,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Large replies beside another office's bulk](preemption.md)
 - [Stream flow control and memory](stream_flow_control.md)
 - [Closing and refusing streams](stream_close.md)
+- [One deadline rule, and idle streams](stream_deadlines.md)
 - [Repairing interactive loss](loss_repair.md)
 - [The erasure code and its size](erasure_code.md)
 - [Ending a forwarded TCP connection](socket_bridge.md)

@@ -1,4 +1,4 @@
-# A service that replaces a stopped office's is found late (open)
+# A service that replaces a stopped office's is found late
 
 **Found by** the independent, model-run review of the client fixes. Release 0.2.0 has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading: an opener compares its records only if none lists the service, not if all listed offices are down.
 
-**Fix.** None was tried.
+**Fix.** It now compares them in both cases.
 
-**Test.** `OffersTest.ReplacementOfAStoppedOfficeIsReachedAlthoughItsRecordWasLost` is the expected failure.
+**Test.** `OffersTest.ReplacementOfAStoppedOfficeIsReachedAlthoughItsRecordWasLost` failed without the fix.

@@ -1,4 +1,4 @@
-# A UDP flow stayed at a dead office that no monitor reported (open)
+# A UDP flow stayed at a dead office that no monitor reported
 
 **Found by** a run of `test_udp_source_leaves_a_failed_office` under CPU load.
 
@@ -11,10 +11,11 @@ would have stayed until its stall timeout.
 simulator. But in a model-run review on real daemons, 5 of 6 flows left a healthy office at the end of their home's own outage, which
 is worse. It was undone.
 
-**Tests.** `OpenFlowTest.LeavesAnOfficeWhoseFailureNoMonitorReports` is the expected failure. The process test met this
-bug in CI too, so its original case is now an expected failure, and a second case kills the office 10 s after the start.
+**Fix.** See [the deadline rule](stream_deadlines.md#serviceany).
+
+**Tests.** `OpenFlowTest.LeavesAnOfficeWhoseFailureNoMonitorReports` and the process test were expected failures until then.
 A review also found that no failure is reported in about the first 6 s after the other office's restart.
 
-That original case is a regression: it fails in 12 of 12 runs, and in none at 8f2013e. There its flow, only 50 ms old, still counted as
+The process case was a regression: it failed in 12 of 12 runs, and in none at 8f2013e. There its flow, only 50 ms old, still counted as
 new, got `unreachable` after 2.8 s and was reopened. By reading, 88fa0aa made an accepted stream wait for its stall timeout instead. That
 fix stays, because the early errors that it ended needed only a short outage.

@@ -10,7 +10,7 @@
 
 **Cost.** The other streams return one round trip later. Those that open before the first refusal, and each trial, are still slow.
 
-**What remains.** A client that times out before the refusal starts no hold-down, so its next attempt goes to the same office
-(`ClientsWithAShortTimeoutLeaveAnOfficeThatAcceptsNothing`, an expected failure). A model-run review found that; no fix was tried.
+**A second cause.** A client that timed out before the refusal started no hold-down, so its next attempt went to the same office.
+Its reset now [counts as that refusal](stream_deadlines.md#serviceany).
 
 **Test.** `AnycastRecoveryTest.OneStreamAtATimeTriesAnOfficeWhoseServerWasUnreachable`.

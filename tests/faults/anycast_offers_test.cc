@@ -131,7 +131,6 @@ TEST_F(OffersTest, NewServiceIsReachedAlthoughItsRecordWasLost) {
   EXPECT_EQ(outcome.acceptor, 5) << outcome.error;
 }
 
-// A known issue, which journal/bug_replacement_service_is_found_late.md explains.
 TEST_F(OffersTest, ReplacementOfAStoppedOfficeIsReachedAlthoughItsRecordWasLost) {
   std::string error;
   for (int seed = 1; seed <= 5; ++seed) {
@@ -143,7 +142,7 @@ TEST_F(OffersTest, ReplacementOfAStoppedOfficeIsReachedAlthoughItsRecordWasLost)
     GetSimulator().RunFor(500ms);
     error += RunLookup().error;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "unreachable");
+  EXPECT_EQ(error, "");
 }
 
 TEST_F(OffersTest, HomeThatIsOfflineDoesNotDenyService) {

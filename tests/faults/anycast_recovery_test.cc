@@ -121,7 +121,6 @@ struct RecordingListener final : StreamListener {
   std::vector<StreamHandle> streams;
 };
 
-// A known issue, which journal/bug_unreachable_server_delayed_many_streams.md explains.
 TEST(AnycastRecoveryTest, ClientsWithAShortTimeoutLeaveAnOfficeThatAcceptsNothing) {
   RecordingListener listener;
   FaultHarness harness(MakeScenario());
@@ -135,7 +134,7 @@ TEST(AnycastRecoveryTest, ClientsWithAShortTimeoutLeaveAnOfficeThatAcceptsNothin
     simulator.RunFor(2s);
     simulator.WakeNode(kHome)->GetStreams().Reset(stream.value());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(listener.streams.size(), 10), "listener.streams");
+  EXPECT_LE(listener.streams.size(), 5);
 }
 
 TEST(AnycastRecoveryTest, OneStreamAtATimeTriesAnOfficeWhoseServerWasUnreachable) {
@@ -257,15 +256,13 @@ class OpenFlowTest : public DatagramServerTest {
       GetHost().Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
 };
 
-// A known issue, which journal/bug_udp_flow_stayed_at_unreported_office.md explains.
 TEST_F(OpenFlowTest, LeavesAnOfficeWhoseFailureNoMonitorReports) {
   ASSERT_FALSE(RunFlow(2s));
   harness_.InjectFault(kNear, Fault::kCrash, 1min);
   for (const NodeIndex monitor : {kMiddle, kFar}) {
     harness_.InjectFault(monitor, Fault::kCrash, 10ms);
   }
-  const bool has_moved = RunFlow(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_moved), "has_moved");
+  EXPECT_TRUE(RunFlow(4s));
 }
 
 TEST_F(OpenFlowTest, StaysAtItsOfficeThroughOutagesOfItsHome) {

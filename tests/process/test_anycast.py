@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import vantage
 from cluster import TIMEOUT, connect, format_address, run_vantage, wait_until
-from known_bugs import check_promise, mark_known_bug
 from servers import exchange, receive_until_end
 
 
@@ -78,8 +77,7 @@ def test_requests_leave_a_killed_office(cluster, offices, home):
 @pytest.mark.parametrize("killed, uptime_s", [
     ("daemon", 10),
     ("server", 0),
-    pytest.param("daemon", 0, marks=mark_known_bug(
-        "nobody reports an office that fails before it has a monitor", is_deterministic=False)),
+    ("daemon", 0),
 ])
 def test_udp_source_leaves_a_failed_office(cluster, offices, home, killed, uptime_s):
     with contextlib.ExitStack() as stack:
@@ -111,7 +109,7 @@ def test_udp_source_leaves_a_failed_office(cluster, offices, home, killed, uptim
         del offices[receiver]
         deadline = time.monotonic() + TIMEOUT
         while not find_receiver():
-            check_promise(time.monotonic() < deadline, "the flow stays at the failed office")
+            assert time.monotonic() < deadline, "the flow stays at the failed office"
             time.sleep(0.02)
 
 

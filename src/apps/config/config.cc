@@ -325,7 +325,7 @@ class ConfigParser {
     if (const auto size_mb = table->ReadInteger("access_log_mb", 0, 1'000'000)) {
       config_.max_access_log_size = static_cast<uint64_t>(*size_mb) * 1'000'000;
     }
-    config_.stall_timeout = ReadStallTimeout(*table).value_or(config_.stall_timeout);
+    config_.stall_timeout = ReadStallTimeout(*table);
     if (const auto seconds = table->ReadInteger("max_isolation_s", 60, 365 * 86'400)) {
       config_.max_isolation = std::chrono::seconds(*seconds);
     }

@@ -77,7 +77,7 @@ struct Config {
   std::optional<SocketAddress> metrics_listen;
   RelayConfig relay;
   size_t max_streams = 131'072;
-  Duration stall_timeout = 10s;
+  std::optional<Duration> stall_timeout;
   Duration max_isolation = kDefaultMaxIsolation;
   uint64_t max_access_log_size = 200'000'000;
   Tuning tuning;

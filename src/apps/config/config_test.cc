@@ -20,7 +20,7 @@ TEST(ConfigTest, AppliesDefaults) {
   EXPECT_TRUE(config.relay.enabled);
   EXPECT_FALSE(config.relay.monthly_quota_bytes || config.proxy_listen || config.metrics_listen);
   EXPECT_EQ(config.max_streams, 131'072);
-  EXPECT_EQ(config.stall_timeout, 10s);
+  EXPECT_FALSE(config.stall_timeout);
 }
 
 TEST(ConfigTest, AcceptsListenersThatShareOnlyAPort) {

@@ -16,6 +16,10 @@ constexpr Duration kNormalSilence = 50ms;
 constexpr Duration kMaxSilence = 1s;
 // Gives a health check time to disprove a report.
 constexpr Duration kMinReplacedOutage = 300ms;
+// After an outage of this node, its sessions resume within this time.
+constexpr Duration kMaxResumeTime = 2500ms;
+// A stream that is reset sooner after its arrival says nothing about the office's server.
+constexpr Duration kMinAbandonedWait = 300ms;
 // A refused stream waits for a health check for two round trips and this long.
 constexpr Duration kRefreshMargin = 100ms;
 
@@ -51,12 +55,14 @@ double ComputePerturbation(NodeId opener, NodeId office) {
 
 OfficeSelector::OfficeSelector(const ControlContext& context, Directory& directory,
                                PeerHealth& health, ServiceCatalog& catalog,
-                               std::function<OfficeEstimate(NodeId)> estimate_office)
+                               std::function<OfficeEstimate(NodeId)> estimate_office,
+                               std::function<Duration(NodeId)> get_silence)
     : context_(context),
       directory_(directory),
       health_(health),
       catalog_(catalog),
-      estimate_office_(std::move(estimate_office)) {}
+      estimate_office_(std::move(estimate_office)),
+      get_silence_(std::move(get_silence)) {}
 
 bool OfficeSelector::NeedsSelection(NodeId destination) const {
   return destination == anycast_id_ || directory_.MayBeRevoked(destination) ||
@@ -131,6 +137,10 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
     return MakeError(ErrorCode::kUnreachable, "no other office serves \"{}\"", service);
   }
   if (!is_usable) {
+    // Another office may have just begun to offer the service.
+    if (!directory_.HasPublicRecords(request.open_time)) {
+      directory_.RequestRecordComparison();
+    }
     return std::nullopt;
   }
   StartTrial(best.office, service);
@@ -194,7 +204,8 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
                                                           const std::string& service) {
   const OfficeEstimate estimate =
       office == context_.self ? OfficeEstimate{.is_reachable = true} : estimate_office_(office);
-  if (estimate.silence > kMaxSilence) {
+  const Duration silence = get_silence_(office);
+  if (silence > kMaxSilence) {
     health_.SetState(office, ServingState::kUnreachable);
   }
   Candidate candidate{.office = office};
@@ -216,7 +227,7 @@ OfficeSelector::Candidate OfficeSelector::CreateCandidate(NodeId office,
   candidate.cost =
       estimate.path_cost +
       Scale(Scale(estimate.path_cost, kPerturbationFraction) + kMinPerturbation, perturbation) +
-      std::max(estimate.silence - kNormalSilence, Duration());
+      std::max(silence - kNormalSilence, Duration());
   return candidate;
 }
 
@@ -246,7 +257,7 @@ bool OfficeSelector::HasReplacement(NodeId destination, const std::string& servi
   if (health_.GetState(peer) != ServingState::kServing) {
     health_.RequestCheck(peer, /*is_urgent=*/false);
   }
-  if (!has_failed && health_.GetOutageDuration(peer) < kMinReplacedOutage) {
+  if (!has_failed && health_.GetOutageDuration(peer) < kMinReplacedOutage && !IsSilentAlone(peer)) {
     return false;
   }
   const std::vector<Candidate> candidates = ListCandidates({}, service);
@@ -257,6 +268,29 @@ bool OfficeSelector::HasReplacement(NodeId destination, const std::string& servi
                             : Rank::kUnlisted;
   return !candidates.empty() && candidates.front().rank <= max_rank &&
          candidates.front().office != peer;
+}
+
+bool OfficeSelector::IsSilentAlone(NodeId office) {
+  const Duration silence = get_silence_(office);
+  if (silence <= kNormalSilence) {
+    return false;
+  }
+  const Instant now = context_.GetNow();
+  const std::set<NodeId>& offices = directory_.GetReplica().GetOffices();
+  Instant first_answer_time = kDistantFuture;
+  for (const NodeId other : offices) {
+    if (const Instant time = health_.GetCheckAnswerTime(other);
+        other != office && time > now - silence) {
+      first_answer_time = std::min(first_answer_time, time);
+    }
+  }
+  for (const NodeId other : offices) {
+    if (first_answer_time == kDistantFuture && other != office &&
+        (context_.is_office || Contains(directory_.GetRendezvousOffices(), other))) {
+      health_.RequestCheck(other, /*is_urgent=*/false);
+    }
+  }
+  return now >= first_answer_time + kMaxResumeTime;
 }
 
 void OfficeSelector::HandleAccept(NodeId peer, const std::string& service) {
@@ -280,6 +314,14 @@ void OfficeSelector::HandleFailure(NodeId peer, const std::string& service, Erro
              context_.IsOffice(peer) && (hold_down == nullptr || hold_down->is_trial)) {
     StartHoldDown(peer, service, code,
                   code == ErrorCode::kOverloaded ? kMinOverloadHoldDown : kMinHoldDown);
+  }
+}
+
+// A client with a short timeout never sees the refusal of an office whose server is unreachable.
+void OfficeSelector::HandleAbandonment(NodeId peer, const std::string& service,
+                                       Duration wait_time) {
+  if (wait_time >= kMinAbandonedWait) {
+    HandleFailure(peer, service, ErrorCode::kUnreachable, /*is_refusal=*/true);
   }
 }
 

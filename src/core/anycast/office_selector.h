@@ -19,8 +19,6 @@ struct OfficeEstimate {
   Duration path_cost{};
   // The office answered on the direct path when that was last tried.
   bool is_reachable = false;
-  // How long an answer has been overdue while nothing else arrived, less the announced lateness.
-  Duration silence{};
 };
 
 // Returns a number that is uniform in [0, 1), independent for each pair, and zero for equal IDs.
@@ -30,9 +28,12 @@ double ComputePerturbation(NodeId opener, NodeId office);
 // docs/anycast.md describes the rules.
 class OfficeSelector final : public DestinationPolicy {
  public:
+  // `get_silence` returns how long an answer has been overdue while nothing else arrived, less the
+  // announced lateness.
   OfficeSelector(const ControlContext& context, Directory& directory, PeerHealth& health,
                  ServiceCatalog& catalog,
-                 std::function<OfficeEstimate(NodeId office)> estimate_office);
+                 std::function<OfficeEstimate(NodeId office)> estimate_office,
+                 std::function<Duration(NodeId office)> get_silence);
 
   bool NeedsSelection(NodeId destination) const override;
   Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
@@ -45,6 +46,7 @@ class OfficeSelector final : public DestinationPolicy {
   void HandleAccept(NodeId peer, const std::string& service) override;
   void HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
                      bool is_refusal) override;
+  void HandleAbandonment(NodeId peer, const std::string& service, Duration wait_time) override;
   void HandleDatagramReset(NodeId peer, const std::string& service) override;
 
  private:
@@ -90,6 +92,9 @@ class OfficeSelector final : public DestinationPolicy {
   void AvoidRefusingOffices(const DispatchRequest& request, const std::string& service,
                             std::vector<Candidate>& candidates);
   bool HasRefused(NodeId office, const DispatchRequest& request) const;
+  // True if `office` has stayed silent for longer than its streams take to resume, since another
+  // office showed that this node's own network works. Asks another office if none has shown that.
+  bool IsSilentAlone(NodeId office);
   // Best first.
   std::vector<Candidate> ListCandidates(const DispatchRequest& request, const std::string& service);
   Candidate CreateCandidate(NodeId office, const std::string& service);
@@ -105,6 +110,7 @@ class OfficeSelector final : public DestinationPolicy {
   PeerHealth& health_;
   ServiceCatalog& catalog_;
   std::function<OfficeEstimate(NodeId)> estimate_office_;
+  std::function<Duration(NodeId)> get_silence_;
   const NodeId anycast_id_ = GetNodeId(kAnycastName);
   std::map<std::pair<NodeId, std::string>, HoldDown> hold_downs_;
   // Moves to an office that has just been overloaded. It may have room again, but where all offices

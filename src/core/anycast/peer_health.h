@@ -47,6 +47,8 @@ class PeerHealth {
   // True for about a second after `peer` has passed a check that follows a failed one.
   bool IsRecovering(NodeId peer) const;
   bool HasAnsweredRecently(NodeId peer) const;
+  // When `peer` last answered a check, or kDistantPast.
+  Instant GetCheckAnswerTime(NodeId peer) const { return GetEntry(peer).check_answer_time; }
   // True if the state of `peer` is old or rests only on a report of its failure, and a check of it
   // is about to start or has run for less than `max_duration`.
   bool IsRefreshing(NodeId peer, Duration max_duration) const;

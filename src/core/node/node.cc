@@ -84,14 +84,19 @@ class Node::Components final : public CircuitHandler {
     relay.Reconfigure({config.relay_enabled, config.relay_max_rate, config.relay_monthly_quota});
     streams.SetLimits({.max_streams = config.max_streams,
                        .service_stall_timeouts = config.service_stall_timeouts});
-    sessions.SetStallTimeout(config.stall_timeout);
+    sessions.SetTimeouts({.stall = config.stall_timeout.value_or(StreamTimeouts().stall),
+                          .idle = config.stall_timeout.value_or(StreamTimeouts().idle)});
   }
 
   OfficeEstimate EstimateOffice(NodeId office) {
     const PathEstimate path = router.EstimatePath(office);
+    return {std::max(path.cost, sessions.GetPeerAvailability(office).relayed_rtt),
+            path.is_directly_reachable};
+  }
+
+  Duration GetSilence(NodeId office) const {
     const PeerAvailability availability = sessions.GetPeerAvailability(office);
-    return {std::max(path.cost, availability.relayed_rtt), path.is_directly_reachable,
-            availability.silence - availability.lateness};
+    return availability.silence - availability.lateness;
   }
 
   void AnnounceState(ServingState state) {
@@ -140,9 +145,12 @@ class Node::Components final : public CircuitHandler {
   Router router;
   AwaitedListeners awaited_listeners{router.GetContext(), router.GetServiceCatalog(),
                                      config.service_names, [this] { PublishServices(); }};
-  OfficeSelector office_selector{router.GetContext(), router.GetDirectory(), router.GetPeerHealth(),
+  OfficeSelector office_selector{router.GetContext(),
+                                 router.GetDirectory(),
+                                 router.GetPeerHealth(),
                                  router.GetServiceCatalog(),
-                                 [this](NodeId office) { return EstimateOffice(office); }};
+                                 [this](NodeId office) { return EstimateOffice(office); },
+                                 [this](NodeId office) { return GetSilence(office); }};
   StreamDispatcher dispatcher{streams, office_selector};
 };
 

@@ -43,7 +43,8 @@ struct NodeConfig {
   // The duration of an office's lease: see directory/office_lease.h.
   Duration max_isolation = kDefaultMaxIsolation;
   size_t max_streams = 131'072;
-  Duration stall_timeout = 10s;
+  // Replaces both the stall timeout and the idle timeout of StreamTimeouts.
+  std::optional<Duration> stall_timeout;
   // See StreamLimits.
   std::map<std::string, Duration> service_stall_timeouts;
   Tuning tuning;

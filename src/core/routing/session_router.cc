@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kBusyUpdateInterval = 100ms;
 constexpr Duration kActiveUpdateInterval = 400ms;
 constexpr Duration kIdleUpdateInterval = 1s;
+// Thousands of clients of a failed office may hold idle streams for minutes.
+constexpr Duration kDormantUpdateInterval = 8s;
 constexpr Duration kProbeInterval = 300ms;
 constexpr Duration kRecordRequestInterval = 1s;
 constexpr Duration kMaxRecordRequestInterval = 5s;
@@ -78,6 +80,15 @@ void SessionRouter::Inspect(Duration duration) {
 void SessionRouter::Update() {
   const Instant now = context_.GetNow();
   timer_.ArmCoarselyAfter(context_.control.DrawInterval(kIdleUpdateInterval));
+  if (session_.IsDormant()) {
+    if (now < next_dormant_update_time_) {
+      return;
+    }
+    next_dormant_update_time_ = now + context_.control.DrawInterval(kDormantUpdateInterval);
+    for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
+      session_.ProbeCircuit(circuit.number);
+    }
+  }
   circuits_.Refresh();
   TrackUse();
   interactive_.Update(last_use_time_ != kDistantPast);

@@ -48,6 +48,7 @@ class SessionRouter {
   Instant last_use_time_ = kDistantPast;
   Instant inspection_end_ = kDistantPast;
   Instant next_probe_time_ = kDistantPast;
+  Instant next_dormant_update_time_ = kDistantPast;
   Instant next_record_request_time_;
   // Each stall is reported through several offices, of which the first three are tried.
   ActionBudget stall_notice_budget_{300ms, 3};

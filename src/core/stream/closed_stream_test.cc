@@ -102,8 +102,11 @@ TEST(ClosedStreamTest, UnacceptedStreamHasTheStallTimeoutOfItsService) {
 
   const Instant stall_start = pair.GetNow();
   pair.RunFor(11s);
-  const auto make_error = [](std::optional<Duration>) { return Error{ErrorCode::kTimeout, ""}; };
-  EXPECT_EQ(pair.client.multiplexer->FailStalled(stall_start, 10s, make_error), stall_start + 300s);
+  const auto make_error = [](StreamWait, Duration) { return Error{ErrorCode::kTimeout, ""}; };
+  StreamMultiplexer& multiplexer = *pair.client.multiplexer;
+  multiplexer.RecordValidRoute(stall_start);
+  EXPECT_EQ(multiplexer.FailExpiredStreams({stall_start, stall_start}, {}, make_error).next_time,
+            stall_start + 300s);
   AcceptBacklog(pair);
   EXPECT_FALSE(client.error);
   EXPECT_EQ(pair.GetAccepted().read, kMessageSize);

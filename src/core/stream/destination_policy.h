@@ -61,6 +61,8 @@ class DestinationPolicy {
   // A stream failed before `peer` accepted it. `is_refusal` is true if `peer` sent the error.
   virtual void HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
                              bool is_refusal) = 0;
+  // The application has reset a stream that `peer` had held for `wait_time` without accepting it.
+  virtual void HandleAbandonment(NodeId peer, const std::string& service, Duration wait_time) = 0;
   // `peer` reset a stream of datagrams. Only after accepting one does it find its UDP server down.
   virtual void HandleDatagramReset(NodeId peer, const std::string& service) = 0;
 };

@@ -71,7 +71,7 @@ bool HasIdleEnd(const Stream& stream, Instant now) {
   return stream.send.HasFin() && stream.is_accepted && stream.is_announced &&
          stream.GetAllocatedBytes() == 0 &&
          (!stream.send.IsFinished() || (stream.is_released && !stream.state.IsAcked())) &&
-         now >= std::max(stream.creation_time, stream.progress_time) + kMinIdleTime;
+         now >= stream.progress_time + kMinIdleTime;
 }
 
 }  // namespace

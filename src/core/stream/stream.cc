@@ -3,6 +3,14 @@
 #include "stream/memory_guard.h"
 
 namespace vantage {
+namespace {
+
+// A longer silence on a working route means that the request needs no reply, or that the download
+// has ended. See journal/stream_deadlines.md.
+constexpr Duration kMaxReplyDelay = 60s;
+constexpr Duration kMaxDownloadGap = 3s;
+
+}  // namespace
 
 Stream::Stream(StreamHandle stream_handle, PeerMemory& peer_memory, const std::string& service_name,
                bool opens)
@@ -33,6 +41,44 @@ bool Stream::IsWaitingOnlyForAccept() const {
 bool Stream::IsBlockedByReader() const {
   return receive.GetUnreadBytes() > 0 || send.IsFlowBlocked() ||
          (datagrams && datagrams->HasIncoming());
+}
+
+// Datagrams have no acknowledgment that could show a wait.
+bool Stream::IsQuiescent() const {
+  const bool is_half_closed =
+      send.HasFin() || send.IsDiscarded() || receive.IsComplete() || receive.IsDiscarded();
+  return is_accepted && !is_half_closed && state.IsAcked() && !datagrams &&
+         send.GetAckedOffset() == send.GetWrittenOffset() &&
+         receive.GetContiguousOffset() == receive.GetHighestOffset() && !IsInternal();
+}
+
+bool Stream::IsExchangeOpen(Instant time) const {
+  if (exchange == Exchange::kRequest || exchange == Exchange::kDownload) {
+    return time - progress_time <
+           (exchange == Exchange::kRequest ? kMaxReplyDelay : kMaxDownloadGap);
+  }
+  return exchange == Exchange::kPeerDown;
+}
+
+void Stream::RecordInput(size_t frame_size, Instant now) {
+  if (send.GetAckedOffset() == send.GetWrittenOffset()) {
+    wait_start_time = now;
+  }
+  if (!is_opener) {
+    exchange = Exchange::kRequest;
+  } else if (exchange != Exchange::kDownload) {
+    exchange = frame_size >= kDataPacketSize ? Exchange::kDownload : Exchange::kComplete;
+  }
+}
+
+bool Stream::UpdateWaitStart(Instant now) {
+  const bool was_idle = was_quiescent && !IsExchangeOpen(now);
+  was_quiescent = IsQuiescent();
+  if (!was_idle || was_quiescent) {
+    return false;
+  }
+  wait_start_time = now;
+  return true;
 }
 
 size_t Stream::GetAllocatedBytes() const {

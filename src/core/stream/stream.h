@@ -28,11 +28,13 @@ using IntrusiveList =
     boost::intrusive::list<Element, boost::intrusive::member_hook<Element, ListHook, Hook>,
                            boost::intrusive::constant_time_size<false>>;
 
-// Exists from Open() until the peer acknowledges or sends any frame of the stream.
-struct UnansweredOpen {
+// Exists from Open() until the peer has answered the stream and its route is validated.
+struct OpenAttempt {
   Stream* stream = nullptr;
   Instant open_time;
   Instant first_send_time = kDistantFuture;
+  // The peer has acknowledged or sent a frame of the stream.
+  bool is_answered = false;
   ListHook hook;
 };
 
@@ -75,6 +77,17 @@ class StateVersions {
 // StreamTable::Update().
 struct Stream {
   enum class IdleEnd : uint8_t { kNone, kUrgent, kDeferred };
+  // What the latest data says about the two applications.
+  enum class Exchange : uint8_t {
+    // There was none, or it was a small message of the acceptor.
+    kComplete,
+    // It was the opener's, so a reply or the rest of a request may follow.
+    kRequest,
+    // The acceptor has sent a large frame since the opener's last data, so more may follow.
+    kDownload,
+    // The office of an anycast stream has been reported as down since.
+    kPeerDown,
+  };
 
   Stream(StreamHandle stream_handle, PeerMemory& peer_memory, const std::string& service_name,
          bool opens);
@@ -82,6 +95,7 @@ struct Stream {
   bool IsInternal() const { return IsInternalService(service); }
   // An incoming stream is neither readable nor writable, and sends nothing, before Accept().
   bool IsUsable() const { return is_opener || is_accepted; }
+  bool IsUnanswered() const { return attempt && !attempt->is_answered; }
   bool HasOutgoingDatagram() const { return datagrams && datagrams->HasOutgoing(); }
   bool HasSentData() const { return send.GetSentOffset() > 0 || has_sent_datagram; }
   // A peer that has heard of the close sends neither an accept nor a refusal, so an opener normally
@@ -98,9 +112,20 @@ struct Stream {
   }
   // True if the stream holds data only because one of the two applications does not read.
   bool IsBlockedByReader() const;
+  // True if both directions are open, and all that either end is known to have written has arrived.
+  bool IsQuiescent() const;
+  // True if `exchange` suggests that more data was due at `time`.
+  bool IsExchangeOpen(Instant time) const;
+  // True if nothing shows that either application has waited for the other since `time`.
+  bool IsIdle(Instant time) const { return IsQuiescent() && !IsExchangeOpen(time); }
   size_t GetAllocatedBytes() const;
   StreamInfo GetInfo() const;
 
+  // A frame of `frame_size` bytes has extended the readable data.
+  void RecordInput(size_t frame_size, Instant now);
+  // Call after any change. Returns true, and sets `wait_start_time`, if it has ended an idle
+  // period.
+  bool UpdateWaitStart(Instant now);
   void StopReading();
   void Close();
   // Forgets that anything was sent, for a stream that the peer provably never saw.
@@ -115,13 +140,16 @@ struct Stream {
   StreamMultiplexer* multiplexer = nullptr;
   // Assigned when the first frame leaves, so that the peer eventually sees every ID. Zero before.
   uint64_t id = 0;
-  // The stall timeout counts from this time at the earliest.
-  Instant creation_time;
+  // The creation, the end of an idle period, or the last input if only input is awaited. No timeout
+  // counts from an earlier time.
+  Instant wait_start_time;
 
   SendBuffer send;
   // The small fields after each of the next two members occupy its tail padding.
   [[no_unique_address]] ReceiveBuffer receive;
-  Priority priority = Priority::kUrgent;
+  Priority priority : 2 = Priority::kUrgent;
+  Exchange exchange : 2 = Exchange::kComplete;
+  bool was_quiescent : 1 = false;
   // The bytes sent since `sort_key` was set.
   uint16_t turn_bytes = 0;
   // The stream's share of FrameScheduler::GetInteractiveBytes().
@@ -132,13 +160,14 @@ struct Stream {
   bool is_http_exchange : 1 = false;
   uint64_t committed_offset = 0;
   uint64_t peer_committed_offset = 0;
-  std::unique_ptr<UnansweredOpen> unanswered;
+  std::unique_ptr<OpenAttempt> attempt;
   std::unique_ptr<DatagramChannel> datagrams;
   std::unique_ptr<Error> error;
 
   // Used by MemoryGuard.
   ListHook holder_hook;
-  // When the application last read, the acknowledged offset advanced, or the buffers changed size.
+  // When the stream was created, the application last read, the acknowledged offset advanced, or
+  // the buffers changed size.
   Instant progress_time;
 
   // Used by FrameScheduler.

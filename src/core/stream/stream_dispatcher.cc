@@ -154,6 +154,15 @@ void StreamDispatcher::HandleAccept(Stream& stream) {
   }
 }
 
+void StreamDispatcher::HandleReset(const Stream& stream) {
+  if (stream.is_anycast && !stream.is_accepted && stream.multiplexer != nullptr &&
+      stream.has_acked_frame) {
+    policy_.HandleAbandonment(
+        stream.peer.id, stream.service,
+        waiting_.GetNow() - stream.wait_start_time - stream.multiplexer->rtt_);
+  }
+}
+
 bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_refusal) {
   if (stream.is_anycast && stream.datagrams && !is_refusal && error.code == ErrorCode::kReset) {
     policy_.HandleDatagramReset(stream.peer.id, stream.service);
@@ -166,11 +175,11 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   policy_.HandleFailure(peer, stream.service, error.code, is_refusal);
   // An older stream has used up the time within which P2 promises an error.
   const bool is_unsent =
-      stream.id == 0 && waiting_.GetNow() < stream.unanswered->open_time + kWaitTimeout;
+      stream.id == 0 && waiting_.GetNow() < stream.attempt->open_time + kWaitTimeout;
   const auto entry = states_.find(stream.handle);
   DispatchState state = entry != states_.end()
                             ? entry->second
-                            : DispatchState{.request = {peer, stream.creation_time}};
+                            : DispatchState{.request = {peer, stream.wait_start_time}};
   if (is_refusal && CheckWaitingCount() && TryScheduleRetry(stream, error, state)) {
     states_[stream.handle] = std::move(state);
     RequeueStream(stream, waiting_.GetNow());
@@ -184,14 +193,14 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   // A peer that restarts has not refused on behalf of its next process.
   if (error.code != ErrorCode::kPeerRestarted) {
     state.RecordRefusal(peer, error, waiting_.GetNow());
-  } else if (!stream.unanswered) {
+  } else if (!stream.IsUnanswered()) {
     // The time in the peer's backlog is no part of the wait for its restart.
     state.request.open_time = waiting_.GetNow();
     state.restart_phase = RestartPhase::kStopped;
   }
   states_[stream.handle] = std::move(state);
   // A refusal shows that a route exists, so the timeouts start anew.
-  RequeueStream(stream, is_refusal ? waiting_.GetNow() : stream.unanswered->open_time);
+  RequeueStream(stream, is_refusal ? waiting_.GetNow() : stream.attempt->open_time);
   return true;
 }
 
@@ -226,7 +235,7 @@ void StreamDispatcher::ReselectPeer(Stream& stream) {
   }
   const auto selection = policy_.SelectPeer(entry->second.request, stream.service);
   if (selection && *selection != stream.peer.id) {
-    RequeueStream(stream, stream.unanswered->open_time);
+    RequeueStream(stream, stream.attempt->open_time);
   }
 }
 
@@ -244,7 +253,7 @@ void StreamDispatcher::RequeueStream(Stream& stream, Instant open_time) {
 
 void StreamDispatcher::DispatchWaitingStreams() {
   std::vector<Stream*> streams;
-  for (const UnansweredOpen& open : waiting_.unanswered_) {
+  for (const OpenAttempt& open : waiting_.attempts_) {
     streams.push_back(open.stream);
   }
   // Each attempt counts as demand, so the first refusal ends those of its destination. The offices
@@ -266,7 +275,7 @@ void StreamDispatcher::DispatchWaitingStreams() {
 
 bool StreamDispatcher::DispatchStream(Stream& stream) {
   DispatchState& state = states_.at(stream.handle);
-  const Instant open_time = stream.unanswered->open_time;
+  const Instant open_time = stream.attempt->open_time;
   Result<Stream*> opened = OpenAtSelectedPeer(state, stream.service);
   if (!opened && TryScheduleRetry(stream, opened.error(), state)) {
     return false;

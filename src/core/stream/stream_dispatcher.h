@@ -26,6 +26,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   // The rest is for the classes of this directory.
   Result<Stream*> OpenStream(NodeId destination, const std::string& service);
   bool HasReplacement(const Stream& stream);
+  // The application is about to reset `stream`.
+  void HandleReset(const Stream& stream);
   bool HasFailureReport(NodeId peer) const { return policy_.HasFailureReport(peer); }
   void HandleAccept(Stream& stream);
   void HandleDestruction(StreamHandle handle) { states_.erase(handle); }

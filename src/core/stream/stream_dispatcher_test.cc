@@ -31,6 +31,8 @@ struct RestartPolicy final : DestinationPolicy {
   void HandleAccept(NodeId /*peer*/, const std::string& /*service*/) override {}
   void HandleFailure(NodeId /*peer*/, const std::string& /*service*/, ErrorCode /*code*/,
                      bool /*is_refusal*/) override {}
+  void HandleAbandonment(NodeId /*peer*/, const std::string& /*service*/,
+                         Duration /*wait_time*/) override {}
   void HandleDatagramReset(NodeId /*peer*/, const std::string& /*service*/) override {}
 
   bool is_restarting = true;

@@ -199,13 +199,20 @@ struct StreamsBeforeFailure {
   Instant late_time;
 };
 
-TEST(StreamLifecycleTest, FailUnansweredKeepsEstablishedStreams) {
+// Fails the new streams that opened at or before `time`.
+void FailNewStreams(TestStreamPair& pair, Instant time) {
+  pair.client.multiplexer->FailExpiredStreams({}, {.open = pair.GetNow() - time},
+                                              [](StreamWait, Duration) { return kTimeoutError; });
+}
+
+TEST(StreamLifecycleTest, OpenTimeoutKeepsEstablishedStreams) {
   TestStreamPair pair;
   const StreamsBeforeFailure streams(pair);
   StreamMultiplexer& multiplexer = *pair.client.multiplexer;
-  multiplexer.FailUnanswered(kTimeoutError, streams.late_time - 1ns);
+  multiplexer.RecordValidRoute(streams.late_time - 1s);
+  FailNewStreams(pair, streams.late_time - 1ns);
   EXPECT_EQ(multiplexer.GetOldestUnansweredOpenTime(), streams.late_time);
-  multiplexer.FailUnanswered(kTimeoutError);
+  FailNewStreams(pair, pair.GetNow());
   pair.RunFor(1s);
 
   EXPECT_FALSE(streams.established.error);
@@ -214,13 +221,13 @@ TEST(StreamLifecycleTest, FailUnansweredKeepsEstablishedStreams) {
   EXPECT_EQ(multiplexer.GetStreamCount(), 1U);
 }
 
-TEST(StreamLifecycleTest, FailUnansweredKeepsStreamsSentBeforeARouteWorked) {
+TEST(StreamLifecycleTest, OpenTimeoutKeepsStreamsOpenedBeforeARouteWorked) {
   TestStreamPair pair;
   const StreamsBeforeFailure streams(pair);
   StreamMultiplexer& multiplexer = *pair.client.multiplexer;
-  multiplexer.RecordWorkingRoute(streams.late_time - 1ns);
+  multiplexer.RecordValidRoute(streams.late_time - 1ns);
   EXPECT_EQ(multiplexer.GetOldestNewOpenTime(), streams.late_time);
-  multiplexer.FailUnanswered(kTimeoutError);
+  FailNewStreams(pair, pair.GetNow());
   EXPECT_EQ(multiplexer.GetOldestNewOpenTime(), kDistantFuture);
   pair.RunFor(1s);
 

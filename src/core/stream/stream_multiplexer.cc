@@ -63,7 +63,7 @@ Result<Stream*> StreamMultiplexer::CreateStream(std::string_view service) {
       .CreateStream(peer_, service, role_ == Role::kOpener,
                     IsInternalService(service) ? Result<>() : delegate_.AdmitStream())
       .map([this](Stream* stream) {
-        stream->creation_time = GetNow();
+        stream->wait_start_time = stream->progress_time = GetNow();
         return stream;
       });
 }
@@ -80,18 +80,18 @@ StreamMultiplexer::OpenCounts StreamMultiplexer::GetOpenCounts() const {
 void StreamMultiplexer::AttachUnanswered(Stream& stream, Instant open_time) {
   stream.multiplexer = this;
   ++stream_count_;
-  stream.unanswered = std::make_unique<UnansweredOpen>();
-  stream.unanswered->stream = &stream;
+  stream.attempt = std::make_unique<OpenAttempt>();
+  stream.attempt->stream = &stream;
   SetOpenTime(stream, open_time);
 }
 
 void StreamMultiplexer::SetOpenTime(Stream& stream, Instant open_time) {
-  stream.unanswered->hook.unlink();
-  stream.unanswered->open_time = open_time;
+  stream.attempt->hook.unlink();
+  stream.attempt->open_time = open_time;
   const auto previous =
-      std::find_if(unanswered_.rbegin(), unanswered_.rend(),
-                   [&](const UnansweredOpen& other) { return other.open_time <= open_time; });
-  unanswered_.insert(previous.base(), *stream.unanswered);
+      std::find_if(attempts_.rbegin(), attempts_.rend(),
+                   [&](const OpenAttempt& other) { return other.open_time <= open_time; });
+  attempts_.insert(previous.base(), *stream.attempt);
 }
 
 void StreamMultiplexer::Detach(Stream& stream) {
@@ -99,7 +99,7 @@ void StreamMultiplexer::Detach(Stream& stream) {
   overdraft_bytes_ -= stream.send.GetOverdraft();
   streams_.erase(stream.id);
   stall_timeouts_.erase(stream.id);
-  stream.unanswered.reset();
+  stream.attempt.reset();
   stream.multiplexer = nullptr;
   --stream_count_;
 }
@@ -160,46 +160,6 @@ void StreamMultiplexer::ReportEarlyCloses() {
   }
 }
 
-Instant StreamMultiplexer::GetOldestUnansweredOpenTime() const {
-  return unanswered_.empty() ? kDistantFuture : unanswered_.front().open_time;
-}
-
-void StreamMultiplexer::RecordWorkingRoute(Instant time) {
-  working_route_time_ = std::max(working_route_time_, time);
-  MarkVerified(time);
-}
-
-Instant StreamMultiplexer::GetOldestNewOpenTime() const {
-  const auto oldest =
-      std::ranges::find_if(unanswered_, [this](const UnansweredOpen& open) { return IsNew(open); });
-  return oldest == unanswered_.end() ? kDistantFuture : oldest->open_time;
-}
-
-void StreamMultiplexer::MarkVerified(Instant opened_by) {
-  unverified_.RemoveVerified(opened_by, [this](uint64_t stream_id) {
-    const Stream* stream = FindStream(stream_id);
-    return stream != nullptr && !stream->is_released;
-  });
-}
-
-Instant StreamMultiplexer::GetOldestUnverifiedOpenTime() const {
-  return unverified_.GetOldest().open_time;
-}
-
-void StreamMultiplexer::FailUnverified(const Error& error, Instant opened_by,
-                                       Instant exempt_after) {
-  // Each MarkVerified() drops the entries of streams that have ended, so the oldest one exists.
-  MarkVerified(kDistantPast);
-  while (GetOldestUnverifiedOpenTime() <= opened_by) {
-    const auto [stream_id, open_time] = unverified_.GetOldest();
-    unverified_.RemoveOldest();
-    if (Stream& stream = *FindStream(stream_id); !stream.is_accepted || open_time <= exempt_after) {
-      FailStream(stream, error, StreamTable::Notification::kAbort);
-    }
-    MarkVerified(kDistantPast);
-  }
-}
-
 bool StreamMultiplexer::TryRecover(Stream& stream, const Error& error, bool is_refusal) {
   StreamDispatcher* dispatcher = table_.GetDispatcher();
   return dispatcher != nullptr && dispatcher->TryRecover(stream, error, is_refusal);
@@ -214,8 +174,8 @@ void StreamMultiplexer::FailStream(Stream& stream, Error error,
 }
 
 void StreamMultiplexer::FailStreams(const Error& error, StreamTable::Notification notification) {
-  while (!unanswered_.empty()) {
-    FailStream(*unanswered_.front().stream, error, notification);
+  while (!attempts_.empty()) {
+    FailStream(*attempts_.front().stream, error, notification);
   }
   for (const auto& [stream_id, stream] : std::exchange(streams_, {})) {
     FailStream(*stream, error, notification);
@@ -226,74 +186,13 @@ void StreamMultiplexer::FailAll(const Error& error) {
   FailStreams(error, StreamTable::Notification::kAbort);
 }
 
-void StreamMultiplexer::FailUnanswered(const Error& error, Instant opened_by) {
-  for (auto entry = unanswered_.begin();
-       entry != unanswered_.end() && entry->open_time <= opened_by;) {
-    if (const UnansweredOpen& open = *entry++; IsNew(open)) {
-      FailStream(*open.stream, error, StreamTable::Notification::kAbort);
-    }
-  }
-}
-
 void StreamMultiplexer::RedispatchUnsent() {
   StreamDispatcher* dispatcher = table_.GetDispatcher();
-  for (auto entry = unanswered_.begin(); dispatcher != nullptr && entry != unanswered_.end();) {
+  for (auto entry = attempts_.begin(); dispatcher != nullptr && entry != attempts_.end();) {
     if (Stream& stream = *(entry++)->stream; stream.id == 0) {
       dispatcher->ReselectPeer(stream);
     }
   }
-}
-
-void StreamMultiplexer::SetStallTimeout(const Stream& stream, Duration timeout) {
-  if (timeout > Duration::zero()) {
-    stall_timeouts_[stream.id] = timeout;
-    min_stall_timeout_ = std::min(min_stall_timeout_, timeout);
-  }
-}
-
-Duration StreamMultiplexer::GetStallTimeout(const Stream& stream, Duration default_timeout) const {
-  const auto entry = stall_timeouts_.find(stream.id);
-  return entry != stall_timeouts_.end() ? entry->second : default_timeout;
-}
-
-Instant StreamMultiplexer::FailStalled(
-    Instant stall_start, Duration default_timeout,
-    const std::function<Error(std::optional<Duration>)>& make_error) {
-  const Instant now = GetNow();
-  if (const Instant earliest =
-          stall_start + std::min({default_timeout, min_stall_timeout_, kOpenTimeout});
-      now < earliest) {
-    return earliest;
-  }
-  Instant next_time =
-      now < stall_start + default_timeout ? stall_start + default_timeout : kDistantFuture;
-  std::vector<std::pair<Stream*, std::optional<Duration>>> expired;
-  const StreamDispatcher* dispatcher = table_.GetDispatcher();
-  const bool is_peer_down = dispatcher != nullptr && dispatcher->HasFailureReport(peer_);
-  const auto check_stream = [&](Stream& stream) {
-    const bool is_opening =
-        stream.is_anycast && !stream.is_accepted && (stream.unanswered || is_peer_down);
-    const Duration timeout = is_opening ? std::min(default_timeout, kOpenTimeout)
-                                        : GetStallTimeout(stream, default_timeout);
-    const Instant deadline = std::max(stall_start, stream.creation_time) + timeout;
-    if (now >= deadline) {
-      expired.emplace_back(&stream, is_opening ? std::nullopt : std::optional(timeout));
-    } else {
-      next_time = std::min(next_time, deadline);
-    }
-  };
-  for (const auto& [stream_id, stream] : streams_) {
-    check_stream(*stream);
-  }
-  for (const UnansweredOpen& open : unanswered_) {
-    if (open.stream->id == 0) {
-      check_stream(*open.stream);
-    }
-  }
-  for (const auto& [stream, timeout] : expired) {
-    FailStream(*stream, make_error(timeout), StreamTable::Notification::kAbort);
-  }
-  return next_time;
 }
 
 void StreamMultiplexer::MoveStreams(StreamMultiplexer& target, Instant first_sent_since,
@@ -302,14 +201,18 @@ void StreamMultiplexer::MoveStreams(StreamMultiplexer& target, Instant first_sen
                  "streams move to another opener for the same peer");
   const Error unknown_outcome{ErrorCode::kOutcomeUnknown,
                               "the peer lost the session after the stream's data may have arrived"};
-  while (!unanswered_.empty()) {
-    Stream& stream = *unanswered_.front().stream;
-    if (stream.unanswered->first_send_time < first_sent_since) {
+  while (!attempts_.empty()) {
+    Stream& stream = *attempts_.front().stream;
+    if (stream.attempt->is_answered) {
+      stream.attempt.reset();
+      continue;
+    }
+    if (stream.attempt->first_send_time < first_sent_since) {
       FailStream(stream, stream.HasSentData() ? unknown_outcome : error,
                  StreamTable::Notification::kAbort);
       continue;
     }
-    const Instant open_time = stream.unanswered->open_time;
+    const Instant open_time = stream.attempt->open_time;
     Detach(stream);
     stream.Restart();
     target.AttachUnanswered(stream, open_time);
@@ -324,7 +227,7 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
     if (frame.kind == SentFrame::Kind::kAbort) {
       scheduler_.HandleAbortAcked(frame.stream_id);
     } else if (Stream* stream = FindStream(frame.stream_id)) {
-      stream->unanswered.reset();
+      HandleAnswer(*stream);
       // An opener may have skipped the extension, and still need the stall timeout in a header.
       stream->has_acked_frame |= frame.kind != SentFrame::Kind::kPending;
       const uint64_t acked_offset = stream->send.GetAckedOffset();
@@ -371,6 +274,7 @@ void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
       stream.send.GetSentOffset() + size == stream.send.GetWrittenOffset()) {
     PredictReply(stream, size);
   }
+  stream.exchange = stream.is_opener ? Stream::Exchange::kRequest : Stream::Exchange::kComplete;
   const Duration wait_time = stream.classifier.HandleSend(GetNow(), size);
   if (stream.is_successor && stream.classifier.IsUndecided()) {
     large_message_budget_.ChargeSuccessor(GetNow(), size, delegate_.GetFairRate());

@@ -18,7 +18,7 @@
 #include "stream/stream_growth.h"
 #include "stream/stream_host.h"
 #include "stream/stream_table.h"
-#include "stream/unverified_streams.h"
+#include "stream/stream_timeouts.h"
 #include "wire/byte_io.h"
 #include "wire/priority.h"
 
@@ -38,6 +38,12 @@ class StreamMultiplexer {
     uint64_t internal_count = 0;
   };
 
+  struct Expiry {
+    // When to check again, if no stream changes.
+    Instant next_time = kDistantFuture;
+    bool are_all_idle = false;
+  };
+
   class Delegate {
    public:
     virtual ~Delegate() = default;
@@ -46,6 +52,8 @@ class StreamMultiplexer {
     virtual void HandlePriorityReady(Priority priority) = 0;
     // Called once for each new local or incoming stream of an application. An error refuses it.
     virtual Result<> AdmitStream() { return {}; }
+    // An idle stream has begun to wait. Has the constraints of HandlePriorityReady().
+    virtual void HandleIdleEnd() {}
     // A request is leaving. Called from WriteFrames().
     virtual void HandleReplyPrediction(const ReplyPredictor::Prediction& /*prediction*/) {}
     // What one more bulk stream would get on the route of large messages, or Bandwidth::Unlimited()
@@ -55,8 +63,6 @@ class StreamMultiplexer {
 
   // With at least this much room, WriteFrames() writes a frame whenever HasData() is true.
   static constexpr size_t kMinPacketRoom = 256;
-  // With no working route, a new stream fails after this long (P2 allows 3 s).
-  static constexpr Duration kOpenTimeout = 2800ms;
 
   // `peer_certificate` is passed to listeners, and may be null for an opener.
   StreamMultiplexer(StreamHost& host, Delegate& delegate, Role role, NodeId peer,
@@ -109,16 +115,13 @@ class StreamMultiplexer {
   // Returns when the oldest local stream was opened for which the peer has sent neither an
   // acknowledgment nor a frame, or kDistantFuture if there is none.
   Instant GetOldestUnansweredOpenTime() const;
-  // Records that a route worked at `time`. The unanswered streams that had sent a frame by then no
-  // longer count as new, so only the stall timeout fails them in a later outage.
-  void RecordWorkingRoute(Instant time);
-  // Like GetOldestUnansweredOpenTime(), for the streams that count as new.
+  // A local stream is new until a route is validated at or after its opening, or until it has been
+  // answered and released. A large frame validates the route as of its stream's opening.
+  void RecordValidRoute(Instant time);
+  // Returns when the oldest new stream was opened, or kDistantFuture.
   Instant GetOldestNewOpenTime() const;
-  // A local stream is unverified from its first frame until the application releases it, it or a
-  // later stream receives a large packet, or MarkVerified() is called with its open time or later.
-  void MarkVerified(Instant opened_by);
-  // As of the last MarkVerified(). Returns kDistantFuture if there is no such stream.
-  Instant GetOldestUnverifiedOpenTime() const;
+  // The accepted streams that opened between the two times no longer count as new.
+  void EstablishAcceptedStreams(Instant opened_after, Instant opened_by);
   // Returns whether one of the last few streams to send or receive a frame did so after `time`, and
   // is still open.
   bool HasActiveStream(Instant time) const;
@@ -128,20 +131,12 @@ class StreamMultiplexer {
 
   // These set `error.peer_may_have_data` per stream: false only if none of its data ever left.
   void FailAll(const Error& error);
-  // Fails the new, unanswered streams opened at or before `opened_by`. The session goes on.
-  void FailUnanswered(const Error& error, Instant opened_by = kDistantFuture);
-  // The same for the unverified streams.
-  // An accepted stream that opened after `exempt_after` counts as verified instead.
-  void FailUnverified(const Error& error, Instant opened_by, Instant exempt_after);
+  // Fails each stream whose timeout has passed with `make_error(wait, timeout)`. The session goes
+  // on.
+  Expiry FailExpiredStreams(const RouteProgress& progress, const StreamTimeouts& timeouts,
+                            const std::function<Error(StreamWait, Duration)>& make_error);
   // Lets the streams that have sent no frame move to another peer, if their destination has one.
   void RedispatchUnsent();
-  // Fails each stream whose own timeout, or else `default_timeout`, has passed since both
-  // `stall_start` and its creation, with `make_error(timeout)`. An anycast stream that is not
-  // accepted gets `make_error(std::nullopt)` after kOpenTimeout if it is unanswered or its peer is
-  // reported as down. Returns when to call again; kDistantFuture if no stream is left and
-  // `default_timeout` has passed.
-  Instant FailStalled(Instant stall_start, Duration default_timeout,
-                      const std::function<Error(std::optional<Duration>)>& make_error);
   // Restarts on `target` the unanswered streams that never left or first left at or after
   // `first_sent_since`, and fails the others with `error`, or with kOutcomeUnknown if they have
   // sent data and are unanswered. Both multiplexers are openers.
@@ -162,9 +157,6 @@ class StreamMultiplexer {
   Result<Stream*> CreateStream(std::string_view service);
   void AttachUnanswered(Stream& stream, Instant open_time);
   void SetOpenTime(Stream& stream, Instant open_time);
-  bool IsNew(const UnansweredOpen& open) const {
-    return open.first_send_time > working_route_time_;
-  }
   void Detach(Stream& stream);
   Stream* FindStream(uint64_t stream_id) const;
   // See StreamDispatcher::TryRecover().
@@ -181,13 +173,18 @@ class StreamMultiplexer {
   std::vector<Stream*> ListStalledStreams(PeerMemory& peer) const;
   void ExpediteStalledStreams();
   void RecordActivity(const Stream& stream);
-  void SetStallTimeout(const Stream& stream, Duration timeout);
-  Duration GetStallTimeout(const Stream& stream, Duration default_timeout) const;
   void AnnounceAccept(Stream& stream);
   // Sends the stream's state, or its stall timeout if it is not accepted, unless a reply comes
   // first.
   void DeferAnnouncement(const Stream& stream);
   void SendDeferredAccepts();
+
+  // Deadlines (stream_multiplexer_deadlines.cc).
+  bool IsNew(const OpenAttempt& attempt) const;
+  void HandleAnswer(Stream& stream);
+  void SetStallTimeout(const Stream& stream, Duration timeout);
+  Duration GetStallTimeout(const Stream& stream, Duration default_timeout) const;
+  std::vector<Stream*> ListStreams() const;
 
   // Fits a route whose MTU has just been reduced.
   static constexpr uint64_t kMaxExpeditedSize = 900;
@@ -246,7 +243,7 @@ class StreamMultiplexer {
   bool has_large_message_priority_ = true;
   // As of the peer's latest frame.
   bool is_overdraft_refused_ = false;
-  // The attached streams that have an ID. The others are in `unanswered_`.
+  // The attached streams that have an ID. The others are in `attempts_`.
   boost::unordered_flat_map<uint64_t, Stream*> streams_;
   size_t stream_count_ = 0;
   StreamGrowth growth_;
@@ -258,11 +255,10 @@ class StreamMultiplexer {
   boost::unordered_flat_map<uint64_t, Duration> stall_timeouts_;
   Duration min_stall_timeout_ = Duration::max();
 
-  // Openers only. `unanswered_` is in order of opening.
+  // Openers only. `attempts_` is in order of opening.
   uint64_t next_stream_id_ = 1;
-  IntrusiveList<UnansweredOpen, &UnansweredOpen::hook> unanswered_;
-  UnverifiedStreams unverified_;
-  Instant working_route_time_ = kDistantPast;
+  IntrusiveList<OpenAttempt, &OpenAttempt::hook> attempts_;
+  Instant valid_route_time_ = kDistantPast;
 
   // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
   RangeSet used_stream_ids_;

@@ -86,7 +86,7 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
         // The peer has yet to hear of the close.
         stream->state.MarkChanged();
       }
-      stream->unanswered.reset();
+      HandleAnswer(*stream);
       stream->classifier.SetPinnedClass(header.stream_class);
       SetStallTimeout(*stream, header.stall_timeout_ms * 1ms);
       table_.RaiseEvent(*stream, StreamEvent::kAccepted);
@@ -157,8 +157,8 @@ Result<> StreamMultiplexer::HandleFrame(const StreamPendingFrame& frame) {
 }
 
 Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& frame) {
-  if (frame.data.size() >= kLargePacketSize) {
-    unverified_.HandleLargePacket(stream.id);
+  if (frame.data.size() >= kLargePacketSize && stream.attempt) {
+    RecordValidRoute(stream.attempt->open_time);
   }
   ReceiveBuffer& receive = stream.receive;
   const uint64_t old_offset = receive.GetContiguousOffset();
@@ -176,6 +176,7 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
   }
   if (receive.GetContiguousOffset() > old_offset) {
     stream.classifier.HandlePeerData();
+    stream.RecordInput(frame.data.size(), GetNow());
     if (frame.data.size() <= FrameScheduler::kMaxUrgentSize &&
         stream.classifier.GetPriority() == Priority::kBulk &&
         stream.classifier.GetPinnedClass() != StreamClass::kBulk &&

@@ -13,8 +13,6 @@ constexpr size_t kMinFragmentSize = 64;
 constexpr size_t kMaxFrameOverhead = 89;
 // The largest length that fits the two bytes that GetFrameOverhead() allows.
 constexpr size_t kMaxFrameDataSize = 16'383;
-// Bounds `unverified_` in a session that has no route to verify, such as the loopback session.
-constexpr Duration kMaxUnverifiedTime = 5s;
 
 // Returns how many of `size` pending bytes go into a frame with `overhead` bytes of header, or
 // std::nullopt if the frame should wait for the next packet.
@@ -168,22 +166,20 @@ bool StreamMultiplexer::WritePending(Stream& stream, ByteWriter& writer, SentFra
 StreamFrameHeader StreamMultiplexer::GetFrameHeader(const Stream& stream) const {
   return {.stream_id = stream.id == 0 ? next_stream_id_ : stream.id,
           .stream_class = stream.classifier.GetPinnedClass(),
-          .service = stream.unanswered ? std::string_view(stream.service) : std::string_view(),
+          .service = stream.IsUnanswered() ? std::string_view(stream.service) : std::string_view(),
           .stall_timeout_ms = stream.is_opener || stream.has_acked_frame
                                   ? 0
                                   : static_cast<uint32_t>(GetStallTimeout(stream, 0ms) / 1ms),
           .refuses_overdraft = stream.classifier.GetPinnedClass() == StreamClass::kAuto &&
                                !stream.peer.account.HasSpareMemory(),
-          .is_http_exchange = stream.unanswered && stream.is_http_exchange};
+          .is_http_exchange = stream.IsUnanswered() && stream.is_http_exchange};
 }
 
 void StreamMultiplexer::MarkFrameSent(Stream& stream) {
   if (stream.id == 0) {
     stream.id = next_stream_id_++;
-    stream.unanswered->first_send_time = GetNow();
+    stream.attempt->first_send_time = GetNow();
     streams_[stream.id] = &stream;
-    MarkVerified(GetNow() - kMaxUnverifiedTime);
-    unverified_.Add({stream.id, stream.unanswered->open_time});
   }
   RecordActivity(stream);
 }

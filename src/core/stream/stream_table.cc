@@ -155,6 +155,9 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
     return;
   }
   const Instant now = runtime_.GetNow();
+  if (stream.UpdateWaitStart(now) && stream.multiplexer != nullptr) {
+    stream.multiplexer->delegate_.HandleIdleEnd();
+  }
   memory_.UpdateHolder(stream, has_progressed, now);
   if (stream.is_write_blocked &&
       stream.send.ShouldWakeWriter(stream.classifier.GetPriority(), now)) {
@@ -261,6 +264,9 @@ void StreamTable::DiscardAndFail(Stream& stream, Error error) {
 }
 
 void StreamTable::Abort(Stream& stream, const Error& error) {
+  if (dispatcher_ != nullptr) {
+    dispatcher_->HandleReset(stream);
+  }
   if (stream.IsOnlyCopy()) {
     ReportClosedFailure(stream, error);
   }

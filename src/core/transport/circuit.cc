@@ -328,7 +328,7 @@ void Circuit::HandleRecoveryTimer() {
       // A later hop may have stopped carrying the size that its last probe showed.
       telemetry_.ResetMaxDatagramSize();
     }
-    if (!awaits_opener_) {
+    if (!awaits_opener_ && !(IsFailingOutbound() && owner_.IsDormant())) {
       ChargeRetry();
       SendProbe();
     }

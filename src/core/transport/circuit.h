@@ -42,6 +42,8 @@ class CircuitOwner {
     return {};
   }
   virtual SessionLimits GetLimits() const = 0;
+  // True if failing circuits need no probes, because no stream waits for their recovery.
+  virtual bool IsDormant() const = 0;
   // Of the other end of the session.
   virtual PeerLoad& GetPeerLoad() const = 0;
   // Interactive demand fills a queue, so redundancy would cause more loss than it repairs.

@@ -38,6 +38,7 @@ LoopbackSession::LoopbackSession(Runtime& runtime, StreamHost& streams,
       opener_(streams, *this, StreamMultiplexer::Role::kOpener, certificate->GetId(), certificate),
       acceptor_(streams, *this, StreamMultiplexer::Role::kAcceptor, certificate->GetId(),
                 certificate) {
+  opener_.RecordValidRoute(kDistantFuture);
   opener_.SetRtt(kRtt);
   acceptor_.SetRtt(kRtt);
 }

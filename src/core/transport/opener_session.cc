@@ -12,15 +12,15 @@ namespace {
 constexpr Duration kActiveTime = 2s;
 // Replaces `min_keepalive_interval` after bulk data.
 constexpr Duration kBulkKeepaliveInterval = 500ms;
-constexpr Duration kOpenTimeout = StreamMultiplexer::kOpenTimeout;
+constexpr Duration kOpenTimeout = StreamTimeouts::kOpenTimeout;
 // The overflow at the start of an incast can drop all packets of a session for over a second.
 constexpr Duration kMaxIncastAckGap = 1500ms;
 // A request that is still open this long after its round trip makes the session verify the route.
 constexpr Duration kVerificationMargin = 100ms;
 constexpr Duration kVerificationInterval = 300ms;
+constexpr Duration kTimeoutCheckInterval = 100ms;
 constexpr Duration kResponseCheckDelay = 1200ms;
 constexpr Duration kRecoveryProbeInterval = 1s;
-constexpr Duration kStallCheckInterval = 100ms;
 // On a very narrow route, streams are refused for such a backlog before it counts as an overload.
 constexpr Duration kMaxBacklogWait = 1s;
 // The peer's clock may run faster than ours by far less than this.
@@ -43,6 +43,7 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
     return nullptr;
   }
   last_activity_time_ = now;
+  HandleIdleEnd();
   // Routing looks for no route while the session has no stream.
   if (IsStalled() && keys_.final_secret && interactive_ != nullptr &&
       streams_->GetStreamCount() == 0) {
@@ -208,7 +209,7 @@ Circuit& OpenerSession::OpenCircuit(CircuitNumber number, const Route& route) {
 
 void OpenerSession::RemoveCircuit(CircuitNumber number) {
   if (const Circuit* circuit = FindCircuit(number); circuit != nullptr && !IsClosed()) {
-    RecordWorkingRoutes();
+    RecordValidRoutes();
     DestroyCircuit(*circuit);
     SelectCircuits();
   }
@@ -293,6 +294,13 @@ void OpenerSession::HandleHealthChange(Circuit& circuit) {
   QueuePolicyUpdate(circuit);
 }
 
+void OpenerSession::HandleIdleEnd() {
+  if (IsDormant() && interactive_ != nullptr) {
+    QueuePolicyUpdate(*interactive_);
+  }
+  Session::HandleIdleEnd();
+}
+
 void OpenerSession::QueuePolicyUpdate(const Circuit& circuit) {
   if (std::ranges::find(updated_circuits_, circuit.GetNumber()) == updated_circuits_.end()) {
     updated_circuits_.push_back(circuit.GetNumber());
@@ -315,10 +323,9 @@ Instant OpenerSession::ProcessTimeouts() {
     return kDistantFuture;
   }
   if (interactive_ == nullptr) {
-    return peer_certificate_ ? FailUnreachableStreams()
-                             : runtime_.GetNow() + kBulkKeepaliveInterval;
+    return runtime_.GetNow() + kBulkKeepaliveInterval;
   }
-  return std::min({SendProbes(), SendKeepalive(), FailUnreachableStreams()});
+  return std::min({SendProbes(), SendKeepalive()});
 }
 
 Instant OpenerSession::SendProbes() {
@@ -390,17 +397,10 @@ Instant OpenerSession::SendKeepalive() {
   return now + interval;
 }
 
-void OpenerSession::RecordWorkingRoutes() {
+void OpenerSession::RecordValidRoutes() {
   for (const auto& circuit : circuits_) {
-    streams_->RecordWorkingRoute(circuit->GetLargeDeliveryTime());
+    streams_->RecordValidRoute(circuit->GetLargeDeliveryTime());
   }
-}
-
-// An incast of over a second fails every circuit, although the responder keeps answering. A request
-// that its overflow drops crosses the queue twice.
-Duration OpenerSession::GetOpenTimeout() const {
-  const Duration wait = GetAdmission().GetUploadWait();
-  return kOpenTimeout + (wait > Duration::zero() && HasRecentRoute() ? 2 * wait : Duration());
 }
 
 bool OpenerSession::HasRecentRoute() const {
@@ -415,79 +415,78 @@ bool OpenerSession::HasRecentRoute() const {
                                          std::ranges::any_of(circuits_, has_report));
 }
 
-Instant OpenerSession::FailUnreachableStreams() {
-  const Instant now = runtime_.GetNow();
-  const Instant open_time = streams_->GetOldestUnansweredOpenTime();
-  // Where round trips are long, silence shows the failure before the circuits' timeouts do.
-  const Instant deadline = std::max(last_receive_time_, open_time) + kOpenTimeout;
-  if (!IsStalled() && now < deadline) {
-    if (open_time == kDistantFuture || GetAdmission().GetUploadWait() == Duration::zero()) {
-      return deadline;
-    }
-    // A responder keeps announcing an incast to an opener whose packets no longer reach it.
-    if (now < open_time + kOpenTimeout || HasRecentRoute()) {
-      return std::max(open_time + kOpenTimeout, now + kStallCheckInterval);
-    }
-  }
-  RecordWorkingRoutes();
-  streams_->FailUnanswered(CreateUnreachableError(), now - GetOpenTimeout());
-  return now + kStallCheckInterval;
+bool OpenerSession::IsExcusedByLateness() const {
+  return (!GetLimits().verifies_new_streams || GetPeerLoad().IsLate()) && !IsStalled();
 }
 
-// Small packets can open a stream on a route that drops all others. So a stream counts as new until
-// a large packet that left after its opening is acknowledged. Most streams end before that matters.
-Instant OpenerSession::VerifyNewStreams() {
+Instant OpenerSession::GetSmallPacketTime() const {
+  return last_receive_time_ - std::min(2 * GetVerificationDelay(), kOpenTimeout / 3);
+}
+
+// Small packets can open a stream on a route that drops all others. So only a large packet
+// validates a route, unless an overload leaves no room for padded pings or explains their delay.
+Duration OpenerSession::UpdateNewStreams() {
   const Instant now = runtime_.GetNow();
-  RecordWorkingRoutes();
-  streams_->RedispatchUnsent();
-  // The lateness of a peer does not excuse a session that has no working route.
-  if ((!GetLimits().verifies_new_streams || GetPeerLoad().IsLate()) && !IsStalled()) {
-    // Pings must not add to an overload that already causes refusals. A circuit's timeout allows
-    // for the lateness, so that does not explain large packets that have timed out.
+  RecordValidRoutes();
+  if (IsExcusedByLateness()) {
     if (GetAdmission().GetOpenFraction({}) < 1) {
-      streams_->MarkVerified(now);
+      streams_->RecordValidRoute(delivery_time_);
     } else if (std::ranges::none_of(circuits_, &Circuit::NeedsLargeProbe)) {
-      streams_->MarkVerified(now - kOpenTimeout);
+      streams_->RecordValidRoute(std::min(delivery_time_, now - kOpenTimeout));
     }
   }
+  // An incast of over a second fails every circuit, although the responder keeps answering. A
+  // request that its overflow drops crosses the queue twice.
+  const Duration wait = GetAdmission().GetUploadWait();
+  Duration timeout =
+      kOpenTimeout + (wait > Duration::zero() && HasRecentRoute() ? 2 * wait : Duration());
   // Behind another program's queue of seconds, the delay and the ping take two round trips.
-  const Duration timeout =
-      std::max(GetOpenTimeout(), IsStalled() ? Duration() : 3 * GetVerificationDelay());
-  // A route that drops large packets keeps answering small pings. If it fell silent before a large
-  // one could return, it has failed since the stream opened, and the stall timeout applies.
-  const Instant exempt_after =
-      last_receive_time_ - std::min(2 * GetVerificationDelay(), kOpenTimeout / 3);
-  if (streams_->GetOldestUnverifiedOpenTime() <= now - timeout) {
-    streams_->FailUnverified(CreateUnreachableError(), now - timeout, exempt_after);
+  if (!IsStalled() && now < last_receive_time_ + kOpenTimeout) {
+    timeout = std::max(timeout, 3 * GetVerificationDelay());
   }
-  Instant open_time = streams_->GetOldestUnverifiedOpenTime();
-  const bool needs_small_ping =
-      open_time > exempt_after && open_time < std::min(last_receive_time_, now - (timeout / 2));
-  // Several large pings were lost. Lost packets can also fill the window, so that a new stream
-  // never sends its first frame and is not listed. It fails as it would in a stalled session.
-  if (open_time <= now - (timeout / 2)) {
-    streams_->FailUnanswered(CreateUnreachableError(), now - timeout);
-    open_time = std::min(open_time, streams_->GetOldestNewOpenTime());
+  streams_->EstablishAcceptedStreams(GetSmallPacketTime(), now - timeout);
+  return timeout;
+}
+
+// Most streams end, or receive a large packet, before they need a ping.
+Instant OpenerSession::VerifyNewStreams() {
+  if (IsClosed()) {
+    return kDistantFuture;
   }
+  const Instant now = runtime_.GetNow();
+  streams_->RedispatchUnsent();
+  ScheduleMaintenance(EnforceTimeouts());
+  const Instant open_time = streams_->GetOldestNewOpenTime();
   if (open_time == kDistantFuture) {
-    // A stream that has sent nothing yet is not listed.
     return streams_->GetOldestUnansweredOpenTime() == kDistantFuture ? kDistantFuture
                                                                      : now + kVerificationInterval;
   }
-  if (now >= std::max(open_time + GetVerificationDelay(), next_verification_time_)) {
+  const Instant ping_time = std::max(open_time + GetVerificationDelay(), next_verification_time_);
+  if (now >= ping_time) {
     next_verification_time_ = now + kVerificationInterval;
-    // Every circuit counts as failing by now, so the one in use may pass nothing at all.
-    if (needs_small_ping) {
-      std::ranges::for_each(circuits_, &Circuit::SendPing);
-    }
-    for (Circuit* circuit : {interactive_, standby_}) {
-      if (circuit != nullptr && circuit->IsConfirmed() && !circuit->IsSuspected()) {
-        circuit->SendLargePing(kLargePacketSize);
-      }
+    SendVerificationPings(open_time);
+  }
+  // An extended timeout can shrink at any time.
+  const Instant deadline = open_time + kOpenTimeout;
+  return std::min(now < deadline ? deadline : now + kTimeoutCheckInterval,
+                  now >= ping_time ? next_verification_time_ : ping_time);
+}
+
+void OpenerSession::SendVerificationPings(Instant open_time) {
+  // Pings must not add to an overload that already causes refusals.
+  if (IsExcusedByLateness() && GetAdmission().GetOpenFraction({}) < 1) {
+    return;
+  }
+  // Every circuit counts as failing by now, so the one in use may pass nothing at all.
+  if (open_time > GetSmallPacketTime() &&
+      open_time < std::min(last_receive_time_, runtime_.GetNow() - (kOpenTimeout / 2))) {
+    std::ranges::for_each(circuits_, &Circuit::SendPing);
+  }
+  for (Circuit* circuit : {interactive_, standby_}) {
+    if (circuit != nullptr && circuit->IsConfirmed() && !circuit->IsSuspected()) {
+      circuit->SendLargePing(kLargePacketSize);
     }
   }
-  return std::min(open_time + timeout,
-                  std::max(open_time + GetVerificationDelay(), next_verification_time_));
 }
 
 Duration OpenerSession::GetVerificationDelay() const {

@@ -35,6 +35,7 @@ class OpenerSession final : public Session, public RoutedSession {
 
   NodeId GetPeer() const override { return GetPeerId(); }
   SessionMetrics GetMetrics() const override;
+  bool IsDormant() const override { return Session::IsDormant(); }
   std::optional<CircuitNumber> AddCircuit(const Route& route) override;
   void RemoveCircuit(CircuitNumber number) override;
   void SetRoles(const CircuitRoles& roles) override;
@@ -45,8 +46,10 @@ class OpenerSession final : public Session, public RoutedSession {
   CircuitPlan GetPlan() const override { return plan_; }
   void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
+  void HandleIdleEnd() override;
   void HandleSelectionChange() override;
   Instant ProcessTimeouts() override;
+  Duration UpdateNewStreams() override;
 
   bool StartHandshake(const DhPublicKey& setup_key);
   bool FinishHandshake(ByteView response);
@@ -58,14 +61,19 @@ class OpenerSession final : public Session, public RoutedSession {
   // Each returns when it is next due.
   Instant SendProbes();
   Instant SendKeepalive();
-  Instant FailUnreachableStreams();
   Instant VerifyNewStreams();
 
-  Duration GetOpenTimeout() const;
   // True if a packet sent within kOpenTimeout has reached the responder, or has reached the first
   // relay while acknowledgments of earlier ones keep arriving.
   bool HasRecentRoute() const;
-  void RecordWorkingRoutes();
+  void RecordValidRoutes();
+  // `open_time` is that of the oldest new stream.
+  void SendVerificationPings(Instant open_time);
+  // True if a circuit's timeout allows for lateness of either end, which then explains a late ping.
+  bool IsExcusedByLateness() const;
+  // A route that drops large packets keeps answering small pings. The streams that opened after the
+  // returned time have seen no such answer, so their route may have failed since.
+  Instant GetSmallPacketTime() const;
   Duration GetVerificationDelay() const;
   void QueuePolicyUpdate(const Circuit& circuit);
   void NotifyPolicy();

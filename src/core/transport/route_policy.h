@@ -93,6 +93,8 @@ class RoutedSession {
 
   virtual NodeId GetPeer() const = 0;
   virtual SessionMetrics GetMetrics() const = 0;
+  // True if no route has worked for the stall timeout, and no stream waits for one.
+  virtual bool IsDormant() const = 0;
 
   // Sets up and probes a circuit, with no round trip before it can carry data. The first circuit
   // takes the interactive role. Returns std::nullopt if the MemberStore has no record of the peer

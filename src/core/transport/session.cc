@@ -137,6 +137,13 @@ void Session::HandlePriorityReady(Priority priority) {
   }
 }
 
+void Session::HandleIdleEnd() {
+  if (std::exchange(is_dormant_, false)) {
+    std::ranges::for_each(circuits_, &Circuit::SendProbe);
+    ScheduleMaintenance(runtime_.GetNow());
+  }
+}
+
 bool Session::HasWaitingData() const {
   return std::ranges::any_of(kPriorities,
                              [this](Priority priority) { return streams_->HasData(priority); });
@@ -151,8 +158,17 @@ bool Session::CarriesOnlyProbes(const Circuit& circuit) const {
           (is_opener_ || circuit.NeedsLargeAck()));
 }
 
+// If only large packets are lost, the other end of a stream that has timed out may be idle.
+bool Session::CanCarryAborts(const Circuit& circuit) const {
+  const Instant now = runtime_.GetNow();
+  return streams_->GetAbortCount() > 0 && circuit.NeedsLargeProbe() &&
+         stall_.GetStartTime() < now - kStalledThreshold &&
+         circuit.GetLastReceiveTime() > now - (2 * GetLimits().max_keepalive_interval);
+}
+
 bool Session::HasStreamData(const Circuit& circuit, Priority priority) {
-  if (is_closed_ || !streams_->HasData(priority) || CarriesOnlyProbes(circuit)) {
+  if (is_closed_ || !streams_->HasData(priority) ||
+      (CarriesOnlyProbes(circuit) && !(priority == Priority::kUrgent && CanCarryAborts(circuit)))) {
     return false;
   }
   if (priority == Priority::kLargeMessage) {
@@ -263,7 +279,11 @@ Duration Session::GetAlternativeRtt(const Circuit& circuit, Priority priority) c
 void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) {
   const Instant now = runtime_.GetNow();
   last_receive_time_ = now;
-  stall_.HandlePacketReceived();
+  // If only small packets pass, the circuits fail one after another, and each answers until then.
+  if (!IsStalled() &&
+      (circuit.GetLargeReceiveTime() == now || (now >= failover_end_ && !circuit.IsSuspected()))) {
+    stall_.HandleProgress(now);
+  }
   GetPeerLoad().HandleSessionPacket();
   if (is_closed_) {
     return;
@@ -283,8 +303,9 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
     streams_->SetRtt(rtt);
   }
   // A queue keeps the order. A packet that was overtaken has long been sent again.
-  if ((!frames.stream_frames.empty() || !frames.acks.empty()) && !frames.probe &&
-      !circuit.WasLastPacketOvertaken() && IsStallUnanswered()) {
+  const auto is_data_ack = [](const AckFrame& ack) { return ack.priority != Priority::kUrgent; };
+  if (IsStallUnanswered() && !frames.probe && !circuit.WasLastPacketOvertaken() &&
+      (priority != Priority::kUrgent || std::ranges::any_of(frames.acks, is_data_ack))) {
     stall_.HandleQueuedData(now);
   }
   if (frames.probe && IsStalled()) {
@@ -373,40 +394,49 @@ Result<> Session::AdmitStream() {
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }
 
-Instant Session::EnforceStallTimeouts() {
+Instant Session::EnforceTimeouts() {
   if (!IsStalled() && streams_->GetStreamCount() == 0) {
     return kDistantFuture;
   }
+  const auto make_error = [this](StreamWait wait, Duration timeout) {
+    if (wait == StreamWait::kRoute || !keys_.final_secret) {
+      return Error{ErrorCode::kUnreachable,
+                   fmt::format("no working route to {}{}",
+                               peer_certificate_ ? peer_certificate_->name : "the peer",
+                               DescribeMtuFailure())};
+    }
+    const std::string limit =
+        wait == StreamWait::kNone && timeout == StreamTimeouts().idle
+            ? fmt::format("{:g} s, the timeout of an idle stream", ToSeconds(timeout))
+            : fmt::format("stall_timeout_s={:g}", ToSeconds(timeout));
+    return Error{
+        ErrorCode::kTimeout,
+        fmt::format("{} for {}{}", IsStalled() ? "no working route" : "no packet from the peer",
+                    limit, DescribeMtuFailure())};
+  };
   // A session with streams exchanges keepalives, so silence shows that no route works, whatever
   // the circuits report.
   const Instant start_time =
       std::min(stall_.GetStartTime(), last_receive_time_ + GetLimits().max_keepalive_interval);
-  const std::string_view cause = IsStalled() ? "no working route" : "no packet from the peer";
-  const auto make_error = [&](std::optional<Duration> timeout) {
-    if (!timeout) {
-      return CreateUnreachableError();
-    }
-    return Error{keys_.final_secret ? ErrorCode::kTimeout : ErrorCode::kUnreachable,
-                 fmt::format("{} for stall_timeout_s={:g}{}", cause, ToSeconds(*timeout),
-                             DescribeMtuFailure())};
-  };
-  const Instant deadline = streams_->FailStalled(start_time, context_.stall_timeout, make_error);
-  if (deadline == kDistantFuture) {
-    Close(make_error(context_.stall_timeout));
+  StreamTimeouts timeouts = context_.timeouts;
+  timeouts.open = UpdateNewStreams();
+  const StreamMultiplexer::Expiry expiry =
+      streams_->FailExpiredStreams({stall_.GetWorkingTime(), start_time}, timeouts, make_error);
+  const Instant now = runtime_.GetNow();
+  if (now < start_time + timeouts.stall) {
+    return std::min(expiry.next_time, start_time + timeouts.stall);
   }
-  return deadline;
-}
-
-Error Session::CreateUnreachableError() const {
-  return {
-      ErrorCode::kUnreachable,
-      fmt::format("no working route to {}{}",
-                  peer_certificate_ ? peer_certificate_->name : "the peer", DescribeMtuFailure())};
+  if (streams_->GetStreamCount() == 0) {
+    Close(make_error(StreamWait::kData, timeouts.stall));
+  }
+  is_dormant_ = IsStalled() && expiry.are_all_idle;
+  // An idle stream may begin to wait at any time.
+  return std::min(expiry.next_time, now + timeouts.stall);
 }
 
 void Session::HandleMaintenanceTimer() {
   const Instant now = runtime_.GetNow();
-  const Instant stall_deadline = EnforceStallTimeouts();
+  const Instant stall_deadline = EnforceTimeouts();
   if (is_closed_) {
     return;
   }

@@ -54,9 +54,12 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   PeerLoad& GetPeerLoad() const override { return peer_->GetPeerLoad(); }
   void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
+  void HandleIdleEnd() override;
 
   // Does the subclass's periodic work and returns when it is next due.
   virtual Instant ProcessTimeouts() = 0;
+  // Tells the streams which of them are still new, and returns the timeout of those.
+  virtual Duration UpdateNewStreams() { return StreamTimeouts::kOpenTimeout; }
   // The circuits in use may have changed.
   virtual void HandleSelectionChange() {}
 
@@ -75,7 +78,12 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool HasWaitingData() const;
   // Returns a suffix for an error message if a hop's MTU is too small, or else an empty string.
   std::string DescribeMtuFailure() const;
-  Error CreateUnreachableError() const;
+  // Fails the streams whose timeouts have passed. Closes a session without streams once it has had
+  // no route for the node's stall timeout. Returns the next deadline, except of new streams.
+  Instant EnforceTimeouts();
+  // True if the session has had no route for the node's stall timeout, and all its streams are
+  // idle.
+  bool IsDormant() const override { return is_dormant_; }
   bool IsStalled() const { return stall_.IsStalled(); }
   Instant GetStallStartTime() const { return stall_.GetStartTime(); }
 
@@ -127,13 +135,13 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // True if the standby should carry the interactive data that has to wait for a home relay.
   bool IsOverflowing() const;
   bool CarriesOnlyProbes(const Circuit& circuit) const;
+  // True if `circuit` should carry resets although it has failed.
+  bool CanCarryAborts(const Circuit& circuit) const;
   // Returns the circuit that gets a copy of interactive packets now, or null.
   Circuit* GetCopyTarget() const;
   void ActivatePriorities();
   bool ProvesRoute(const Circuit& circuit) const;
   void ResendFromFormerCircuits(const Circuit* previous_interactive);
-  // When a large packet last passed, in either direction.
-  Instant GetLargePacketTime() const;
   void UpdateStall();
   // True if the session is stalled, and no packet sent since then has been acknowledged.
   bool IsStallUnanswered() const;
@@ -141,15 +149,13 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   bool IsCongested() const;
   void UpdateBacklog();
   void SendAdmissionFrame();
-  // Fails each stream that has had no route for its own stall timeout. Closes a session without
-  // streams once the node's timeout has passed. Returns the next deadline.
-  Instant EnforceStallTimeouts();
   void HandleMaintenanceTimer();
 
   bool is_opener_;
   // Has no link unless a circuit takes the direct path.
   std::shared_ptr<Neighbor> peer_ = context_.links.AcquireNeighbor(GetPeerId());
   bool is_closed_ = false;
+  bool is_dormant_ = false;
   // The interactive circuit has a home as relay, and the standby is usable.
   bool can_overflow_ = false;
   Error close_reason_;

@@ -178,20 +178,15 @@ bool Session::ProvesRoute(const Circuit& circuit) const {
          circuit.GetLastProbeReplyTime() >= stall_.GetDetectionTime();
 }
 
-Instant Session::GetLargePacketTime() const {
-  Instant time = kDistantPast;
-  for (const auto& circuit : circuits_) {
-    time = std::max({time, circuit->GetLargeDeliveryTime(), circuit->GetLargeReceiveTime()});
-  }
-  return time;
-}
-
 void Session::UpdateStall() {
   if (std::ranges::any_of(circuits_,
                           [this](const auto& circuit) { return ProvesRoute(*circuit); })) {
-    stall_.End();
+    if (IsStalled()) {
+      stall_.End(runtime_.GetNow());
+      is_dormant_ = false;
+    }
   } else if (!IsStalled()) {
-    stall_.Start(runtime_.GetNow(), last_receive_time_, GetLargePacketTime());
+    stall_.Start(runtime_.GetNow());
     ScheduleMaintenance(runtime_.GetNow());
     for (const auto& circuit : circuits_) {
       InheritLargePacketDoubt(*circuit);
@@ -256,7 +251,6 @@ void Session::HandleHealthChange(Circuit& circuit) {
   const bool was_in_use = &circuit == interactive_ || roles_.HasBulkRole(circuit.GetNumber());
   if (was_in_use && !circuit.IsUsable() && !IsStalled()) {
     ++context_.link_context.counters.failovers;
-    stall_.HandleFailover(runtime_.GetNow(), GetLargePacketTime());
   }
   // The margin for the peer's lateness has been spent, and would delay a second failover again.
   if (&circuit == interactive_ && !circuit.IsAlive() && standby_ != nullptr) {

@@ -5,6 +5,7 @@
 
 #include "link/link_table.h"
 #include "stream/stream_host.h"
+#include "stream/stream_timeouts.h"
 #include "transport/stream_admission.h"
 
 namespace vantage {
@@ -34,7 +35,7 @@ struct SessionContext {
   std::function<void(const Certificate&)> schedule_expiry_check;
 
   RoutePolicy* policy = nullptr;
-  Duration stall_timeout = 10s;
+  StreamTimeouts timeouts;
   bool is_draining = false;
   // Every circuit that ends at this node.
   boost::unordered_flat_map<CircuitId, CircuitEntry> circuits;

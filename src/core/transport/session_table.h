@@ -22,7 +22,7 @@ class SessionTable {
 
   // Must precede every other call.
   void SetRoutePolicy(RoutePolicy& policy) { context_.policy = &policy; }
-  void SetStallTimeout(Duration timeout) { context_.stall_timeout = timeout; }
+  void SetTimeouts(const StreamTimeouts& timeouts) { context_.timeouts = timeouts; }
   // Refuses every new stream.
   void StartDrain();
   // Refuses every new session, and saves the accepted setups for the next process.

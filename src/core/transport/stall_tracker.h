@@ -7,29 +7,20 @@
 
 namespace vantage {
 
-// Dates the period in which a session has no working circuit. A session begins in one.
+// Tracks whether a session has a working circuit, and since when it has had none. A session begins
+// in a stall.
 class StallTracker {
  public:
-  explicit StallTracker(Instant now) : start_time_(now) {}
+  explicit StallTracker(Instant now) : working_time_(now), start_time_(now) {}
 
-  void HandlePacketReceived() { first_timeout_time_ = kDistantFuture; }
-  void HandleTimeout(Instant now) { first_timeout_time_ = std::min(first_timeout_time_, now); }
-  // A circuit in use has become failing. `large_packet_time` is when a large packet last passed, in
-  // either direction. If that was after the previous failover, that one has succeeded.
-  void HandleFailover(Instant now, Instant large_packet_time) {
-    if (large_packet_time >= failover_time_ || now > failover_time_ + kMaxFailoverTime) {
-      failover_time_ = now;
-    }
+  // A packet has shown that a route works.
+  void HandleProgress(Instant now) {
+    working_time_ = now;
+    start_time_ = kDistantFuture;
   }
-  void Start(Instant now, Instant last_receive_time, Instant large_packet_time) {
-    detection_time_ = now;
-    start_time_ =
-        std::max(last_receive_time, std::min(first_timeout_time_, now) - kMaxUnnoticedTime);
-    // If only small packets pass, the circuits fail one after another, and the first dates the
-    // stall.
-    if (large_packet_time < failover_time_ && now <= failover_time_ + kMaxFailoverTime) {
-      start_time_ = std::min(start_time_, std::max(failover_time_, now - kMaxUnnoticedTime));
-    }
+  // The first timeout since the last progress dates the stall that may follow.
+  void HandleTimeout(Instant now) {
+    start_time_ = std::min(start_time_, std::max(working_time_, now - kMaxUnnoticedTime));
   }
   // Data that was under way before the stall has arrived. The stall's clock stops while that goes
   // on, because the probes wait in the same queue.
@@ -39,14 +30,21 @@ class StallTracker {
       start_time_ += gap;
     }
   }
-  void End() {
-    start_time_ = kDistantFuture;
+  void Start(Instant now) {
+    HandleTimeout(now);
+    is_stalled_ = true;
+    detection_time_ = now;
+  }
+  void End(Instant now) {
+    HandleProgress(now);
+    is_stalled_ = false;
     detection_time_ = kDistantPast;
   }
 
-  bool IsStalled() const { return start_time_ != kDistantFuture; }
+  bool IsStalled() const { return is_stalled_; }
+  Instant GetWorkingTime() const { return working_time_; }
   // When the last route probably failed, or kDistantFuture.
-  Instant GetStartTime() const { return start_time_; }
+  Instant GetStartTime() const { return is_stalled_ ? start_time_ : kDistantFuture; }
   // When Start() was called for the present stall, or kDistantPast.
   Instant GetDetectionTime() const { return detection_time_; }
 
@@ -54,15 +52,13 @@ class StallTracker {
   // A failure is dated at most this long before the first timeout, so that after a longer keepalive
   // interval the session still has most of `stall_timeout_s` to recover.
   static constexpr Duration kMaxUnnoticedTime = 1700ms;
-  static constexpr Duration kMaxFailoverTime = 4s;
   static constexpr Duration kMaxQueuedDataGap = 1s;
 
+  bool is_stalled_ = true;
+  Instant working_time_;
   Instant start_time_;
   Instant detection_time_ = kDistantPast;
-  Instant failover_time_ = kDistantPast;
   Instant queued_data_time_ = kDistantPast;
-  // Since the last packet arrived.
-  Instant first_timeout_time_ = kDistantFuture;
 };
 
 }  // namespace vantage

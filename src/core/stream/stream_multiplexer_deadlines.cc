@@ -1,0 +1,125 @@
+// The part of StreamMultiplexer that fails streams at their timeouts.
+
+#include <algorithm>
+
+#include "stream/stream_dispatcher.h"
+#include "stream/stream_multiplexer.h"
+
+namespace vantage {
+
+bool StreamMultiplexer::IsNew(const OpenAttempt& attempt) const {
+  return attempt.open_time > valid_route_time_ &&
+         !(attempt.is_answered && attempt.stream->is_released);
+}
+
+void StreamMultiplexer::HandleAnswer(Stream& stream) {
+  if (stream.attempt) {
+    stream.attempt->is_answered = true;
+    if (!IsNew(*stream.attempt)) {
+      stream.attempt.reset();
+    }
+  }
+}
+
+void StreamMultiplexer::RecordValidRoute(Instant time) {
+  if (time <= valid_route_time_) {
+    return;
+  }
+  valid_route_time_ = time;
+  for (auto entry = attempts_.begin(); entry != attempts_.end() && entry->open_time <= time;) {
+    if (const OpenAttempt& attempt = *entry++; attempt.is_answered) {
+      attempt.stream->attempt.reset();
+    }
+  }
+}
+
+void StreamMultiplexer::EstablishAcceptedStreams(Instant opened_after, Instant opened_by) {
+  for (auto entry = attempts_.begin(); entry != attempts_.end() && entry->open_time <= opened_by;) {
+    if (const OpenAttempt& attempt = *entry++;
+        attempt.stream->is_accepted && attempt.open_time > opened_after) {
+      attempt.stream->attempt.reset();
+    }
+  }
+}
+
+Instant StreamMultiplexer::GetOldestUnansweredOpenTime() const {
+  const auto oldest = std::ranges::find(attempts_, false, &OpenAttempt::is_answered);
+  return oldest == attempts_.end() ? kDistantFuture : oldest->open_time;
+}
+
+Instant StreamMultiplexer::GetOldestNewOpenTime() const {
+  const auto oldest = std::ranges::find_if(
+      attempts_, [this](const OpenAttempt& attempt) { return IsNew(attempt); });
+  return oldest == attempts_.end() ? kDistantFuture : oldest->open_time;
+}
+
+void StreamMultiplexer::SetStallTimeout(const Stream& stream, Duration timeout) {
+  if (timeout > Duration::zero()) {
+    stall_timeouts_[stream.id] = timeout;
+    min_stall_timeout_ = std::min(min_stall_timeout_, timeout);
+  }
+}
+
+Duration StreamMultiplexer::GetStallTimeout(const Stream& stream, Duration default_timeout) const {
+  const auto entry = stall_timeouts_.find(stream.id);
+  return entry != stall_timeouts_.end() ? entry->second : default_timeout;
+}
+
+std::vector<Stream*> StreamMultiplexer::ListStreams() const {
+  std::vector<Stream*> streams;
+  streams.reserve(stream_count_);
+  for (const auto& [stream_id, stream] : streams_) {
+    streams.push_back(stream);
+  }
+  for (const OpenAttempt& attempt : attempts_) {
+    if (attempt.stream->id == 0) {
+      streams.push_back(attempt.stream);
+    }
+  }
+  return streams;
+}
+
+StreamMultiplexer::Expiry StreamMultiplexer::FailExpiredStreams(
+    const RouteProgress& progress, const StreamTimeouts& timeouts,
+    const std::function<Error(StreamWait, Duration)>& make_error) {
+  const Instant now = GetNow();
+  for (auto entry = attempts_.begin();
+       entry != attempts_.end() && entry->open_time + timeouts.open <= now;) {
+    if (const OpenAttempt& attempt = *entry++; IsNew(attempt)) {
+      FailStream(*attempt.stream, make_error(StreamWait::kRoute, timeouts.open),
+                 StreamTable::Notification::kAbort);
+    }
+  }
+  const Duration open_timeout = std::min(timeouts.stall, StreamTimeouts::kOpenTimeout);
+  if (const Instant earliest =
+          progress.stall_start_time + std::min(open_timeout, min_stall_timeout_);
+      now < earliest) {
+    return {earliest};
+  }
+  const StreamDispatcher* dispatcher = table_.GetDispatcher();
+  const bool is_peer_down = dispatcher != nullptr && dispatcher->HasFailureReport(peer_);
+  Expiry expiry{.are_all_idle = true};
+  for (Stream* stream : ListStreams()) {
+    // The client of a failed office should reconnect to another before its next request.
+    if (stream->is_anycast && is_peer_down) {
+      stream->exchange = Stream::Exchange::kPeerDown;
+    }
+    StreamWait wait = stream->IsIdle(progress.working_time) ? StreamWait::kNone : StreamWait::kData;
+    Duration timeout =
+        GetStallTimeout(*stream, wait == StreamWait::kNone ? timeouts.idle : timeouts.stall);
+    if (stream->is_anycast && !stream->is_accepted && (stream->IsUnanswered() || is_peer_down)) {
+      wait = StreamWait::kRoute;
+      timeout = open_timeout;
+    }
+    const Instant deadline = std::max(progress.stall_start_time, stream->wait_start_time) + timeout;
+    if (now >= deadline) {
+      FailStream(*stream, make_error(wait, timeout), StreamTable::Notification::kAbort);
+    } else {
+      expiry = {std::min(expiry.next_time, deadline),
+                expiry.are_all_idle && wait == StreamWait::kNone};
+    }
+  }
+  return expiry;
+}
+
+}  // namespace vantage
