@@ -426,6 +426,10 @@ Instant OpenerSession::GetSmallPacketTime() const {
 // Small packets can open a stream on a route that drops all others. So only a large packet
 // validates a route, unless an overload leaves no room for padded pings or explains their delay.
 Duration OpenerSession::UpdateNewStreams() {
+  // The search for the peer's record has a timeout of its own, whose error names the cause.
+  if (!peer_certificate_) {
+    return context_.timeouts.stall;
+  }
   const Instant now = runtime_.GetNow();
   RecordValidRoutes();
   if (IsExcusedByLateness()) {
