@@ -187,7 +187,7 @@ Instant ResponderSession::ReportStall() {
   if (now >= next_stall_report_time_) {
     next_stall_report_time_ = now + runtime_.GetRandom().DrawInterval(kStallReportInterval);
     // The timeouts of an overloaded node are its own doing, and new circuits would add to its load.
-    if (HasWaitingData() && !IsDormant() && !context_.link_context.load.IsLate(now)) {
+    if (HasWaitingData() && !context_.link_context.load.IsLate(now)) {
       context_.policy->HandleResponderStall(GetPeerId());
     }
     // If only small packets pass, the opener gets acknowledgments but none of the padded probes.

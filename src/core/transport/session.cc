@@ -117,7 +117,8 @@ void Session::HandleProtocolViolation(std::string_view reason) {
 }
 
 void Session::HandlePriorityReady(Priority priority) {
-  if (is_closed_) {
+  // Unacknowledged resets alone must not keep reconnecting the link to a peer that is suspended.
+  if (is_closed_ || (is_dormant_ && interactive_ != nullptr && !CanCarryAborts(*interactive_))) {
     return;
   }
   if (priority == Priority::kBulk) {
@@ -145,8 +146,9 @@ void Session::HandleIdleEnd() {
 }
 
 bool Session::HasWaitingData() const {
-  return std::ranges::any_of(kPriorities,
-                             [this](Priority priority) { return streams_->HasData(priority); });
+  return !is_dormant_ && std::ranges::any_of(kPriorities, [this](Priority priority) {
+    return streams_->HasData(priority);
+  });
 }
 
 // Retransmissions would fill the links of a peer that cannot answer, and add to an overload. While
