@@ -15,7 +15,8 @@ admitted a revoked member without a time limit, and its health was still `ok` af
 homes, or with half of the named offices, other than itself and with intact disks. The names are copied to `office.state`, so a damaged log stops joins
 but no streams. Whether the log may vote is no longer part of readiness.
 
-**Founding.** A new office stores the offices that its CA issued before it, and founds a mesh once all of them are revoked.
+**Founding.** A new office stores the offices that its CA issued before it, and founds a mesh once all of them are revoked. A restored CA may lack one, so such an office first fetches
+the offices' records from the homes that it meets, and waits for any office older than itself. Without that, it founded a second log beside running homes.
 
 **The lease.** A home's lease is unchanged. An office now has one too: the time since a majority of the offices last had no further revocation. It needs no
 new message. The status that an office exchanges with a random other every 4 s carries the lease's age, and the receiver takes it over, plus 2 s, so that a circle

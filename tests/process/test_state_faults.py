@@ -189,11 +189,16 @@ def test_homes_without_a_lease_do_not_vouch_for_an_office_from_a_restored_ca(
     paris.wait_until_ready()
 
 
-def test_restored_ca_replaces_the_only_office_beside_a_running_home(cluster, office, home,
-                                                                    birth_times, tmp_path):
+@pytest.mark.parametrize("has_unknown_office", [False, True])
+def test_restored_ca_replaces_the_only_office_beside_a_running_home(
+        cluster, office, home, birth_times, tmp_path, has_unknown_office):
     copy_directory(cluster.ca_directory, tmp_path / "backup", "--archive")
+    lost_offices = [office, *([cluster.add_node("rome", "office")] if has_unknown_office else [])]
     cluster.start()
-    office.stop(signal.SIGKILL)
+    wait_until(lambda: home.get_status()["network"]["linked_office_count"] == len(lost_offices),
+               "the home knows every office")
+    for node in lost_offices:
+        node.stop(signal.SIGKILL)
     shutil.rmtree(office.state_directory)
     copy_directory(tmp_path / "backup", cluster.ca_directory, "--archive")
     revoke(office, "london", "--out", tmp_path / "london.revocation", "--revoke-homes")
@@ -201,7 +206,12 @@ def test_restored_ca_replaces_the_only_office_beside_a_running_home(cluster, off
     paris = cluster.add_node("paris", "office", seeds=[london.address])
     for node in (london, paris):
         node.start(waits_until_ready=False)
-    wait_until_voting(london, paris)
+    if has_unknown_office:
+        wait_until(lambda: "has not heard" in home.get_status()["health"], "the lease has ended")
+        time.sleep(4)  # A home without a lease sends its status every 2 s.
+        assert not any(map(is_ready_after_startup, (london, paris)))
+    else:
+        wait_until_voting(london, paris)
 
 
 def test_replacement_from_a_restored_ca_needs_only_a_majority(cluster, office, birth_times,

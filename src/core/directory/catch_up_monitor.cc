@@ -21,11 +21,11 @@ using Stage = OfficeState::Stage;
 
 }  // namespace
 
-CatchUpMonitor::CatchUpMonitor(const ControlContext& context, const VerifyingKey& own_key,
+CatchUpMonitor::CatchUpMonitor(const ControlContext& context, const Certificate& own_certificate,
                                Replica& replica, StateStore& state_store,
                                std::function<void()> ready_callback)
     : context_(context),
-      own_key_(own_key),
+      own_certificate_(own_certificate),
       replica_(replica),
       state_store_(state_store),
       ready_callback_(std::move(ready_callback)),
@@ -134,7 +134,6 @@ void CatchUpMonitor::HandleComparison(NodeId peer, const ReplicaHealth& peer_hea
   if (is_ready_) {
     return;
   }
-  has_met_ready_home_ |= !is_office && peer_health.is_ready;
   if (is_office) {
     compared_offices_[peer] = peer_health;
   } else if (peer_health.is_ready && ready_homes_.size() < kMaxReadyHomeCount &&
@@ -214,27 +213,34 @@ bool CatchUpMonitor::CheckPredecessors(
   return std::ranges::all_of(office_state_.predecessors, [&](NodeId office) {
     std::vector<Certificate> certificates =
         replica_.GetLog().GetRegistry().ListCertificates(office);
-    std::erase_if(certificates,
-                  [this](const Certificate& certificate) { return certificate.key == own_key_; });
+    std::erase_if(certificates, [this](const Certificate& certificate) {
+      return certificate.key == own_certificate_.key;
+    });
     return !certificates.empty() && std::ranges::all_of(certificates, predicate);
   });
 }
 
-// Unless the CA directory is known to be complete, a silent seed may be an office that it lacks,
-// and so may the one that made a home ready.
+bool CatchUpMonitor::MayReplaceMesh() const {
+  return IsNew() && office_state_.stage != Stage::kFirst &&
+         CheckPredecessors([this](const Certificate& office) {
+           return !Voter::FromCertificate(office).IsValid(context_.members.GetRevocations(),
+                                                          context_.runtime.GetWallTime());
+         });
+}
+
+// A CA directory that was restored may lack an office. A silent seed may be that one, or a member
+// may hold its record. A name that is issued again can have an `issued_at` that is 1 s ahead.
 bool CatchUpMonitor::MayStartAlone() const {
   if (!IsNew() || !is_collection_complete_ || !HasIntactRevocations() ||
-      (office_state_.stage != Stage::kFirst &&
-       (has_silent_seed_ || (has_met_ready_home_ && office_state_.predecessors.empty())))) {
+      !std::ranges::all_of(compared_offices_,
+                           [](const auto& office) { return office.second.is_new; })) {
     return false;
   }
-  const auto is_gone = [this](const Certificate& office) {
-    return !Voter::FromCertificate(office).IsValid(context_.members.GetRevocations(),
-                                                   context_.runtime.GetWallTime());
-  };
-  return CheckPredecessors(is_gone) &&
-         std::ranges::all_of(compared_offices_,
-                             [](const auto& office) { return office.second.is_new; });
+  return office_state_.stage == Stage::kFirst ||
+         (MayReplaceMesh() && !has_silent_seed_ &&
+          std::ranges::none_of(replica_.ListMeshOffices(), [this](const auto& office) {
+            return office.second.issued_at + 1s < own_certificate_.issued_at;
+          }));
 }
 
 // The homes of a predecessor that has merely expired are still members, and their names are

@@ -33,8 +33,8 @@ class CatchUpMonitor {
   static constexpr Duration kStartupTime = 2800ms;
 
   // `ready_callback` runs once, when IsReady() becomes true.
-  CatchUpMonitor(const ControlContext& context, const VerifyingKey& own_key, Replica& replica,
-                 StateStore& state_store, std::function<void()> ready_callback);
+  CatchUpMonitor(const ControlContext& context, const Certificate& own_certificate,
+                 Replica& replica, StateStore& state_store, std::function<void()> ready_callback);
   // Records a save of the revocations that has completed since the last check.
   ~CatchUpMonitor();
 
@@ -48,6 +48,9 @@ class CatchUpMonitor {
   bool IsStarting() const { return startup_timer_.IsArmed(); }
   // True at an office that has never been ready.
   bool IsNew() const;
+  // True at a new office that is not surely its CA's first, once all known earlier ones are gone.
+  // It must then learn of any other from the homes.
+  bool MayReplaceMesh() const;
   // Fails with kUnreachable if the node may lack a revocation of `requester`.
   Result<> CheckRequester(NodeId requester) const;
   // True if CheckRequester() fails only because a home's lease has ended. A round trip may renew
@@ -87,7 +90,7 @@ class CatchUpMonitor {
   void FinishStartup();
 
   const ControlContext& context_;
-  VerifyingKey own_key_;
+  const Certificate& own_certificate_;
   Replica& replica_;
   StateStore& state_store_;
   OfficeLease lease_{context_};
@@ -100,7 +103,6 @@ class CatchUpMonitor {
   // The latest report of each peer with which the revocations were compared before readiness.
   std::map<NodeId, ReplicaHealth> compared_offices_;
   std::set<NodeId> ready_homes_;
-  bool has_met_ready_home_ = false;
   // A witness has lacked an offline revocation that may have been published.
   bool has_stale_witness_ = false;
   bool has_silent_seed_ = true;

@@ -54,7 +54,7 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       log_(context.runtime, setup_keys.GetIdentity(), context.members, state_store, log_transport_),
       replica_(context, state_store, log_),
       own_record_(context, setup_keys, [this] { PublishOwnRecord(); }),
-      catch_up_(context, setup_keys.GetIdentity().certificate.key, replica_, state_store,
+      catch_up_(context, setup_keys.GetIdentity().certificate, replica_, state_store,
                 [this] { AnnounceReadiness(); }),
       attestations_(context, setup_keys, own_record_, replica_, catch_up_,
                     [this](NodeId office) { SendStatus(office, true); }),
@@ -339,6 +339,9 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
     scope = context_.is_office ? DirectoryScope::kAllRecords : DirectoryScope::kPublicRecords;
     has_same_records = replica_.GetDigest(scope) ==
                        (context_.is_office ? status.full_digest : status.public_digest);
+  } else if (catch_up_.MayReplaceMesh()) {
+    scope = DirectoryScope::kPublicRecords;
+    has_same_records = replica_.GetDigest(scope) == status.public_digest;
   }
   // Each synchronization opens a session, so a home stays with its own offices.
   const bool may_fetch_records = context_.GetNow() >= next_record_synchronization_time_ &&
