@@ -171,6 +171,8 @@ def test_new_offices_do_not_make_each_other_ready(cluster, paris):
     for node in (paris, tokyo):
         node.start(waits_until_ready=False)
     assert not any(map(is_ready_after_startup, (paris, tokyo)))
+    wait_until(lambda: tokyo.get_status()["health"].endswith("has no link to london"),
+               "it names the first office")
 
 
 @pytest.mark.parametrize("started_indexes", [(0, 2), (0, 4), (0, 3, 4)], ids=str)

@@ -180,11 +180,11 @@ class Doctor {
       } else if (seed.at("state") == "rejected") {
         // While other members accept this node, the cause is at the seed.
         const bool is_seed_fault = link_count > 0 || seed.at("revoked") == true;
-        AddCheck(
-            "udp", is_seed_fault ? Severity::kWarning : Severity::kError,
-            fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
-            "If that office was revoked, remove it from seeds and run \"vantage reload\". "
-            "Otherwise both nodes need valid certificates of the same CA, and correct clocks.");
+        AddCheck("udp", is_seed_fault ? Severity::kWarning : Severity::kError,
+                 fmt::format("seed {} is rejected: {}", address, GetText(seed, "detail")),
+                 "If that office was revoked, remove it from seeds and run \"vantage reload\". "
+                 "Otherwise both nodes need the same protocol version, valid certificates of the "
+                 "same CA, and correct clocks.");
       }
     }
     const Severity isolation = status.at("role") == "home" ? Severity::kError : Severity::kWarning;

@@ -55,9 +55,14 @@ std::optional<MembershipProblem> FindOfficeCatchUpProblem(Directory& directory, 
   const CatchUpMonitor& catch_up = directory.GetCatchUpMonitor();
   const OfficeSet offices = directory.GetReplica().ListMeshOffices(catch_up.IsNew());
   std::vector<std::string> unresolved_names;
+  std::vector<std::string> unlinked_names;
+  const std::vector<NodeId> linked_offices = directory.GetReplica().ListLinkedOffices();
   for (const auto& [id, office] : offices) {
     if (id != self && catch_up.MayBeRevokedOffline(id)) {
       unresolved_names.push_back(office.name);
+    }
+    if (id != self && !Contains(linked_offices, id)) {
+      unlinked_names.push_back(office.name);
     }
   }
   if (!unresolved_names.empty()) {
@@ -79,6 +84,16 @@ std::optional<MembershipProblem> FindOfficeCatchUpProblem(Directory& directory, 
         "--revoke-homes\" on each file in the CA's revoked/ directory, except those from --out "
         "that were never published, and then \"vantage force-ready\". After a restore, first "
         "cancel every token that is older than the backup."};
+  }
+  if (!unlinked_names.empty()) {
+    return MembershipProblem{
+        "catch-up",
+        fmt::format("this office refuses streams: it has not caught up with the mesh's revocations "
+                    "since it started, and has no link to {}",
+                    fmt::join(unlinked_names, ", ")),
+        "Start those offices, or revoke those that are gone. A new mesh needs the CA's first "
+        "office. \"vantage force-ready\" ends the wait, at the risk of admitting a revoked "
+        "member."};
   }
   return std::nullopt;
 }
