@@ -211,6 +211,24 @@ def test_share_whose_disk_is_unmounted_is_not_served(cluster, office, home, tmp_
             upload.assert_copied()
 
 
+@requires_loop_devices
+def test_unmounted_disk_inside_a_share_fails_only_the_requests_for_it(share, upload, download):
+    write_texts(upload.source, {"note": "note"})
+    upload.run()
+    with mount_tmpfs(share / "game/archive", "1M") as disk:
+        write_texts(disk, {"asset": "asset"})
+        download.run()
+    for path in ("game", "game/archive"):
+        assert "is not mounted" in download.run_failing(path, path, options=["--delete"])
+    assert "is not mounted" in upload.run_failing("game/note", "game/archive/")
+    download.run(options=["--delete", "--exclude=/archive"])
+    download.run("game/note", "note")
+    assert read_texts(download.destination) == {"note": "note", "archive/asset": "asset"}
+    disk.rmdir()
+    download.run(options=["--delete"])
+    download.assert_copied()
+
+
 def test_listing_fails_if_its_server_stalls(cluster, office, home):
     cluster.start()
     with vantage.Client(office.socket_path) as client, ThreadPoolExecutor() as executor:

@@ -161,11 +161,12 @@ class TransactionWorkload:
                   timeout_s: float = COMMAND_TIMEOUT_S) -> Operation:
         destination = self._studio.network.get_node_directory(node) / f"copy-{user}-{path}"
         get = Operation(Kind.GET_TREE, node=node, target=target, path=path)
-        output = self._studio.run_command(get, "get", "--json", "--delete", str(Path(target, path)),
-                                          destination, timeout_s=timeout_s)
+        source = str(Path(target, path))
+        output = self._studio.run_command(get, "get", "--json", "--delete", source, destination,
+                                          timeout_s=timeout_s)
         if get.succeeded:
             get.files = compute_digests(destination, path)
-        elif re.search(r'"uploads/[^"]*": No such file', get.message):
+        elif f'"{source.partition(":")[2]}": No such file' in get.message:
             get.succeeded = True
         return self._record_transfer(get, output)
 
