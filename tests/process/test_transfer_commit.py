@@ -49,8 +49,7 @@ def test_fault_at_any_call_leaves_one_version_or_a_marked_tree(home, share, tmp_
     assert results
     for name, result in results.items():
         texts = read_source(home, name, tmp_path)
-        is_definite = result.returncode == 1 and not any(
-            f"{error}: " in result.stderr for error in ("incomplete", "outcome_unknown"))
+        is_definite = result.returncode == 1 and "outcome_unknown: " not in result.stderr
         assert texts in ([OLD_TEXTS] if is_definite else [OLD_TEXTS, NEW_TEXTS, None]), name
         home.run("get", "--delete", "london:builds/new", share / name)
         assert describe_tree(share / name) == describe_tree(share / "new"), name

@@ -280,7 +280,7 @@ def test_tree_with_a_nested_subvolume_or_mount_is_updated(start_transfer_to, tmp
             assert read_texts(before) == old_texts | {"engine": "1"}
 
 
-def test_directory_of_a_lower_layer_is_deleted_on_overlayfs(start_transfer_to, tmp_path):
+def test_directory_of_a_lower_layer_is_deleted_on_overlayfs(start_transfer_to, home, tmp_path):
     old_texts = {"data/asset": "old", "deleted/deep/map": "old", "replaced/map": "old"}
     with mount_tmpfs(tmp_path / "layers", "8M") as layers:
         write_texts(layers / "lower/game", old_texts)
@@ -293,6 +293,8 @@ def test_directory_of_a_lower_layer_is_deleted_on_overlayfs(start_transfer_to, t
             write_texts(transfer.source, {"data/asset": "new", "replaced": "new"})
             # A directory that cannot be renamed is emptied, so its replacement takes two commits.
             assert "repeat the transfer" in transfer.run_failing(options=["--delete"])
+            assert "is incomplete" in home.run("put", transfer.destination, "london:builds/copy",
+                                               expected_code=1).stderr
             transfer.run(options=["--delete"])
             transfer.assert_copied()
             if transfer.operation == "put":

@@ -12,7 +12,7 @@ from fault_injection.commands.history import Kind, Operation, Violation
 Files = frozenset[tuple[str, str]]
 
 # A put with one of these errors may take effect, at any later time. Any other has changed nothing.
-INDEFINITE_ERRORS = ("killed", "incomplete", "outcome_unknown")
+INDEFINITE_ERRORS = ("killed", "outcome_unknown")
 
 
 def check_tree(operations: list[Operation], full_disks: list[Operation]) -> Iterator[Violation]:
