@@ -159,7 +159,7 @@ Instant ResponderSession::ProcessTimeouts() {
   if (now >= deadline) {
     Close({ErrorCode::kTimeout, "the session expired"});
   }
-  return std::min({deadline, now + context_.stall_timeout, PingSilentOpener(), ReportStall(),
+  return std::min({deadline, now + context_.timeouts.stall, PingSilentOpener(), ReportStall(),
                    RepeatStopNotice()});
 }
 
