@@ -110,7 +110,7 @@ def test_revoking_the_signer_keeps_removals_and_adopted_additions(cluster, offic
         path = office.state_directory / "revocations.state"
         office.run("ca", "retire", "--dir", cluster.ca_directory, "paris")
         assert "retired" in paris.run("group", "add", "other", "home-17", expected_code=1).stderr
-        wait_until(lambda: path.read_bytes().count(b"leads") == 2, "london has adopted the addition")
+        wait_until(lambda: path.read_bytes().count(b"leads") == 2, "london has signed it too")
     revoke(office, "paris", "--revoke-homes")
     rome = cluster.add_node("rome", "office")
     rome.start()

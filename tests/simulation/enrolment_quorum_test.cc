@@ -165,6 +165,21 @@ TEST_F(EnrolmentQuorumTest, MinorityRefusesAndSpendsNoUse) {
   EXPECT_THAT(TakeOutcomes(), ElementsAre("granted"));
 }
 
+TEST_F(EnrolmentQuorumTest, HomeCannotReadTheLog) {
+  const auto fetch_log = [&](const std::string& node) {
+    Rpc client(WakeRouter(simulator, node).GetContext());
+    return AwaitResult<Bytes>(simulator, [&](auto callback) {
+      client.Call(GetNodeId("office-0"), "_log",
+                  EncodeLogMessage(LogRequest{.body = FetchRequest()}), 10s, callback);
+    });
+  };
+  EXPECT_FALSE(
+      fetch_log("office-1").and_then(DecodeLogMessage<LogResponse>).value().snapshot.empty());
+  const Result<Bytes> refusal = fetch_log("home-0");
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("only offices"));
+}
+
 TEST_F(EnrolmentQuorumTest, MinorityCreatesNoToken) {
   IsolateOffice("office-0");
   EXPECT_FALSE(TryCreateToken(1));

@@ -124,6 +124,12 @@ std::optional<MembershipProblem> FindQuorumProblem(const DaemonView& daemon, Dir
         "take any name that this office does not know. After a restore, first cancel every token "
         "that is older than the backup."};
   }
+  if (const MemberLog& log = directory.GetLog();
+      log.GetState().HasLog() && log.GetVoters().empty()) {
+    return MembershipProblem{"catch-up",
+                             "nobody can join: every voting office is revoked or expired",
+                             "Run \"vantage force-ready\" at one of the remaining offices."};
+  }
   return std::nullopt;
 }
 

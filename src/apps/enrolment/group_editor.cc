@@ -41,7 +41,7 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
       return;
     }
     log_.Submit(ChangeGroup{{*change}}, [change, callback](const Result<>& committed) {
-      callback(committed.and_then([&] { return change; }));
+      callback(committed.map([&] { return *change; }));
     });
   });
 }

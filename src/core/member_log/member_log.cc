@@ -86,6 +86,11 @@ Error MemberLog::DescribeMissingQuorum() const {
         "has not caught up since it started; start the other offices, or run "
         "\"vantage force-ready\" there");
   }
+  if (GetVoters().empty()) {
+    return describe(
+        "has no quorum, because every voting office is revoked or expired; run \"vantage "
+        "force-ready\" at one of the remaining offices");
+  }
   std::vector<std::string> voters;
   std::vector<std::string> missing;
   for (const Voter& voter : GetVoters()) {

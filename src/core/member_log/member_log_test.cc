@@ -200,7 +200,7 @@ TEST(MemberLogTest, AnOverrideReplacesVotersThatAreAllRevoked) {
       mesh.Revoke(office);
     }
   }
-  EXPECT_THAT(mesh.Join(survivor, "home-2"), HasSubstr("no quorum"));
+  EXPECT_THAT(mesh.Join(survivor, "home-2"), HasSubstr("every voting office is revoked"));
   mesh.GetLog(survivor).ForceCurrent();
   EXPECT_THAT(mesh.Join(survivor, "home-1"), HasSubstr("is taken"));
   EXPECT_EQ(mesh.Join(survivor, "home-2"), "ok");
