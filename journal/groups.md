@@ -33,6 +33,12 @@ Two consequences follow:
 
 A removal that a thief signed with the highest version cannot be undone, except by enrolling that member again.
 
+## Result
+
+In one simulation of 6,000 homes and 40 offices at eight sites each (80 ms, 3% loss), a change that was given only to the log had reached every node 0.2 s later
+(`DirectoryTest.DISABLED_CommittedGroupChangeReachesSixThousandHomes...`, 8 minutes). The mesh was otherwise idle.
+On real daemons, a running `get` resumed after the loss of an unrelated group, and failed with `denied` after the loss of its own.
+
 ## For central policy
 
 A policy is too large for a datagram, but its version and hash are not. They can be a further kind of entry, committed by the same compare-and-swap and published in the same set. Every node then knows, before it is ready,
