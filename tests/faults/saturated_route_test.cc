@@ -63,6 +63,27 @@ TEST(SaturatedRouteTest, RequestsReturnAfterTheirDemandHasFallen) {
   EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
 }
 
+// The requests take half of the home's downlink, which so has no room for their copies.
+TEST(SaturatedRouteTest, RequestsThatCannotBeMirroredReturnAfterThePathHasRecovered) {
+  FaultHarness harness(std::string(kHeader) + FormatNode("home", 10, 10) +
+                       FormatNode("server", 100, 100) + FormatNode("relay", 100, 100) +
+                       FormatPath("*", "*", 35) + FormatPath("home", "server", 40));
+  Simulator& simulator = harness.GetSimulator();
+  const std::vector<NodeSpec>& nodes = simulator.GetScenario().nodes;
+  const auto set_path_rate = [&](double rate_mbit) {
+    simulator.ApplyEvent({.action = EventAction::kSetPath,
+                          .site_pairs = {{nodes[kClient].site, nodes[kServer].site}},
+                          .path_rate = Bandwidth::FromMbps(rate_mbit)});
+  };
+  CountFailures(harness, kLookup, 18ms, 5s);
+  set_path_rate(1);
+  CountFailures(harness, kLookup, 18ms, 10s);
+  ASSERT_NE(harness.FindInteractiveRoute(kClient, kServer), Route());
+  set_path_rate(100);
+  EXPECT_EQ(CountFailures(harness, kLookup, 18ms, 3min), 0);
+  EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
+}
+
 TEST(SaturatedRouteTest, RequestsDoNotReturnToAnOfficeRelayThatIsTooNarrow) {
   size_t failure_count = 0;
   for (int seed = 1; seed <= 5; ++seed) {

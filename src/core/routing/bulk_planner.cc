@@ -127,18 +127,17 @@ void BulkPlanner::HandleIdle() {
 void BulkPlanner::HandleRouteFailures(const Route& interactive_route) {
   const size_t previous_count = std::exchange(failed_route_count_, routes_.CountFailed());
   const Route previous_route = std::exchange(interactive_route_, interactive_route);
-  const bool has_new_penalty =
-      previous_route != interactive_route && ranker_.HasNewPenalty(previous_route);
-  if (failed_route_count_ > previous_count || has_new_penalty) {
-    next_decision_time_ = std::min(next_decision_time_, context_.GetNow() + kMinDecisionInterval);
-    plateau_expiry_ = kDistantPast;
-    if (has_new_penalty) {
-      trial_.reset();
-      penalty_time_ = next_decision_time_ = context_.GetNow();
-      plateau_lifetime_ = kMinPlateauLifetime;
-    }
-    route_failure_time_ = context_.GetNow();
+  const Instant now = context_.GetNow();
+  if (previous_route != interactive_route && ranker_.HasNewPenalty(previous_route)) {
+    trial_.reset();
+    penalty_time_ = next_decision_time_ = now;
+    plateau_lifetime_ = kMinPlateauLifetime;
+  } else if (failed_route_count_ <= previous_count) {
+    return;
   }
+  next_decision_time_ = std::min(next_decision_time_, now + kMinDecisionInterval);
+  plateau_expiry_ = kDistantPast;
+  route_failure_time_ = now;
 }
 
 void BulkPlanner::RemoveImpairedRoute() {

@@ -1,7 +1,6 @@
 #include "routing/hop_table.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace vantage {
@@ -12,7 +11,7 @@ constexpr Duration kMinBackoff = 3s;
 constexpr Duration kMaxBackoff = 40s;
 // Long enough that the sessions which leave an overloaded hop do not bring the overload back.
 constexpr Duration kBulkBackoff = 2min;
-// The time constant of a penalty's decay, and the lifetime of a state.
+// A penalty decays to zero in this time, which is also the lifetime of a state.
 constexpr Duration kMemory = 10min;
 // About a dozen for each session of a home.
 constexpr size_t kMaxStateCount = 512;
@@ -29,8 +28,8 @@ RouteHops ListHops(NodeId self, const Route& route, NodeId peer) {
 }
 
 Duration HopState::GetPenalty(Instant now) const {
-  return penalty > Duration::zero()
-             ? Scale(penalty, std::exp(-ToSeconds(now - penalty_time) / ToSeconds(kMemory)))
+  return now < penalty_time + kMemory
+             ? Scale(penalty, 1 - (ToSeconds(now - penalty_time) / ToSeconds(kMemory)))
              : Duration();
 }
 

@@ -55,8 +55,8 @@ TEST_F(HopTableTest, PenaltyOutlastsTheBackoffAndAWorkingCircuit) {
   table_.ChargePenalty(now_, kLastHop, 100ms);
   table_.RecordFault(now_, kLastHop, HopFault::kFailure);
   table_.ClearFailure(kLastHop);
-  EXPECT_GT(table_.GetState(kLastHop).GetPenalty(now_ + 1min), 90ms);
-  EXPECT_LT(table_.GetState(kLastHop).GetPenalty(now_ + 1h), 1ms);
+  EXPECT_EQ(table_.GetState(kLastHop).GetPenalty(now_ + 5min), 50ms);
+  EXPECT_EQ(table_.GetState(kLastHop).GetPenalty(now_ + 1h), 0s);
   table_.ClearPenalty(kLastHop);
   EXPECT_EQ(table_.GetState(kLastHop).GetPenalty(now_), 0s);
 }

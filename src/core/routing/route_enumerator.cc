@@ -19,6 +19,8 @@ constexpr size_t kMaxCityRouteCount = 3;
 constexpr Duration kCityRttSpread = 3ms;
 // Of the direct path. Covers the difference between two homes' access delays.
 constexpr double kMinParallelFraction = 0.8;
+// Between two homes of one city, with their access delays.
+constexpr Duration kMaxCityRtt = 30ms;
 // A little above the median of measured internet paths.
 constexpr Duration kUnmeasuredHopRtt = 150ms;
 
@@ -205,7 +207,7 @@ class RouteEnumerator {
   bool IsCollocated(Duration first_rtt, Duration last_rtt) const {
     const auto [short_rtt, long_rtt] = std::minmax(first_rtt, last_rtt);
     return short_rtt < kMaxCollocatedRtt ||
-           (options_.impaired_direct_rtt && short_rtt < long_rtt * 2 / 3 &&
+           (options_.impaired_direct_rtt && short_rtt < std::min(long_rtt * 2 / 3, kMaxCityRtt) &&
             long_rtt > Scale(*options_.impaired_direct_rtt, kMinParallelFraction));
   }
 
@@ -228,8 +230,11 @@ class RouteEnumerator {
   // `max_similar_count` of each lets the fastest routes span several cities.
   void AddFastest(std::vector<RouteEstimate> routes, size_t max_count,
                   size_t max_similar_count = SIZE_MAX) {
-    std::ranges::stable_sort(routes, {}, [](const RouteEstimate& estimate) {
-      return std::tuple(estimate.basis, estimate.rtt);
+    const Duration max_offset =
+        options_.impaired_direct_rtt && max_similar_count < max_count ? kCityRttSpread : Duration();
+    std::ranges::stable_sort(routes, {}, [&](const RouteEstimate& estimate) {
+      SeededRandom random(options_.salt ^ static_cast<uint64_t>(estimate.route.front()));
+      return std::tuple(estimate.basis, estimate.rtt + Scale(max_offset, random.DrawFraction()));
     });
     std::vector<Duration> counted_rtts;
     for (const RouteEstimate& estimate : routes) {

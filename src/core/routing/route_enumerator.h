@@ -40,6 +40,8 @@ struct EnumerationOptions {
   // Set while the direct path is impaired, to its round trip from before. A home with a short hop
   // and one that is about as long as that then counts as collocated.
   std::optional<Duration> impaired_direct_rtt;
+  // A whole city then needs relays, so this seed selects among homes of nearly equal round trips.
+  uint64_t salt = 0;
 };
 
 // Returns a bounded number of relayed routes to `peer`, in no particular order: the fastest through

@@ -49,8 +49,9 @@ const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
                  return context_.hops.GetState(hop).fault == HopFault::kFailure;
                });
       };
-      estimates_ = EnumerateRelayedRoutes(context_.control, context_.links, peer_,
-                                          {has_failed, is_exhaustive_, FindImpairedDirectRtt()});
+      estimates_ =
+          EnumerateRelayedRoutes(context_.control, context_.links, peer_,
+                                 {has_failed, is_exhaustive_, FindImpairedDirectRtt(), salt_});
     }
     link_map_version_ = context_.links.GetVersion();
     next_enumeration_time_ =

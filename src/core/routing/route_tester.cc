@@ -13,6 +13,8 @@ constexpr double kMaxCostAfterTrain = 0.99;
 constexpr Duration kMinMirrorTime = 2s;
 constexpr uint64_t kMinMirroredBytes = 40'000;
 constexpr Duration kMaxStateTime = 4s;
+// A route that passes without copies may still be too narrow, so that must be rare.
+constexpr Duration kUnmirroredTestDelay = 2min;
 // One probe may wait behind a few copies by chance.
 constexpr int kAveragedProbeCount = 2;
 
@@ -45,7 +47,8 @@ void RouteTester::Start(const TrackedCircuit& current,
   for (const RouteCandidate& candidate : ranker_.ListLostRoutes()) {
     consider(candidate, /*is_lost=*/true);
   }
-  if (!best || !circuits_.HasRoomForCopies()) {
+  has_room_ = circuits_.HasRoomForCopies();
+  if (!best || (!has_room_ && context_.GetNow() < best->retry_time + kUnmirroredTestDelay)) {
     return;
   }
   if (const TrackedCircuit* circuit = circuits_.Open(*best)) {

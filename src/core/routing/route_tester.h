@@ -25,7 +25,7 @@ class RouteTester {
   bool IsTesting() const { return state_ != State::kIdle; }
   // Of the latest test. Has a circuit while IsTesting().
   const Route& GetRoute() const { return route_; }
-  bool IsMirroring() const { return state_ == State::kMirroring; }
+  bool IsMirroring() const { return state_ == State::kMirroring && has_room_; }
 
  private:
   // Each state leads to the next, or to kIdle if the route fails.
@@ -48,6 +48,8 @@ class RouteTester {
   RouteRanker& ranker_;
   State state_ = State::kIdle;
   Route route_;
+  // The access links can carry the copies.
+  bool has_room_ = false;
   // Of the latest probe, and the moving average of the excess delays of those in this state.
   Instant reply_time_ = kDistantPast;
   Duration mean_excess_{};
