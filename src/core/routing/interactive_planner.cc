@@ -216,10 +216,13 @@ void InteractivePlanner::AdoptBetterRoute(const TrackedCircuit& current) {
 
 void InteractivePlanner::SwitchRoute(const TrackedCircuit& current, const TrackedCircuit& next) {
   const Instant now = context_.GetNow();
-  // The cost of a narrow path can rise before the DegradationDetector has finished.
-  if (current.penalty <= next.penalty && current.excess_delay > current.unloaded_rtt &&
-      HasFreshProbe(next)) {
-    circuits_.ChargePenalty(route_, current.excess_delay);
+  // The cost of a narrow path can rise before the DegradationDetector has finished. Its queue ends
+  // once sessions have left, and would return with them.
+  const bool is_outrun = current.excess_delay > current.unloaded_rtt && HasFreshProbe(next);
+  const Duration queue_cost =
+      IsConverging() ? Duration() : ranker_.GetCostModel().ComputeQueueCost(route_);
+  if (current.penalty <= next.penalty && (is_outrun || queue_cost > Duration::zero())) {
+    circuits_.ChargePenalty(route_, std::max(current.excess_delay, queue_cost));
   }
   if (current.penalty > next.penalty) {
     // The first route that was better need not be the best.

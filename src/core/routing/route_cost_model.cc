@@ -34,6 +34,11 @@ constexpr double kMaxUtilization = 0.95;
 // Spans several requests at the lowest rate that can overload a home.
 constexpr Duration kLoadAveragingTime = 3s;
 
+// Rises from 0 at `threshold` to 1 at half of that, so noise near the threshold changes little.
+double ComputeNarrowness(Bandwidth rate, Bandwidth threshold) {
+  return std::clamp(2 * (1 - (rate / threshold)), 0.0, 1.0);
+}
+
 }  // namespace
 
 RouteCostModel::RouteCostModel(const RoutingContext& context, NodeId peer)
@@ -65,7 +70,7 @@ Duration RouteCostModel::ComputeLoadCost(const Route& route) const {
 }
 
 Duration RouteCostModel::ComputeImpairmentCost(const Route& route) const {
-  return GetPenalty(route) + ComputeNarrowPathCost(route);
+  return GetPenalty(route) + ComputeNarrowPathCost(route) + ComputeQueueCost(route);
 }
 
 Duration RouteCostModel::GetPenalty(const Route& route) const {
@@ -102,12 +107,11 @@ NodeId RouteCostModel::FindFirstRemoteNode(const Route& route) const {
   return remote == route.end() ? peer_ : *remote;
 }
 
-// Only a rate well below that of both access links is the path's own. The cost rises to a whole
-// message time at half the threshold, so noise near the threshold changes little.
+// Only a rate well below that of both access links is the path's own.
 Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
   const NodeId remote = FindFirstRemoteNode(route);
-  const LinkMetrics link = context_.control.FindLink(remote).value_or(LinkMetrics());
-  const Bandwidth rate = link.inbound_bottleneck_bandwidth;
+  const Bandwidth rate =
+      context_.control.FindLink(remote).value_or(LinkMetrics()).inbound_bottleneck_bandwidth;
   if (rate <= Bandwidth() || rate >= kMaxNarrowRate) {
     return {};
   }
@@ -115,13 +119,17 @@ Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
   const Bandwidth access_rate = std::min(context_.links.GetOwnLoad().downlink.capacity,
                                          report != nullptr ? report->load.uplink.capacity : rate);
   const Bandwidth threshold = std::clamp(access_rate / 2, kMinAccessRate, kMaxNarrowRate);
-  const auto get_weight = [rate](Bandwidth limit) {
-    return std::clamp(2 * (1 - (rate / limit)), 0.0, 1.0);
-  };
-  // A faster link's queue may be that of an access link whose rate has just dropped.
-  const Duration queue_delay = std::max(link.inbound_queue_delay - kNormalQueueDelay, Duration());
-  return Scale(rate.GetTransferTime(kTypicalMessageSize), get_weight(threshold)) +
-         Scale(kQueueWeight * queue_delay, get_weight(kMinAccessRate));
+  return Scale(rate.GetTransferTime(kTypicalMessageSize), ComputeNarrowness(rate, threshold));
+}
+
+// A faster link's queue may be that of an access link whose rate has just dropped.
+Duration RouteCostModel::ComputeQueueCost(const Route& route) const {
+  const std::optional<LinkMetrics> link = context_.control.FindLink(FindFirstRemoteNode(route));
+  if (!link || link->inbound_bottleneck_bandwidth <= Bandwidth()) {
+    return {};
+  }
+  return Scale(kQueueWeight * std::max(link->inbound_queue_delay - kNormalQueueDelay, Duration()),
+               ComputeNarrowness(link->inbound_bottleneck_bandwidth, kMinAccessRate));
 }
 
 bool RouteCostModel::RecordInteractiveBytes(uint64_t byte_count) {

@@ -26,10 +26,11 @@ class RouteCostModel {
   // The time in homes and narrow links, and the penalty. Unlike the path's cost, it follows the
   // traffic.
   Duration ComputeLoadCost(const Route& route) const;
-  // The part of that which only traffic on the route can lower: the penalty, and the cost of a low
-  // bandwidth estimate.
+  // The part of that which only traffic on the route can lower: the penalty, the cost of a low
+  // bandwidth estimate, and that of such a link's queue.
   Duration ComputeImpairmentCost(const Route& route) const;
   Duration ComputeNarrowPathCost(const Route& route) const;
+  Duration ComputeQueueCost(const Route& route) const;
   // The neighbour whose link has that estimate: the first node that is not collocated.
   NodeId FindFirstRemoteNode(const Route& route) const;
   // The highest penalty of a hop.

@@ -68,11 +68,12 @@ void RouteTester::SetState(State state, const TrackedCircuit& circuit) {
   }
 }
 
+// The link's queueing delay includes the test's own trains, so the probes' excess replaces it.
 // A probe may wait for one message, which the narrow path's cost includes. Where requests have
 // queued before, each is expected to wait for one other again.
 Duration RouteTester::ComputeCost(const TrackedCircuit& circuit, Duration excess) const {
   const Duration narrow_cost = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
-  return circuit.cost - circuit.penalty +
+  return circuit.cost - ranker_.GetCostModel().ComputeImpairmentCost(route_) + narrow_cost +
          std::max(excess - narrow_cost,
                   circuit.penalty > Duration::zero() ? narrow_cost : Duration());
 }
