@@ -13,6 +13,8 @@ constexpr double kMaxCostAfterTrain = 0.99;
 constexpr Duration kMinMirrorTime = 2s;
 constexpr uint64_t kMinMirroredBytes = 40'000;
 constexpr Duration kMaxStateTime = 4s;
+// A route that passes without copies may still be too narrow, so that must be rare.
+constexpr Duration kUnmirroredTestDelay = 2min;
 // One probe may wait behind a few copies by chance.
 constexpr int kAveragedProbeCount = 2;
 
@@ -45,7 +47,8 @@ void RouteTester::Start(const TrackedCircuit& current,
   for (const RouteCandidate& candidate : ranker_.ListLostRoutes()) {
     consider(candidate, /*is_lost=*/true);
   }
-  if (!best || !circuits_.HasRoomForCopies()) {
+  has_room_ = circuits_.HasRoomForCopies();
+  if (!best || (!has_room_ && context_.GetNow() < best->retry_time + kUnmirroredTestDelay)) {
     return;
   }
   if (const TrackedCircuit* circuit = circuits_.Open(*best)) {
@@ -65,11 +68,12 @@ void RouteTester::SetState(State state, const TrackedCircuit& circuit) {
   }
 }
 
+// The link's queueing delay includes the test's own trains, so the probes' excess replaces it.
 // A probe may wait for one message, which the narrow path's cost includes. Where requests have
 // queued before, each is expected to wait for one other again.
 Duration RouteTester::ComputeCost(const TrackedCircuit& circuit, Duration excess) const {
   const Duration narrow_cost = ranker_.GetCostModel().ComputeNarrowPathCost(route_);
-  return circuit.cost - circuit.penalty +
+  return circuit.cost - ranker_.GetCostModel().ComputeImpairmentCost(route_) + narrow_cost +
          std::max(excess - narrow_cost,
                   circuit.penalty > Duration::zero() ? narrow_cost : Duration());
 }
