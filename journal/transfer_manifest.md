@@ -67,7 +67,14 @@ Traffic to the home for a build of 400 MB (`bench.transfers transfer/home --bulk
 | `renamed` | 2.4 | 1.3 |
 | `huge_file_inserted` | 25.1 | 24.5 |
 
-The destination is compared before the first request, so an update no longer overlaps that with the network.
+The destination is compared before the first request, so an update no longer overlaps that with the network. With 2 GB, at a
+load of 35 to 70, `touched` took 8.5-12.8 s and `replaced` 13.8-18.3 s, so the comparison is more than half of that update.
+
+A profile of the server during a `put` of the 40,000 files has no single cause: creating the staged files takes 23%, moving them into
+their tree 27%, `statx` 11% and SQLite 11%. Only overlapping the phases would recover the rest.
+
+With a million files in 1,000 directories, 95% of them empty, the sending daemon peaked at 24 MB. `get` peaked at 102 MB for a
+first copy and at 19 MB for an unchanged one.
 
 ## A cached hash of a received file
 
