@@ -64,6 +64,7 @@ published. All of those now count as possibly unpublished.
 | A cut-off office both serves and refuses a member that is revoked meanwhile | It receives the same packets as if the others were down | The alarm and the lease |
 | A home serves for 10 s after the last office fails, and refuses within 10 s of a revocation | Both times can only be counted from the office's last packet. Keepalives every 1.5 s [cost an office 2.9 Mbit/s](bug_office_crash_ended_leases.md) | The second bound holds; refusals can begin after 4.5 s |
 | The only office detects a rollback of its whole disk | All of its evidence is rolled back too | It trusts the disk, and merges what members report in its first 2 s |
+| The first office, reinstalled from the files of `ca issue`, knows that the mesh exists | Its disk is that of a first start, which must work while no other office runs | It joins any office that it meets within 2 s. With `identity.key` alone it always waits |
 | One of two offices restarts while the other has lost its disk | The same packets arrive if the lost disk held the revocation of the first | `force-ready` |
 | An office without a witness knows whether a revocation from `--out` was published | The CA directory is the same either way | It applies those of homes, and leaves those of offices to the administrator |
 | A token reaches another signer if all of its addresses are down | The new machine knows no other | By default a token holds the seeds and the other signers |
