@@ -273,6 +273,20 @@ TEST_F(OpenFlowTest, StaysAtItsOfficeThroughOutagesOfItsHome) {
   }
 }
 
+TEST_F(DatagramServerTest, IdleStreamFailsAtTheStallTimeoutOnlyIfItsOfficeIsReportedAsDown) {
+  Simulator& simulator = harness_.GetSimulator();
+  StreamHost& host = simulator.WakeNode(kHome)->GetStreams();
+  const StreamHandle stream =
+      host.Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
+  simulator.RunFor(1s);
+  harness_.InjectFault(kHome, Fault::kCut, 1min);
+  simulator.RunFor(80s);
+  ASSERT_FALSE(host.GetError(stream));
+  harness_.InjectFault(kNear, Fault::kCrash, 1min);
+  simulator.RunFor(13s);
+  EXPECT_EQ(host.GetError(stream).value().code, ErrorCode::kTimeout);
+}
+
 TEST_F(DatagramServerTest, FlowsFindFirstServerToReturn) {
   for (DatagramListener& listener : listeners_) {
     listener.is_server_up = false;
