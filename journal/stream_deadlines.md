@@ -64,6 +64,27 @@ on routes that had failed during its outage, so each of those updates also probe
 
 A sleeping home costs its office a session, and about 470 bytes and a socket for each stream, as when it is awake. `max_streams` bounds that.
 
+## Checks
+
+The stream campaigns from seed 33000000: 1,000 default meshes, 1,250 `--wide`, 250 `--outages`, 500 `--anycast`, and 125 each of
+`--continuous` and `--lossy-uplink`, with 36,854 faults. P1 and P3 held in all.
+
+| | Meshes that missed a promise | `unreachable` | `timeout` | Longest stall | Longest wait for an error |
+|---|---|---|---|---|---|
+| Before (02eb1246) | 1: a late error (`--anycast` 33000051) | 12,904 | 1,566 | 2.62 s | 11.97 s |
+| After | 2: the same, and `best_route` (`--outages` 33000034) | 12,895 | 1,554 | 2.91 s | 11.73 s |
+
+On 1,300 meshes from seed 32000000, at earlier commits, only the old code missed one, also by `best_route`.
+
+Those campaigns have no idle stream with the default timeout. So 240 further meshes gave one 720 random outages of 8 to 600 s: pauses, cuts in
+one or both directions, new addresses, and a network that returns up to 6 s after the pause. Every stream survived, and delivered its next write
+within 3 s. On real daemons, no UDP flow left its office in 12 outages of its home's network, of 1.5 to 6.5 s.
+
+The code did not shrink: `src` grew by about 210 lines, with idle streams and the fixes to `SERVICE.any`.
+
+One queue for `StreamTable`'s unaccepted streams was rejected by reading. It checks deferred streams every 20 ms and up to 16,384 retained
+ones every 500 ms, and both kinds exist during the same outage of a lease.
+
 ## What no rule can do
 
 Each pair of cases gives the opener the same packets for 3 s, and P2 asks for `unreachable` in the first and survival in the second.
@@ -75,7 +96,7 @@ Each pair of cases gives the opener the same packets for 3 s, and P2 asks for `u
 | The route drops large packets, and falls silent after the accept | A good route falls silent then | Takes the stream for open |
 
 Padding every open to 600 bytes would separate the last pair. It was not built: it triples the size of a lookup's request and of its
-copies, to hasten an error that needs two faults within a quarter of a second.
+copies, to hasten an error that needs two faults. One of the 3,250 meshes below met it, before and after the change.
 
 ## `SERVICE.any`
 
