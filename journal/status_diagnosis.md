@@ -26,6 +26,10 @@ Each statement must follow from the state that it reads, without a threshold tha
 | The office names the hop to a slow home behind a relay | 0 | Over 75 |
 | An office with a full uplink blames a hop behind the relay | 0 | 0 |
 
+On real daemons under a policer, an independent check counted "reads slowly" in 0 of 84 samples, against 29 for 0.2.1, and the
+relay's hop in 28 of 28, against 0. It also found a fourth case: on loopback, 2 of 40 samples blamed the MTU, because a byte policer
+drops large probes first. The finding now states what was observed, and names both causes.
+
 ## Not chosen
 
 - Suppressing "application" while the loss rate is high. It would hide a slow reader on a lossy link, and keep

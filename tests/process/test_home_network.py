@@ -166,7 +166,7 @@ def test_mtu_below_the_minimum_is_named(home, network, kind):
     limit_mtu(network, kind, 1000)
     home.config["limits"] = {"stall_timeout_s": 4}
     home.start(network.home.wrapper)
-    expected = "is below the minimum of 1100 bytes: the largest packet that passed had 1000 bytes"
+    expected = "the largest that passed had 1000 bytes, and the minimum is 1100"
     wait_until(lambda: expected in home.run("doctor", expected_code=None).stdout,
                "doctor names the MTU")
     checks = json.loads(home.run("doctor", "--json", expected_code=1).stdout)["checks"]

@@ -126,8 +126,9 @@ void MtuDiscovery::HandleBlackHole() {
 
 std::string DescribeInsufficientMtu(std::string_view path, size_t datagram_size) {
   return fmt::format(
-      "the MTU of {} is below the minimum of {} bytes: the largest packet that passed had {} bytes",
-      path, kBaseDatagramSize + kIpv4Overhead, datagram_size + kIpv4Overhead);
+      "{} drops large packets, through its MTU or a policer: the largest that passed had {} bytes, "
+      "and the minimum is {}",
+      path, datagram_size + kIpv4Overhead, kBaseDatagramSize + kIpv4Overhead);
 }
 
 }  // namespace vantage
