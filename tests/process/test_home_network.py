@@ -166,14 +166,15 @@ def test_mtu_below_the_minimum_is_named(home, network, kind):
     limit_mtu(network, kind, 1000)
     home.config["limits"] = {"stall_timeout_s": 4}
     home.start(network.home.wrapper)
-    expected = "the largest that passed had 1000 bytes, and the minimum is 1100"
+    expected = ("drops large packets, through its MTU or a policer: "
+                "the largest that passed had 1000 bytes, and the minimum is 1100")
     wait_until(lambda: expected in home.run("doctor", expected_code=None).stdout,
                "doctor names the MTU")
     checks = json.loads(home.run("doctor", "--json", expected_code=1).stdout)["checks"]
     assert [check["name"] for check in checks if check["result"] == "error"] == ["mtu"]
 
     result = home.run("nc", "download.london", expected_code=1, input="", errors="replace")
-    assert f"the MTU of a route {expected}" in result.stderr
+    assert f"a route {expected}" in result.stderr
 
 
 def test_service_sets_the_stall_timeout_of_both_ends(office, home, network):
