@@ -38,7 +38,7 @@ Besides planted histories in `test_command_checker.py`, four faults were planted
 
 ## What it found
 
-The first complete version (4378b7fd) had no linearizability violation. Its faults were in what surrounds the commit. The random campaigns found only the last one in this table; the others came from
+The first complete version (4378b7fd) had no linearizability violation. Its faults were in what surrounds the commit. Random runs found only one entry of this table; the others came from
 kept tests, faults at each call, and reading.
 
 | Finding | Found by | Kind |
@@ -51,3 +51,39 @@ kept tests, faults at each call, and reading.
 | On a full disk, `--delete` failed, and a rerun could not delete the partial data that filled it | Kept tests | Regression |
 | Leftover directories after a kill or a power loss; an error that named an internal file; a manifest that was no progress for `--retry-timeout` | Faults at each call; kept tests | Minor |
 | A transfer that only waited created its parent directories, which gave the running one a `conflict` | The error counts of a stress run | Regression |
+| A disk inside a share was unmounted, and `get --delete` emptied its local copy | Reading, then a test | Lost data |
+| After an equal `put` had confirmed a file, an earlier one still replaced it, although the share retained it | A reproducer | Order |
+
+Tests of the fixes found two more: a lower directory of overlayfs could not be replaced, and stale attributes on FUSE failed a `put` once.
+All are fixed, except that overlayfs needs two runs.
+
+## The result
+
+After the last fix, on the transfer code of 6f4e0a64, on a loaded machine:
+
+| Check | Size | Result |
+|---|---|---|
+| Process tests | 390 cases in 3,018 lines, 150 s with ten workers on four cores. 0.2.1 had 574 in 4,638 lines, and took 225 s | All pass, with no expected failure |
+| The campaign, 48 rounds of seed 8 | 1,560 puts, of which 883 committed and 424 had a `conflict`; 5,040 gets; 107 trees, of which a full disk excused 16 from the check of retention | No violation |
+| The same checker on loopback: tmpfs, ext4, Btrfs, bindfs and exFAT, four of seven runs with kills of the daemon and of commands | 2,575 commands | No violation |
+| Random pairs of trees with odd names, read-only directories and symlinks, against a model, without privileges, on those file systems, XFS and overlayfs | 840 updates | Trees and retained data matched |
+| A copy of the disk before each rename of a `get`, on ext4, XFS and Btrfs | 9 series | The old tree, the new one or a marked one; a rerun completed it |
+| An error or a kill at each call of nine system calls; the daemon and the command killed at each rename; another user's commit killed at each rename | 18 series | No unmarked mixture, and no lost file |
+
+Only the first two are in the repository. The others were variations of them that take ten minutes.
+
+Not tested: NFS, SMB and ZFS; a disk that reorders writes, because a copy of a loop device's image keeps their order; a `put`'s power loss in the middle of its commit, which only the simulation covers; steps of the clock.
+A symlink's time is not updated on FUSE.
+
+## The reproducers of earlier checks
+
+Of the 46 that concern transfers, 38 passed on 0.2.1 and 36 pass now. Four were fixed, and six no longer complete their setup:
+
+| Script | Now | Why |
+|---|---|---|
+| `unmounted_share_deletes_copy`, `destination_file_systems`, `put_overwrites_later_put_after_two_restarts`, `resumed_put_overwrites_confirmed_equal_file` | Pass, and failed before | |
+| `resume_after_write_error`, `resume_after_writeback_error`, `retry_timeout_ignores_stalled_attempt`, `waiting_put_overwrites_later_put` | Setup fails | They wait for partial data inside a new tree, which is now staged in its parent. Copies that look there pass. Only the last asserts an order by start time |
+| `resumed_put_overwrites_later_file`, `unrelated_put_clears_incomplete_marker` | Setup fails | They wait for a new tree to fill up file by file. Only the first asserts an order by start time. `test_only_a_transfer_of_the_affected_entries_completes_a_tree` replaces the second |
+| `get_overwrites_later_put_after_state_restore` | Setup fails; showed its bug before | It needs a suspended put to lock a new tree. `test_interrupted_transfers_do_not_undo_a_later_put_across_restarts` replaces it |
+| `earlier_put_wins`, `delayed_put_replaces_symlink` | Still show their order | No design excludes it. Tests require that the later data is retained |
+| `stale_hash_cache_after_disconnect` | Setup fails, as before | The sender syncs a file before it caches its hashes |
