@@ -284,16 +284,13 @@ bool ReturnsToRecoveredRelay(double narrow_mbit, double recovered_mbit, int seed
   return uses_relay();
 }
 
-// Only packet trains renew a link's bandwidth estimate, and a low one keeps requests away. After 90
-// s, one seed in four has not returned to 5 Mbit/s, and one in twenty not to 100 Mbit/s.
+// Only packet trains renew a link's bandwidth estimate, and a low one keeps requests away.
 TEST(NarrowPathRecoveryTest, RequestsReturnToARelayWhosePathHasRecovered) {
   for (const auto& [narrow_mbit, recovered_mbit] : {std::pair(1.0, 100), {0.3, 100}, {1.8, 5}}) {
     SCOPED_TRACE(narrow_mbit);
-    int return_count = 0;
     for (int seed = 1; seed <= 3; ++seed) {
-      return_count += ReturnsToRecoveredRelay(narrow_mbit, recovered_mbit, seed) ? 1 : 0;
+      EXPECT_TRUE(ReturnsToRecoveredRelay(narrow_mbit, recovered_mbit, seed)) << seed;
     }
-    EXPECT_GE(return_count, recovered_mbit == 100 ? 2 : 1);
   }
 }
 
