@@ -78,7 +78,7 @@ On 1,300 meshes from seed 32000000, at earlier commits, only the old code missed
 
 Those campaigns have no idle stream with the default timeout. So 240 further meshes gave one 720 random outages of 8 to 600 s: pauses, cuts in
 one or both directions, new addresses, and a network that returns up to 6 s after the pause. Every stream survived, and delivered its next write
-within 3 s. On real daemons, no UDP flow left its office in 12 outages of its home's network, of 1.5 to 6.5 s.
+within 3 s. Real ssh outlasted 600 s of SIGSTOP of either daemon. No UDP flow on real daemons left its office in 12 outages of its home's network, of 1.5 to 6.5 s.
 
 The code did not shrink: `src` grew by about 210 lines, with idle streams and the fixes to `SERVICE.any`.
 
