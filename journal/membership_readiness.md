@@ -87,3 +87,6 @@ one home could reach both sides.
 
 Each of six planted faults fails a test in `catch_up_test.cc`: a lease that is taken over without its age, one that a restart resets, a home that keeps relying on an expired office, a witness
 with a lost disk, a lost disk that needs no witness, and counting only the voters.
+
+The independent, model-run check found one regression. Three offices restarted together, one with an empty disk, and none became ready. The empty one had two intact witnesses, but ignored the names in the
+log that it had fetched from them until that log was confirmed, which needs readiness. An unconfirmed log now adds offices, and never removes one (`WholeMeshRestartsByItselfWithOneFaultyDisk`).

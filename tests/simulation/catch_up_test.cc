@@ -515,6 +515,23 @@ TEST(CatchUpTest, WholeMeshRestartsByItself) {
   }
 }
 
+TEST_P(DiskFaultTest, WholeMeshRestartsByItselfWithOneFaultyDisk) {
+  for (const int office_count : {3, 4, 5}) {
+    SCOPED_TRACE(office_count);
+    CatchUpMesh mesh(2, office_count);
+    mesh.simulator.RunFor(10s);
+    RevokeAndRestart(mesh, GetParam());
+    mesh.RestartAll();
+    for (int index = 0; index < office_count; ++index) {
+      const std::string office = fmt::format("office-{}", index);
+      EXPECT_TRUE(mesh.WaitUntilReady(office, 10s)) << office;
+      EXPECT_TRUE(HasRevocation(GetNode(mesh.simulator, office))) << office;
+    }
+    mesh.simulator.RunFor(10s);
+    EXPECT_TRUE(WakeRouter(mesh.simulator, "office-0").GetDirectory().IsLogCurrent());
+  }
+}
+
 TEST(CatchUpTest, OnlyTheFirstOfficeStartsWithoutItsSeeds) {
   const Scenario scenario = MakeMesh(1, 2);
   for (const std::string_view office : {"office-0", "office-1"}) {

@@ -280,11 +280,9 @@ bool CatchUpMonitor::MayLackOfflineRevocation() const {
 // certificate has expired can hold no link, whether or not it is renewable.
 void CatchUpMonitor::UpdateOffices() {
   const MemberLog& log = replica_.GetLog();
-  if (log.HasLostDisk()) {
-    return;
-  }
   const OfficeSet valid_offices = replica_.ListMeshOffices();
-  std::set<NodeId> offices;
+  // A log that is restored, or has just been fetched, may be old. It can only add offices.
+  std::set<NodeId> offices = log.HasLostDisk() ? lease_.GetOffices() : std::set<NodeId>();
   for (const std::vector<Voter>& named : {log.GetVoters(), log.GetState().offices}) {
     for (const Voter& office : named) {
       if (office.GetId() == context_.self || valid_offices.contains(office.GetId())) {
