@@ -26,7 +26,7 @@ void RunInput(ByteView input) {
                    "an error names the file");
     return;
   }
-  CheckInvariant(config->stall_timeout > 0s && config->state_directory.is_absolute(),
+  CheckInvariant(config->stall_timeout.value_or(1s) > 0s && config->state_directory.is_absolute(),
                  "a configuration is validated");
   for (const HostPort& seed : config->seeds) {
     CheckInvariant(HostPort::Parse(seed.ToString()).value().ToString() == seed.ToString(),
