@@ -89,3 +89,19 @@ undisturbed runs of the earlier one. Failed streams are those of the whole run.
 After the first of two commits, `check_generated 52001-52120` had 13 meshes that miss P4 instead of 12, with the same median p99 (1.171)
 and mean goodput ratio (0.874). The new one, 52037, changes with `ConstantDelayDetector`: its p99 / floor is 2.33 instead of 2.16. With five
 other node seeds it is the same in four, and 1.43 instead of 1.79 in one.
+
+## Cost of the fixes of 0.2.1 on real daemons
+
+`./dev bench NAME --seed 201`, the first four with `--duration 40`: three runs of 5a67d10 and of 1aefc99 in turn, on a virtual
+machine with 32 AMD EPYC cores. The scenarios ran side by side, on four cores each. No request failed. Each cell has the median
+and the range.
+
+| Scenario | p99 ratio, 0.2.0 | With the fixes | Goodput ratio, 0.2.0 | With the fixes |
+|---|---|---|---|---|
+| `bufferbloat` | 1.10 (1.10-1.11) | 1.11 (1.11-1.12) | 0.903 (0.900-0.904) | 0.901 (0.898-0.902) |
+| `detour` | 1.10 (1.09-1.10) | 1.09 (1.08-1.11) | 0.881 (0.880-0.882) | 0.879 (0.876-0.883) |
+| `large_replies` | 1.38 (1.37-1.98) | 1.38 (1.33-1.38) | 0.915 (0.914-0.916) | 0.915 (0.915-0.916) |
+| `slow_link` | 1.23 (1.22-1.24) | 1.23 (1.22-1.23) | 0.897 (0.896-0.898) | 0.898 (0.897-0.899) |
+| `rate_drop` | 1.19 (1.19-1.59) | 1.22 (1.20-2.06) | 0.879 (0.870-0.882) | 0.877 (0.863-0.886) |
+| `relay_failure` | 1.10 (1.10-1.14) | 1.10 (1.09-1.10) | 0.853 (0.841-0.861) | 0.840 (0.819-0.842) |
+| `shaper` | 1.08 (1.07-1.16) | 1.07 (1.06-1.09) | 0.869 (0.862-0.872) | 0.869 (0.855-0.873) |
