@@ -13,7 +13,7 @@ starts degraded.
 | The direct path's cost used the link's base round trip. That rises only on a plateau with under 7% loss, which a full buffer never shows | `--routes --no-bulk`: sessions kept or returned to `direct` for 40 s beside a working standby that was faster |
 | No rule charged a direct path's queue at 4 Mbit/s or more. The overload, slow and lossy rules applied only to relays | From the code. The paths have 5 Mbit/s |
 | The saturation rule needed 3 s of refusals at a steady rate | The first refusal came 6 s after the change, when requests already took 10 s |
-| A failed route returned after 0.75 s at its stale cost | home-3 changed between `direct` and `branch` seven times in 25 s |
+| A failed route returned after 0.75 s at its stale cost | One session of home-3 changed between `direct` and `branch` five times in 24 s |
 | The standby and most candidates crossed the same paths: the other office, and the city's own homes | Traces of races: `home-50`, `home-28`, `home-24` before any relay of the other city |
 | A session's route limit outlived its route | Refusals named `route_mbit=0.0`. Not measured by itself |
 | A queue on the direct link counted as the peer's lateness, which postponed trials by up to 30 s | From the code. Not measured by itself |
