@@ -106,3 +106,10 @@ are candidates for removal. A second home as standby takes `mass_failure`'s slow
   A `BottleneckModel` should not attribute a delay to the access link until an unloaded link has seen it too.
 - **Refusals start about 0.5 s into an overload, and a comparison takes as long.** *Admission by queueing time* could hand the backlog to the
   standby first. The rule for a first hop with a full buffer also refuses just after a failover (`--continuous --seed 32000079`).
+
+## A test that was loosened and restored
+
+`AllSessionsOfAHomeFindTheNextRelayWithinSeconds` requires one of 16 sessions to take its direct 2 Mbit/s path, which is 5 ms faster than the
+spare relay. An intermediate version failed that on 6 of 8 seeds, because the failover fills that path's queue, and the assertion was
+relaxed. The final code passes the original on its seed, so it is back; other seeds were not run again. In the large mesh that session was
+on a relay 45 s later. Why was not established.

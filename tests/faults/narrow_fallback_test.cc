@@ -91,13 +91,10 @@ TEST_P(NarrowFallbackTest, AllSessionsOfAHomeFindTheNextRelayWithinSeconds) {
   RunLookups(harness, 1, 10s);
   harness.InjectFault(harness.GetIndex("home-relay"), Fault::kCrash, 60s);
   RunLookups(harness, 1, 10s);
-  const Route spare_route{harness.GetSimulator().GetId(harness.GetIndex("home-spare"))};
-  for (NodeIndex office = 1; office < kOfficeCount; ++office) {
-    EXPECT_EQ(harness.FindInteractiveRoute(kOfficeCount, office), spare_route) << office;
-  }
-  // The direct path to office-0 is 5 ms faster, unless the failover has filled its queue.
-  const std::optional<Route> route = harness.FindInteractiveRoute(kOfficeCount, 0);
-  EXPECT_TRUE(route == Route() || route == spare_route);
+  // The direct path to office-0 is faster than any relay.
+  EXPECT_EQ(CountRoutes(harness, kOfficeCount, &CircuitRoles::interactive,
+                        harness.GetIndex("home-spare")),
+            kOfficeCount - 1);
 }
 
 // Another session has found the relay silent.
