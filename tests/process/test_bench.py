@@ -17,9 +17,10 @@ from bench.__main__ import read_shares
 from bench.cluster import Cluster, place_nodes
 from bench.history import check_histories
 from bench.network import EmulatedNetwork
-from bench.programs import LOAD_GENERATOR, REPOSITORY, run_checked
+from bench.programs import LOAD_GENERATOR, REPOSITORY, VANTAGE, run_checked
 from bench.scenario import Scenario
 from bench.systems import BASELINES
+from bench.torrent import RELEASE_BASELINES
 from cluster import wait_until
 from emulation import (make_lookups, make_node, make_path, make_scenario, make_traffic,
                        requires_emulator, write_scenario)
@@ -112,6 +113,46 @@ def test_baseline_carries_the_workload_on_its_route(tmp_path, system):
     assert 0 < metrics["bulk"]["goodput_mbit"] < 10
     expected_relays = ["relay"] if system in ("haproxy", "kcptun") else []
     assert [relay["name"] for relay in metrics["relays"]] == expected_relays
+
+
+def write_release(directory):
+    """Three homes fetch 2 MB, and one of them is killed before it starts."""
+    file = write_scenario(
+        directory, make_node("home", count=3), make_node("office", "office"),
+        make_path("home", "office", 20), ("event", {"at_s": 0, "action": "kill", "node": "home-2"}),
+        settle_s=5, duration_s=200)
+    file.write_text(file.read_text() + '\n[release]\norigin = "office"\nsize_mb = 2\n'
+                    'file_count = 20\n[[release.fetch]]\nfrom = "home-*"\nstart_s = 1\n')
+    return file
+
+
+@requires_emulator
+@pytest.mark.parametrize("system", ["vantage", *RELEASE_BASELINES])
+def test_release_ends_with_the_last_verified_copy(tmp_path, system):
+    report = run_bench(tmp_path, write_release(tmp_path), "--system", system)
+    release = report["metrics"]["release"]
+    [fetch] = release["fetches"]
+    assert (fetch["time_s"]["count"], fetch["failed_count"]) == (2, 0)
+    assert fetch["bound_ratio"] > 1
+    assert release["origin_copy_count"] > 1
+    assert release["end_s"] < 200
+
+
+@requires_emulator
+def test_release_with_a_corrupt_copy_fails(tmp_path):
+    wrapper = tmp_path / "vantage"
+    wrapper.write_text(f"""#!/bin/sh
+case "$1 $4" in
+  get*home-1*) {VANTAGE} "$@" &&
+    printf corrupt | dd of="$4/directory-0/asset-3.bin" conv=notrunc ;;
+  *) exec {VANTAGE} "$@" ;;
+esac
+""")
+    wrapper.chmod(0o755)
+    result = subprocess.run([*BENCH, write_release(tmp_path), "--vantage", wrapper], text=True,
+                            stdout=subprocess.PIPE, timeout=300)
+    assert result.returncode == 1
+    assert result.stdout.endswith("failed 1 corrupt 1 last_over_bound inf\n")
 
 
 @requires_emulator

@@ -6,6 +6,7 @@ import json
 import resource
 import tempfile
 from collections import defaultdict
+from contextlib import ExitStack
 from pathlib import Path
 
 from bench.cli import run_main
@@ -15,18 +16,22 @@ from bench.kernel_shaper import QDISC_NAMES
 from bench.load import DEFAULT_MAX_TCP_IDLE_COUNT, Load
 from bench.network import EmulatedNetwork, can_emulate
 from bench.programs import VANTAGE, BenchError, Json
+from bench.release import DEFAULT_COPY_DIRECTORY, Release
 from bench.report import build_report, format_comparison, format_details, has_violation
 from bench.runner import run_scenario
 from bench.scenario import Scenario
 from bench.systems import BASELINES, Vantage
+from bench.torrent import RELEASE_BASELINES
 
-SYSTEM_NAMES = ["vantage", *BASELINES]
+ALL_BASELINES = BASELINES | RELEASE_BASELINES
+SYSTEM_NAMES = ["vantage", *ALL_BASELINES]
 # Machines that share a scenario have no core to spare for the emulator's wake-ups.
 DISTRIBUTED_TICK_US = 500
 
 
 def parse_system_names(text: str) -> list[str]:
-    names = SYSTEM_NAMES if text == "all" else list(dict.fromkeys(text.split(",")))
+    """Return an empty list for "all", whose meaning depends on the scenario."""
+    names = [] if text == "all" else list(dict.fromkeys(text.split(",")))
     if unknown := set(names) - set(SYSTEM_NAMES):
         raise argparse.ArgumentTypeError(f"{sorted(unknown)} not among {SYSTEM_NAMES}")
     return names
@@ -47,6 +52,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration", type=float, metavar="SECONDS", help="replace the scenario's duration_s")
     add("--scale", type=float, help="multiply node counts")
     add("--data-dir", type=Path, help="where the scenario's traces and matrices are")
+    add("--copy-dir", type=Path, default=DEFAULT_COPY_DIRECTORY, metavar="DIRECTORY",
+        help="where the nodes write their copies of a release (default: %(default)s)")
     add("--kernel-shaper", choices=QDISC_NAMES,
         help="shape the nodes that have burst_kb with this qdisc instead of the emulator")
     add("--tick-us", type=int, metavar="MICROSECONDS",
@@ -113,17 +120,21 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
                if arguments.hosts else Cluster())
     extra_config = arguments.vantage_config.read_text() if arguments.vantage_config else ""
     shares = {}
-    for name in arguments.system:
+    for name in (arguments.system
+                 or ["vantage", *(RELEASE_BASELINES if scenario.release else BASELINES)]):
         with EmulatedNetwork(scenario, directory / name, cluster, arguments.kernel_shaper,
                              list_emulator_options(arguments)) as network:
             network.reserve_emulator_cores(arguments.keep_awake)
-            system = (BASELINES[name](network) if name in BASELINES
+            system = (ALL_BASELINES[name](network) if name in ALL_BASELINES
                       else Vantage(network, arguments.vantage.resolve(), extra_config))
             history = (
                 HistoryRecorder(system.mesh, arguments.history_clients, arguments.history_bulk)
                 if isinstance(system, Vantage) and arguments.history_clients > 0 else None)
-            with Load(system, arguments.max_tcp_idle) as load:
-                shares[name] = run_scenario(system, load, history)
+            with ExitStack() as stack:
+                release = (stack.enter_context(Release(system, scenario.release, arguments.copy_dir))
+                           if scenario.release else None)
+                load = stack.enter_context(Load(system, arguments.max_tcp_idle))
+                shares[name] = run_scenario(system, load, history, release)
     return shares
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.network import Network
-from bench.programs import VANTAGE, BenchError, Json, run_checked
+from bench.programs import VANTAGE, BenchError, Command, Json, run_checked
 
 MESH_PORT = 7400
 FIRST_FORWARD_PORT = 9000
@@ -94,10 +94,13 @@ class Mesh:
         raise BenchError(f"{node} did not become ready; its log ends with:\n"
                          f"{daemon.log_file.read_text()[-2000:]}")
 
+    def make_cli_command(self, node: str, *arguments: str) -> Command:
+        """Return `vantage ARGUMENTS` for the node's daemon."""
+        return [self._binary, *arguments, "--config", self.get_config_file(node)]
+
     def run_cli(self, node: str, *arguments: str) -> str:
         """Return the output of `vantage ARGUMENTS` for the node's daemon."""
-        return self.network.run_command(
-            node, [self._binary, *arguments, "--config", self.get_config_file(node)])
+        return self.network.run_command(node, self.make_cli_command(node, *arguments))
 
     def get_status(self, node: str) -> Json:
         status: Json = json.loads(self.run_cli(node, "status", "--json"))

@@ -49,6 +49,7 @@ def build_report(system: str, shares: list[Json]) -> Json:
 def has_violation(report: Json) -> bool:
     """Return whether data was wrong or repeated, a daemon exited, or the checker objected."""
     return (any(report["stream_counts"].get(name) for name in ("corrupt", "duplicated"))
+            or report["metrics"]["corrupt_count"] > 0
             or bool(report.get("history", {}).get("violation_counts"))
             or any(machine["exited_daemons"] for machine in report["machines"]))
 
@@ -154,8 +155,25 @@ def format_details(report: Json) -> str:
     return "\n".join(sections) + "\n"
 
 
+def format_release_comparison(reports: list[Json]) -> str:
+    """Return a row per system and [[release.fetch]] table."""
+    rows = [["system", "fetch", "last/bound", "median s", "last s", "bound s", "failed",
+             "origin copies", "p99/floor"]]
+    for report in reports:
+        metrics = report["metrics"]
+        rows += [[report["system"], fetch["label"], f"{decode_number(fetch['bound_ratio']):.2f}",
+                  *(f"{decode_number(fetch['time_s'][key]):.1f}" for key in ("p50", "max")),
+                  f"{fetch['bound_s']:.1f}", str(fetch["failed_count"]),
+                  f"{metrics['release']['origin_copy_count']:.1f}",
+                  f"{decode_number(metrics['headline']):.2f}"]
+                 for fetch in metrics["release"]["fetches"]]
+    return format_table(rows)
+
+
 def format_comparison(reports: list[Json]) -> str:
     """Return a row per system. Latencies are those of each system's worst label."""
+    if reports[0]["metrics"]["release"]["fetches"]:
+        return format_release_comparison(reports)
     rows = [["system", "p99/floor", "goodput ratio", "bulk Mbit/s", "p50 ms", "p99 ms",
              "slowest ms", "failed", "CPU s/GB"]]
     for report in reports:

@@ -13,6 +13,7 @@ from bench.history import HistoryRecorder
 from bench.load import Load
 from bench.network import EmulatedNetwork, Network
 from bench.programs import BenchError, Json
+from bench.release import Release
 from bench.systems import System
 from bench.usage import ProcessSnapshot, Usage, read_idle_and_steal_s, read_tcp_memory_fraction
 
@@ -25,6 +26,7 @@ EVENT_TIMEOUT_S = 0.4
 DRAIN_POLL_INTERVAL_S = 0.1
 # A machine that is later than this with its state at the end of a run is taken to have finished.
 DRAIN_ROUND_TIMEOUT_S = 2.0
+RELEASE_POLL_INTERVAL_S = 0.25
 # Covers an acceptor's wait for two stall timeouts, after a script's idle period.
 HISTORY_DRAIN_TIMEOUT_S = 45
 REPORTED_COMMAND_COUNT = 6
@@ -47,6 +49,9 @@ class EventPlayer:
         self._origin_ns = origin_ns
         self._next_time_ns: int | None = network.call_emulator(
             "poll_events", time_ns=DISTANT_PAST_NS, counters=[])["next_time_ns"]
+
+    def has_pending_events(self) -> bool:
+        return self._next_time_ns is not None
 
     def play_until(self, time_ns: int) -> None:
         while self._next_time_ns is not None and self._next_time_ns <= time_ns:
@@ -154,25 +159,39 @@ def wait_until_drained(network: Network, is_finished: Callable[[], bool], deadli
 
 
 def play_timeline(network: Network, load: Load, history: HistoryRecorder | None,
-                  origin_ns: int) -> list[UsageSample]:
+                  release: Release | None, origin_ns: int) -> list[UsageSample]:
     """Return at the scenario's end, with the usage at the end of the warm-up and now."""
+    scenario = network.scenario
     samples: list[UsageSample] = []
-    steps: list[tuple[float, Callable[[], None]]] = [
-        (time_s, lambda: samples.append(sample_usage(network, load)))
-        for time_s in (network.scenario.warmup_s, network.scenario.duration_s)]
-    if history:
-        steps += [(0, history.start_opening), (history.get_stop_time_s(), history.stop_opening)]
     events = (EventPlayer(network, origin_ns, history)
               if isinstance(network, EmulatedNetwork) else None)
+    # A step that returns True ends the run.
+    steps: list[tuple[float, Callable[[], bool | None]]] = [
+        (scenario.warmup_s, lambda: samples.append(sample_usage(network, load))),
+        (scenario.duration_s, lambda: None)]
+    if history:
+        steps += [(0, history.start_opening), (history.get_stop_time_s(), history.stop_opening)]
+    if release:
+        def is_release_finished() -> bool:
+            assert release
+            return network.cluster.combine_values(
+                release.is_finished(events is not None and events.has_pending_events()), all,
+                DRAIN_ROUND_TIMEOUT_S)
+
+        poll_count = int((scenario.duration_s - scenario.warmup_s) / RELEASE_POLL_INTERVAL_S)
+        steps += [(scenario.warmup_s + index * RELEASE_POLL_INTERVAL_S, is_release_finished)
+                  for index in range(1, poll_count)]
     for time_s, run_step in sorted(steps, key=itemgetter(0)):
         if events:
             events.play_until(int(time_s * 1e9))
         sleep_until(origin_ns + int(time_s * 1e9))
-        run_step()
-    return samples
+        if run_step():
+            break
+    return [*samples, sample_usage(network, load)]
 
 
-def run_scenario(system: System, load: Load, history: HistoryRecorder | None = None) -> Json:
+def run_scenario(system: System, load: Load, history: HistoryRecorder | None = None,
+                 release: Release | None = None) -> Json:
     """Return this machine's results, for report.build_report()."""
     network = system.network
     scenario = network.scenario
@@ -183,14 +202,21 @@ def run_scenario(system: System, load: Load, history: HistoryRecorder | None = N
         network.call_emulator("set_origin", origin_ns=origin_ns)
     load.start_traffic(origin_ns)
     system.start_daemons()
-    samples = play_timeline(network, load, history, origin_ns)
+    if release:
+        release.start_fetches(origin_ns)
+    samples = play_timeline(network, load, history, release, origin_ns)
 
-    end_ns = origin_ns + int(scenario.duration_s * 1e9)
+    end_ns = min(origin_ns + int(scenario.duration_s * 1e9), time.monotonic_ns())
     wait_until_drained(network, load.is_finished, end_ns + int(scenario.drain_timeout_s * 1e9))
+    if release:
+        # The emulator reports only whole seconds of traffic.
+        sleep_until(end_ns + 1_100_000_000)
     raw_results, stream_counts = load.collect_results()
     machine = describe_machine(network, *samples) | read_emulator_status(network)
     if isinstance(network, EmulatedNetwork):
         raw_results.append(network.call_emulator("get_results")["results"])
+    if release:
+        raw_results.append(release.collect_results())
     share = {"version": RESULT_VERSION, "scenario_arguments": scenario.arguments,
              "host_count": len(network.cluster.hosts), "nodes": network.local_nodes,
              "machine": machine, "raw_results": raw_results, "stream_counts": dict(stream_counts)}

@@ -44,6 +44,14 @@ class Route:
     rate_mbit: float  # Of the narrowest link from the server to the client.
 
 
+@dataclass(frozen=True)
+class ReleaseSpec:
+    origin: str
+    size: int
+    file_count: int
+    start_times_s: dict[str, float]  # By fetching node.
+
+
 class Scenario:
     def __init__(self, source: str | Path, *options: str) -> None:
         """`source` is a file or a name in bench/scenarios; `options` are flags like --no-loss."""
@@ -55,6 +63,8 @@ class Scenario:
         self.arguments = [str(file), *options]
         description = self._run_query("describe")
         self.name: str = description["name"]
+        self.seed: int = description["seed"]
+        self.release = ReleaseSpec(**description["release"]) if description["release"] else None
         self.settle_s: float = description["settle_s"]
         self.warmup_s: float = description["warmup_s"]
         self.duration_s: float = description["duration_s"]

@@ -11,7 +11,7 @@ from pathlib import Path
 from bench.mesh import FIRST_FORWARD_PORT, Mesh
 from bench.network import Network
 from bench.programs import VANTAGE, BenchError, Command, run_checked
-from bench.scenario import ANYCAST_PREFIX, Channel, Route
+from bench.scenario import ANYCAST_PREFIX, Channel, ReleaseSpec, Route
 
 SERVER_PORT = 7000
 TUNNEL_SERVER_PORT = 7100
@@ -38,6 +38,11 @@ class System(ABC):
 
     def start_daemons(self) -> None:
         self.network.start_daemons()
+
+    def prepare_release(self, spec: ReleaseSpec, build: Path,
+                        copies: dict[str, Path]) -> dict[str, Command]:
+        """Offer `build` at the origin. Return the command that writes each local node's copy."""
+        raise BenchError(f"{type(self).__name__} cannot run a scenario with a [release] table")
 
     def get_socket_path(self, node: str) -> Path | None:
         """Return the daemon's socket for the client library, if the system has one."""
@@ -74,6 +79,15 @@ class Vantage(System):
 
     def start_daemons(self) -> None:
         self.mesh.start_daemons(self._extra_config)
+
+    def prepare_release(self, spec: ReleaseSpec, build: Path,
+                        copies: dict[str, Path]) -> dict[str, Command]:
+        self.mesh.add_table(spec.origin, "[[share]]", name="builds", path=str(build.parent),
+                            allow=["*"])
+        return {node: ["env", f"XDG_CACHE_HOME={self.network.get_node_directory(node)}/cache",
+                       *self.mesh.make_cli_command(
+                           node, "get", "--json", f"{spec.origin}:builds/{build.name}", str(copy))]
+                for node, copy in copies.items()}
 
     @staticmethod
     def _get_forward(channel: Channel) -> tuple[str, str]:

@@ -119,6 +119,23 @@ json::object DescribeRoute(const Topology& topology, const IdealRoute& route) {
           {"rate_mbit", Bandwidth::FromBytes(kProbeBytes, time).ToMbps()}};
 }
 
+// Returns null if the scenario has no release.
+json::value DescribeRelease(const Scenario& scenario) {
+  if (!scenario.release) {
+    return nullptr;
+  }
+  json::object start_times;
+  for (const FetchSpec& fetch : scenario.release->fetches) {
+    for (const NodeIndex node : fetch.nodes) {
+      start_times[scenario.nodes[node].name] = ToSeconds(fetch.start);
+    }
+  }
+  return {{"origin", scenario.nodes[scenario.release->origin].name},
+          {"size", scenario.release->size},
+          {"file_count", scenario.release->file_count},
+          {"start_times_s", start_times}};
+}
+
 // Makes every node that is not in `present_names` count as killed at time zero.
 void ExcludeMissingNodes(const std::set<std::string>& present_names, Scenario& scenario,
                          RawResults& results) {
@@ -164,13 +181,15 @@ void PrintDescription(const Scenario& scenario) {
   }
   std::cout << json::object{
       {"name", scenario.name},
+      {"seed", scenario.seed},
       {"settle_s", ToSeconds(scenario.settle)},
       {"warmup_s", ToSeconds(scenario.warmup)},
       {"duration_s", ToSeconds(scenario.duration)},
       {"drain_timeout_s", ToSeconds(kDrainTimeout)},
       {"nodes", nodes},
       {"sites_by_proximity", json::value_from(ListSitesByProximity(scenario))},
-      {"traffic", traffic}};
+      {"traffic", traffic},
+      {"release", DescribeRelease(scenario)}};
 }
 
 void PrintRoutes(const Scenario& scenario) {

@@ -8,10 +8,12 @@ namespace vantage::testbed {
 
 BOOST_DESCRIBE_STRUCT(RequestResult, (), (index, outcome, lost_packet, finish))
 BOOST_DESCRIBE_STRUCT(BulkResult, (), (outcome, bin_bytes, last_delivery, longest_gap))
+BOOST_DESCRIBE_STRUCT(FetchResult, (), (outcome, finish))
 BOOST_DESCRIBE_STRUCT(Stall, (), (begin, end))
 BOOST_DESCRIBE_STRUCT(MachineResult, (), (nodes, stalls))
 BOOST_DESCRIBE_STRUCT(RawResults, (),
-                      (requests, idle, bulk, sent_bytes, event_nodes, tracks_packet_loss, machines))
+                      (requests, idle, bulk, sent_bytes, fetches, event_nodes, tracks_packet_loss,
+                       machines))
 BOOST_DESCRIBE_STRUCT(Percentiles, (), (count, p50, p95, p99, p999, max))
 BOOST_DESCRIBE_STRUCT(RequestSample, (), (index, time_ms, rtt_ms, floor_ms, lost_packet))
 BOOST_DESCRIBE_STRUCT(GroupMetrics, (), (name, floor_ratio))
@@ -23,11 +25,13 @@ BOOST_DESCRIBE_STRUCT(BulkMetrics, (),
                       (stream_count, failed_count, refused_count, goodput_mbit, fair_mbit,
                        goodput_ratio, lowest_share, jain_index, longest_stall_ms, stalled_count,
                        cross_traffic_mbit))
+BOOST_DESCRIBE_STRUCT(FetchMetrics, (), (label, failed_count, time_s, bound_s, bound_ratio))
+BOOST_DESCRIBE_STRUCT(ReleaseMetrics, (), (fetches, end_s, origin_copy_count))
 BOOST_DESCRIBE_STRUCT(RelayMetrics, (), (name, mean_mbit, variation))
 BOOST_DESCRIBE_STRUCT(SecondMetrics, (), (goodput_mbit, fair_mbit, floor_ratio, slowest_ms))
 BOOST_DESCRIBE_STRUCT(Metrics, (),
                       (scenario, seed, slowest_request_ms, corrupt_count, idle_failed_count,
-                       no_route_count, labels, bulk, relays, seconds, slowest))
+                       no_route_count, labels, bulk, release, relays, seconds, slowest))
 
 namespace {
 

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "network/bulk_metrics.h"
+#include "network/release_metrics.h"
 #include "network/topology.h"
 
 namespace vantage::testbed {
@@ -291,12 +292,14 @@ Metrics ComputeMetrics(const Scenario& scenario, const WorkloadPlan& plan,
   Metrics metrics{.scenario = scenario.name, .seed = scenario.seed};
   metrics.seconds.resize(std::chrono::ceil<std::chrono::seconds>(scenario.duration).count());
   Topology topology(scenario, results.event_nodes);
+  const Duration end = FindReleaseEnd(topology, results);
   const auto indexed = IndexResults(results.requests, plan.requests.size(), metrics);
   const auto machines = IndexMachines(results, scenario.nodes.size());
   std::map<std::string, Observations> by_label;
   std::vector<std::vector<double>> ratios_by_second(metrics.seconds.size());
   std::vector<RequestSample> samples;
-  for (uint32_t index = 0; index < plan.requests.size(); ++index) {
+  for (uint32_t index = 0; index < plan.requests.size() && plan.requests[index].start < end;
+       ++index) {
     const PlannedRequest& request = plan.requests[index];
     auto observation = ObserveRequest(topology, index, request, indexed[index]);
     if (!observation) {
@@ -326,6 +329,7 @@ Metrics ComputeMetrics(const Scenario& scenario, const WorkloadPlan& plan,
   AddSlowest(std::move(samples), metrics);
   AddIdleMetrics(topology, plan, results, metrics);
   AddBulkMetrics(scenario, plan, results, metrics);
+  AddReleaseMetrics(topology, results, metrics);
   return metrics;
 }
 

@@ -87,11 +87,27 @@ struct SecondMetrics {
   double slowest_ms = 0;
 };
 
+// One [[release.fetch]] table. Times count from its start; a failed fetch has an infinite time.
+struct FetchMetrics {
+  std::string label;
+  size_t failed_count = 0;  // Includes corrupt and unfinished copies.
+  Percentiles time_s;
+  double bound_s = 0;      // No system can complete all these fetches sooner.
+  double bound_ratio = 0;  // The last time / bound_s.
+};
+
+struct ReleaseMetrics {
+  std::vector<FetchMetrics> fetches;  // Empty without a release.
+  double end_s = 0;                   // See FindReleaseEnd().
+  double origin_copy_count = 0;       // The IP bytes that the origin sent until then / the size.
+};
+
 struct Metrics {
   std::string scenario;
   uint64_t seed = 0;
   std::vector<LabelMetrics> labels;
   BulkMetrics bulk;
+  ReleaseMetrics release;
   std::vector<RelayMetrics> relays;
   std::vector<SecondMetrics> seconds;
   std::vector<RequestSample> slowest;  // Up to 100, by descending T / floor.

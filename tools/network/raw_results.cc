@@ -52,6 +52,7 @@ void RawResults::Merge(const RawResults& other) {
   for (const auto& [node, byte_counts] : other.sent_bytes) {
     AddElementwise(sent_bytes[node], byte_counts);
   }
+  fetches.insert(other.fetches.begin(), other.fetches.end());
   event_nodes.insert(other.event_nodes.begin(), other.event_nodes.end());
   tracks_packet_loss |= other.tracks_packet_loss;
   machines.insert(machines.end(), other.machines.begin(), other.machines.end());

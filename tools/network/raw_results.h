@@ -34,6 +34,12 @@ struct BulkResult {
   void RecordDelivery(Duration now, size_t byte_count, Duration warmup);
 };
 
+// One node's fetch of the release. A fetch without a result counts as unfinished.
+struct FetchResult {
+  Outcome outcome = Outcome::kSuccess;  // kSuccess only if the copy has been verified.
+  Duration finish{};
+};
+
 // An interval in which the test bed was late.
 struct Stall {
   Duration begin{};
@@ -57,6 +63,7 @@ struct RawResults {
   std::map<uint32_t, BulkResult> bulk;  // By index into WorkloadPlan::bulk.
   // IP bytes that each node sent in each second from time zero.
   std::map<NodeIndex, std::vector<uint64_t>> sent_bytes;
+  std::map<NodeIndex, FetchResult> fetches;
   // The nodes that each event hit, by index into Scenario::events. Needed only for events whose
   // target is resolved at run time.
   std::map<uint32_t, std::vector<NodeIndex>> event_nodes;

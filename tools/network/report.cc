@@ -51,6 +51,18 @@ std::string FormatBulk(const BulkMetrics& bulk) {
   return text + "\n";
 }
 
+std::string FormatRelease(const ReleaseMetrics& release) {
+  std::string text;
+  for (const FetchMetrics& fetch : release.fetches) {
+    text += fmt::format(
+        "release {}: {} nodes, {} failed, median {:.1f} s, p95 {:.1f} s, last {:.1f} s, "
+        "bound {:.1f} s, last/bound {:.2f}\n",
+        fetch.label, fetch.time_s.count, fetch.failed_count, fetch.time_s.p50, fetch.time_s.p95,
+        fetch.time_s.max, fetch.bound_s, fetch.bound_ratio);
+  }
+  return text + fmt::format("origin sent {:.1f} copies\n", release.origin_copy_count);
+}
+
 }  // namespace
 
 std::string FormatSummaryLine(const Metrics& metrics) {
@@ -58,11 +70,16 @@ std::string FormatSummaryLine(const Metrics& metrics) {
   for (const LabelMetrics& label : metrics.labels) {
     failed_count += label.failed_count;
   }
+  const std::vector<FetchMetrics>& fetches = metrics.release.fetches;
+  for (const FetchMetrics& fetch : fetches) {
+    failed_count += fetch.failed_count;
+  }
   return fmt::format(
       "headline {:.3f} goodput_ratio {:.3f} lowest_share {:.2f} slowest_ms {:.0f} failed {} "
-      "corrupt {}",
+      "corrupt {}{}",
       metrics.p99_latency_ratio, metrics.bulk.goodput_ratio, metrics.bulk.lowest_share,
-      metrics.slowest_request_ms, failed_count, metrics.corrupt_count);
+      metrics.slowest_request_ms, failed_count, metrics.corrupt_count,
+      fetches.empty() ? "" : fmt::format(" last_over_bound {:.3f}", fetches[0].bound_ratio));
 }
 
 std::string FormatTextReport(const Metrics& metrics) {
@@ -79,6 +96,9 @@ std::string FormatTextReport(const Metrics& metrics) {
   }
   if (metrics.bulk.stream_count > 0) {
     text += FormatBulk(metrics.bulk);
+  }
+  if (!metrics.release.fetches.empty()) {
+    text += FormatRelease(metrics.release);
   }
   for (const RelayMetrics& relay : metrics.relays) {
     text += fmt::format("relay {}: {:.1f} Mbit/s, variation {:.3f}\n", relay.name, relay.mean_mbit,

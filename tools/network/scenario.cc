@@ -55,6 +55,14 @@ std::vector<bool> Scenario::FindEndpoints() const {
   mark_endpoints(interactive);
   mark_endpoints(bulk);
   mark_endpoints(idle);
+  if (release) {
+    is_endpoint[release->origin] = true;
+    for (const FetchSpec& fetch : release->fetches) {
+      for (const NodeIndex node : fetch.nodes) {
+        is_endpoint[node] = true;
+      }
+    }
+  }
   return is_endpoint;
 }
 

@@ -142,6 +142,21 @@ struct IdleSpec {
   uint32_t stream_count = 1;  // Per client.
 };
 
+// Nodes that start to fetch the release at the same time.
+struct FetchSpec {
+  std::string label;
+  std::vector<NodeIndex> nodes;
+  Duration start{};
+};
+
+// A build of random bytes. No node is in two of `fetches`, and the origin is in none.
+struct ReleaseSpec {
+  NodeIndex origin = 0;
+  uint64_t size = 0;  // In bytes, of all files.
+  uint32_t file_count = 1;
+  std::vector<FetchSpec> fetches;  // Not empty.
+};
+
 enum class EventAction : uint8_t {
   kSetRate,
   kSetPath,
@@ -198,6 +213,7 @@ struct Scenario {
   std::vector<InteractiveSpec> interactive;
   std::vector<BulkSpec> bulk;
   std::vector<IdleSpec> idle;
+  std::optional<ReleaseSpec> release;
   std::vector<EventSpec> events;  // In time order.
 
   size_t GetPathIndex(SiteIndex from, SiteIndex to) const { return (from * sites.size()) + to; }

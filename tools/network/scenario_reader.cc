@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "network/data_files.h"
 #include "network/exchange.h"
@@ -27,6 +28,7 @@ class ScenarioReader {
     root.ReadTables("interactive", [&](TableReader& table) { ReadInteractive(table); });
     root.ReadTables("bulk", [&](TableReader& table) { ReadBulk(table); });
     root.ReadTables("idle", [&](TableReader& table) { ReadIdle(table); });
+    root.ReadTable("release", [&](TableReader& table) { ReadRelease(table); });
     root.ReadTables("event", [&](TableReader& table) { ReadEvent(table); });
     root.RejectUnknownKeys();
     std::ranges::stable_sort(scenario_.events, {}, &EventSpec::time);
@@ -131,8 +133,8 @@ class ScenarioReader {
     spec.is_periodic =
         table.ReadChoice("arrivals", ChoiceNames{"poisson", "periodic"}, "poisson") == 1;
     spec.request_bytes =
-        table.ReadRange("request_bytes", {.low = kExchangeHeaderSize, .high = 1e9});
-    spec.response_bytes = table.ReadRange("response_bytes", {.low = 1, .high = 1e9});
+        table.ReadRange("request_bytes", {.low = kExchangeHeaderSize, .high = 1e9}, 200);
+    spec.response_bytes = table.ReadRange("response_bytes", {.low = 1, .high = 1e9}, 10'000);
     spec.is_persistent =
         table.ReadChoice("connection", ChoiceNames{"new", "persistent"}, "new") == 1;
     spec.pool_size = table.ReadCount("pool_size", kCount, 8);
@@ -167,6 +169,35 @@ class ScenarioReader {
     IdleSpec spec{.traffic = ReadTraffic(table)};
     spec.stream_count = ReadStreamCount(table, spec.traffic);
     scenario_.idle.push_back(std::move(spec));
+  }
+
+  void ReadRelease(TableReader& table) {
+    const std::vector<NodeIndex> origins = MatchNodes(table, "origin");
+    if (origins.size() != 1) {
+      table.Fail("origin", fmt::format("matches {} nodes, expected 1", origins.size()));
+    }
+    ReleaseSpec release{.origin = origins[0],
+                        .size = static_cast<uint64_t>(std::llround(
+                            1e6 * table.ReadNumber("size_mb", {.low = 0.001, .high = 1e6}))),
+                        .file_count = table.ReadCount("file_count", {.low = 1, .high = 1e7}, 1)};
+    std::set<NodeIndex> participants = {release.origin};
+    table.ReadTables("fetch", [&](TableReader& fetch_table) {
+      const FetchSpec& fetch = release.fetches.emplace_back(
+          FetchSpec{.label = fetch_table.ReadText("label", "fetch"),
+                    .nodes = MatchNodes(fetch_table, "from"),
+                    .start = FromSeconds(fetch_table.ReadNumber(
+                        "start_s", {.low = 0, .high = ToSeconds(scenario_.duration)}, 0))});
+      for (const NodeIndex node : fetch.nodes) {
+        if (!participants.insert(node).second) {
+          fetch_table.Fail("from", fmt::format("{} is the origin or is in an earlier table",
+                                               scenario_.nodes[node].name));
+        }
+      }
+    });
+    if (release.fetches.empty()) {
+      table.Fail("origin", "a release needs a [[release.fetch]] table");
+    }
+    scenario_.release = std::move(release);
   }
 
   void ReadPathChange(TableReader& table, EventSpec& event) const {

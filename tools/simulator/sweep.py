@@ -78,7 +78,8 @@ def list_runs(arguments: argparse.Namespace) -> dict[str, list[str]]:
     runs = {f"random-{seed}": [f"--random={seed}"] for seed in arguments.random or []}
     files = arguments.scenarios
     if not files and not runs:
-        files = sorted((ROOT / "bench/scenarios").glob("*.toml"))
+        files = sorted(file for file in (ROOT / "bench/scenarios").glob("*.toml")
+                       if not file.name.startswith("release_"))
     for file in files:
         if arguments.seeds:
             runs |= {f"{file.stem}/{n}": [str(file), f"--seed={n}"] for n in arguments.seeds}
