@@ -42,7 +42,7 @@ void CheckDelta(ByteView input) {
 
 // `input` is a pattern, a newline and a path.
 void CheckExcludePattern(std::string_view input) {
-  input = input.substr(0, std::min(input.find('\0'), transfer::kMaxExcludePatternSize));
+  input = input.substr(0, std::min(input.find('\0'), kMaxExcludePatternSize));
   const std::string pattern(input.substr(0, input.find('\n')));
   const std::string path(input.substr(input.find('\n') + 1));
   const bool is_excluded =

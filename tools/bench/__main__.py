@@ -131,8 +131,8 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
                 HistoryRecorder(system.mesh, arguments.history_clients, arguments.history_bulk)
                 if isinstance(system, Vantage) and arguments.history_clients > 0 else None)
             with ExitStack() as stack:
-                release = (stack.enter_context(Release(system, scenario.release, arguments.copy_dir))
-                           if scenario.release else None)
+                release = None if not scenario.release else stack.enter_context(
+                    Release(system, scenario.release, arguments.copy_dir))
                 load = stack.enter_context(Load(system, arguments.max_tcp_idle))
                 shares[name] = run_scenario(system, load, history, release)
     return shares

@@ -191,7 +191,7 @@ Result<> ParseVersionArguments(const TransferArguments& arguments,
 }
 
 Result<> RunTransferCommand(const TransferArguments& arguments, const Config& config) {
-  const Result<transfer::RemotePath> remote = transfer::RemotePath::Parse(arguments.remote_path);
+  const Result<RemotePath> remote = RemotePath::Parse(arguments.remote_path);
   if (!remote) {
     return tl::unexpected(remote.error());
   }
@@ -302,7 +302,7 @@ void PrintCommit(const transfer::HistoryEntry& commit) {
 template <typename Item>
 void AddListCommand(Command command, const char* key,
                     Result<std::vector<Item>> (*list_items)(const std::filesystem::path&,
-                                                            const transfer::RemotePath&),
+                                                            const RemotePath&),
                     void (*print_item)(const Item&), json::value (*encode_item)(const Item&)) {
   const auto path = std::make_shared<std::string>();
   const std::shared_ptr<const bool> is_json = AddJsonFlag(command);
@@ -317,10 +317,9 @@ void AddListCommand(Command command, const char* key,
   };
   command.AddOption("PATH", *path, "NODE:SHARE/PATH", Command::Presence::kRequired)
       .SetConfigAction([=](const Config& config) {
-        return transfer::RemotePath::Parse(*path)
-            .and_then([&](const transfer::RemotePath& remote) {
-              return list_items(config.socket_path, remote);
-            })
+        return RemotePath::Parse(*path)
+            .and_then(
+                [&](const RemotePath& remote) { return list_items(config.socket_path, remote); })
             .map(print_items);
       });
 }

@@ -27,6 +27,8 @@ constexpr size_t kMaxFileSize = size_t{4} << 20;
 constexpr uint16_t kDefaultProxyPort = 1080;
 constexpr uint16_t kDefaultMetricsPort = 9400;
 constexpr size_t kMaxSeedCount = 256;
+// Each has a thread.
+constexpr size_t kMaxMirrorCount = 64;
 // The socket is bound as /proc/self/fd/NN/NAME, and sockaddr_un holds 107 bytes.
 constexpr size_t kMaxSocketNameSize = 90;
 constexpr Duration kMinShareTimeout = 100ms;
@@ -105,6 +107,12 @@ Result<> CheckShareContent(const ShareConfig& share, const std::filesystem::path
   return {};
 }
 
+// True if one of two lexically normal paths is at or below the other.
+bool AreNested(const std::filesystem::path& first, const std::filesystem::path& second) {
+  const auto [first_rest, second_rest] = std::ranges::mismatch(first, second);
+  return first_rest == first.end() || second_rest == second.end();
+}
+
 // Its checks have one deadline, because many shares can be on one stalled file server.
 class ShareChecker {
  public:
@@ -114,11 +122,19 @@ class ShareChecker {
                         readable_paths = std::array{config_path, config.socket_path}] {
       return CheckShareContent(share, state_directory, readable_paths);
     };
+    return RunCheck(check);
+  }
+
+  Result<> CheckMirror(const MirrorConfig& mirror, const Config& config) const {
+    return RunCheck([mirror, config] { return CheckMirrorPath(mirror, config); });
+  }
+
+ private:
+  Result<> RunCheck(const std::function<Result<>()>& check) const {
     return CallWithTimeout(check, std::max(deadline_ - ReadMonotonicClock(), kMinShareTimeout))
         .value_or(Result<>());
   }
 
- private:
   const Instant deadline_ = ReadMonotonicClock() + kShareTimeout;
 };
 
@@ -127,8 +143,8 @@ class ConfigParser {
   ConfigParser(const toml::table& document, std::filesystem::path path, ShareCheck share_check,
                std::vector<std::string>& errors)
       : root_(document, "",
-              {"state_dir", "socket", "listen", "seeds", "service", "share", "forward", "proxy",
-               "metrics", "relay", "limits", "tuning"},
+              {"state_dir", "socket", "listen", "seeds", "service", "share", "mirror", "forward",
+               "proxy", "metrics", "relay", "limits", "tuning"},
               errors),
         path_(std::move(path)),
         share_check_(share_check) {}
@@ -164,6 +180,7 @@ class ConfigParser {
     }
     ReadServices();
     ReadShares();
+    ReadMirrors();
     ReadForwards();
     ReadProxy();
     ReadMetrics();
@@ -270,6 +287,58 @@ class ConfigParser {
           !status) {
         table.AddError("path", status.error().message);
       }
+    }
+  }
+
+  MirrorConfig ReadMirror(TableReader& table) {
+    table.Require({"from", "path"});
+    const std::filesystem::path path = ReadPath(table, "path").value_or("").lexically_normal();
+    MirrorConfig mirror{
+        .from = table.ReadString("from", RemotePath::Parse).value_or(RemotePath{}),
+        .path = path.has_filename() ? path : path.parent_path(),
+        .deletes_extra_entries = table.ReadBoolean("delete").value_or(false),
+        .exclude_patterns = table.ReadStringArray(
+            "exclude", [](std::string_view text) { return Result<std::string>(text); }),
+        .hours = table.ReadString("hours", HourRange::Parse)};
+    if (const auto rate =
+            table.ReadNumber("max_rate_mbit", kMinTransferRateMbit, kMaxTransferRateMbit)) {
+      mirror.max_rate = Bandwidth::FromMbps(*rate);
+    }
+    if (const Result<> status = CheckUserExcludePatterns(mirror.exclude_patterns); !status) {
+      table.AddError("exclude", status.error().message);
+    }
+    return mirror;
+  }
+
+  void ReadMirrors() {
+    const ShareChecker checker;
+    for (TableReader& table : root_.ReadTableArray(
+             "mirror", {"from", "path", "delete", "exclude", "max_rate_mbit", "hours"})) {
+      if (config_.mirrors.size() == kMaxMirrorCount) {
+        root_.AddError("mirror", fmt::format("there may be at most {} tables", kMaxMirrorCount));
+        return;
+      }
+      MirrorConfig mirror = ReadMirror(table);
+      if (mirror.from.IsAnycast() &&
+          std::ranges::count(config_.shares, mirror.from.share, &ShareConfig::name) != 0) {
+        table.AddError("from", fmt::format("this node offers share {} too, so it could follow its "
+                                           "own copy; name the node that has the original",
+                                           QuoteText(mirror.from.share)));
+      }
+      if (mirror.path.empty()) {
+        continue;
+      }
+      if (std::ranges::any_of(config_.mirrors, [&](const MirrorConfig& other) {
+            return AreNested(other.path, mirror.path);
+          })) {
+        table.AddError("path", fmt::format("{} overlaps the path of an earlier mirror",
+                                           QuoteText(mirror.path.native())));
+      } else if (share_check_ == ShareCheck::kPerformed) {
+        checker.CheckMirror(mirror, config_).or_else([&](const Error& error) {
+          table.AddError("path", error.message);
+        });
+      }
+      config_.mirrors.push_back(std::move(mirror));
     }
   }
 
@@ -416,6 +485,18 @@ std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path&
   const Config config =
       ConfigParser(document, std::filesystem::absolute(path), ShareCheck::kSkipped, errors).Parse();
   return config.socket_path.is_absolute() ? std::optional(config.socket_path) : std::nullopt;
+}
+
+Result<> CheckMirrorPath(const MirrorConfig& mirror, const Config& config) {
+  const ShareConfig writable{.path = mirror.path, .allow_write = {AccessRule{}}};
+  for (const auto& path : {config.state_directory, config.socket_path, config.file_path}) {
+    if (IsInsideShare(path, writable)) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "{} contains {}, so the mirror's source could replace it",
+                       QuoteText(mirror.path.native()), path.string());
+    }
+  }
+  return {};
 }
 
 Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,

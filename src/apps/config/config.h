@@ -11,6 +11,7 @@
 #include "base/tuning.h"
 #include "base/units.h"
 #include "config/host_port.h"
+#include "config/transfer_arguments.h"
 #include "membership/access_rule.h"
 #include "membership/lease_duration.h"
 #include "membership/name.h"
@@ -49,6 +50,21 @@ struct ShareConfig {
   bool operator==(const ShareConfig&) const = default;
 };
 
+struct MirrorConfig {
+  RemotePath from;
+  // Lexically normal, and without a final "/".
+  std::filesystem::path path;
+  bool deletes_extra_entries = false;
+  std::vector<std::string> exclude_patterns;
+  std::optional<Bandwidth> max_rate;
+  // In local time. Absent means always.
+  std::optional<HourRange> hours;
+  // Unless this is empty, `path` is below it, and no symlink below it is followed.
+  std::filesystem::path confinement_directory;
+
+  bool operator==(const MirrorConfig&) const = default;
+};
+
 struct ForwardConfig {
   SocketAddress listen;
   ServiceAddress to;
@@ -72,6 +88,7 @@ struct Config {
   std::vector<HostPort> seeds;
   std::vector<ServiceConfig> services;
   std::vector<ShareConfig> shares;
+  std::vector<MirrorConfig> mirrors;
   std::vector<ForwardConfig> forwards;
   std::optional<SocketAddress> proxy_listen;
   std::optional<SocketAddress> metrics_listen;
@@ -106,5 +123,8 @@ std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path&
 // few seconds, because each request repeats the check.
 Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,
                      const std::filesystem::path& config_path);
+// Fails if the source of `mirror` could replace the state directory, the socket or the file of
+// `config`. May block on the file system of the mirror.
+Result<> CheckMirrorPath(const MirrorConfig& mirror, const Config& config);
 
 }  // namespace vantage

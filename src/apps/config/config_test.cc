@@ -29,6 +29,47 @@ TEST(ConfigTest, AcceptsListenersThatShareOnlyAPort) {
   EXPECT_TRUE(Parse("proxy.listen = '[::1]:1'\nmetrics.listen = '0.0.0.0:1'"));
 }
 
+TEST(ConfigTest, ReadsMirror) {
+  const Config config = Parse(R"(
+    [[mirror]]
+    from = "London:builds/latest"
+    path = "/srv/./game/"
+    delete = true
+    exclude = ["/saves"]
+    max_rate_mbit = 5
+    hours = "22:30-07:00")")
+                            .value();
+  const MirrorConfig& mirror = config.mirrors.at(0);
+  EXPECT_EQ(mirror, (MirrorConfig{{"london", "builds", "latest"},
+                                  "/srv/game",
+                                  true,
+                                  {"/saves"},
+                                  Bandwidth::FromMbps(5),
+                                  HourRange{22h + 30min, 7h}}));
+  EXPECT_TRUE(mirror.hours->Contains(22h + 30min) && mirror.hours->Contains(6h + 59min));
+  EXPECT_FALSE(mirror.hours->Contains(7h) || mirror.hours->Contains(22h + 29min));
+  EXPECT_FALSE(HourRange::Parse("01:00-07:00")->Contains(23h));
+  EXPECT_TRUE(HourRange::Parse("00:00-24:00")->Contains(23h + 59min));
+}
+
+TEST(ConfigTest, RejectsBadMirrors) {
+  const std::string mirror = "[[mirror]]\nfrom = 'any:builds'\npath = 'game'\n";
+  for (const auto& [lines, expected] : std::vector<std::pair<std::string, std::string>>{
+           {"hours = '1-7'", "mirror.hours"},
+           {"hours = '07:00-07:00'", "two different times"},
+           {"hours = '07:60-09:00'", "two different times"},
+           {"exclude = ['+ a']", "include rule"},
+           {"max_rate_mbit = 0", "mirror.max_rate_mbit"},
+           {"[[mirror]]\nfrom = 'london'\npath = 'b'", "NODE:SHARE/PATH"},
+           {"[[mirror]]\nfrom = 'a:b'\npath = 'game/levels'", "overlaps"},
+           {"[[share]]\nname = 'builds'\npath = 'b'\nallow = ['*']", "its own copy"}}) {
+    const Result<Config> config = Parse(mirror + lines);
+    ASSERT_FALSE(config) << lines;
+    EXPECT_THAT(config.error().message, HasSubstr(expected));
+  }
+  EXPECT_TRUE(Parse(mirror + "[[mirror]]\nfrom = 'a:b'\npath = 'game-2'"));
+}
+
 TEST(ConfigTest, ReadsEveryKey) {
   const Config config = Parse(R"(
     socket = "/run/vantage/vantage.sock"

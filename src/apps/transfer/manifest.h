@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "config/transfer_arguments.h"
 #include "crypto/hash.h"
 #include "transfer/database.h"
 
@@ -17,8 +18,6 @@ namespace vantage::transfer {
 // Names with this prefix belong to transfers. They are never listed, sent or accepted.
 inline constexpr std::string_view kReservedPrefix = ".vantage-partial-";
 inline constexpr size_t kMaxNameSize = 255;
-// Below PATH_MAX, because the kernel resolves each path whole.
-inline constexpr size_t kMaxPathSize = 4000;
 inline constexpr size_t kMaxDirectoryDepth = 128;
 
 // The digest of the names, types, content and symlink targets of a file or tree. It covers neither

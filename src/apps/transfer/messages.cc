@@ -204,19 +204,6 @@ bool IsPushed(const Entry& root) {
   return root.type == EntryType::kFile && root.size <= kMaxPushedFileSize;
 }
 
-Result<> CheckExcludePatterns(const std::vector<std::string>& patterns) {
-  const bool is_valid = patterns.size() <= kMaxExcludePatternCount &&
-                        std::ranges::all_of(patterns, [](const std::string& pattern) {
-                          return !pattern.empty() && IsValidText(pattern, kMaxExcludePatternSize);
-                        });
-  if (!is_valid) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "--exclude takes at most {} patterns of 1 to {} bytes",
-                     kMaxExcludePatternCount, kMaxExcludePatternSize);
-  }
-  return {};
-}
-
 bool IsPermanentError(const Error& error) {
   return error.code == ErrorCode::kIo || error.code == ErrorCode::kDenied ||
          error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kConflict;

@@ -21,8 +21,6 @@ inline constexpr size_t kMaxPayloadSize = size_t{1} << 20;
 // Limits on a receiver's unanswered kNeed messages, and on the pieces of their signatures.
 inline constexpr size_t kMaxWindowSegmentCount = 16'384;
 inline constexpr size_t kMaxWindowPieceCount = size_t{1} << 19;
-inline constexpr size_t kMaxExcludePatternCount = 256;
-inline constexpr size_t kMaxExcludePatternSize = 512;
 inline constexpr size_t kMaxIdSize = 64;
 
 // kRequest and kError have these values in every version, so that a refusal is understood.
@@ -155,7 +153,6 @@ Bytes EncodeHistoryEntry(const HistoryEntry& entry);
 
 // True if the chunks of a source with this `root` follow its manifest without a kNeed.
 bool IsPushed(const Entry& root);
-Result<> CheckExcludePatterns(const std::vector<std::string>& patterns);
 // True if a retry would fail again, so that a transaction can be aborted.
 bool IsPermanentError(const Error& error);
 // Returns an error that lists the failures of `summary`, if there are any.

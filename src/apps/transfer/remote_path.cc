@@ -1,7 +1,6 @@
 #include "transfer/remote_path.h"
 
 #include "base/text.h"
-#include "membership/name.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -14,6 +13,7 @@ template <typename Item>
 Result<std::vector<Item>> ReceiveListing(const std::filesystem::path& socket_path,
                                          const RemotePath& remote, Operation operation,
                                          MessageType type, Result<Item> (*decode)(ByteView)) {
+  RETURN_IF_ERROR(CheckNamedNode(remote));
   std::vector<Item> items;
   const auto receive_items = [&](MessageStream& messages) -> Result<> {
     for (size_t listing_size = 0; listing_size <= kMaxListingSize;) {
@@ -36,26 +36,12 @@ Result<std::vector<Item>> ReceiveListing(const std::filesystem::path& socket_pat
 
 }  // namespace
 
-Result<RemotePath> RemotePath::Parse(std::string_view text) {
-  const size_t colon = text.find(':');
-  if (colon == std::string_view::npos || text.size() > kMaxPathSize) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} is not NODE:SHARE/PATH of at most {} bytes",
-                     QuoteText(text), kMaxPathSize);
+Result<> CheckNamedNode(const RemotePath& remote) {
+  if (remote.IsAnycast()) {
+    return MakeError(ErrorCode::kInvalidArgument, "this command needs the name of one node, not {}",
+                     QuoteText(remote.node));
   }
-  const size_t separator = std::min(text.find('/', colon), text.size());
-  const Result<std::string> node = ParseNodeName(text.substr(0, colon));
-  const Result<std::string> share = NormalizeName(text.substr(colon + 1, separator - colon - 1));
-  if (!node || !share) {
-    return MakeError(ErrorCode::kInvalidArgument, "NODE and SHARE must be DNS labels in {}",
-                     QuoteText(text));
-  }
-  // A retry must reach the node that holds the transfer's version, or the outcome of its put.
-  if (*node == kAnycastName) {
-    return MakeError(ErrorCode::kInvalidArgument, "a transfer needs the name of one node, not {}",
-                     QuoteText(kAnycastName));
-  }
-  const size_t path_start = std::min(text.find_first_not_of('/', separator), text.size());
-  return RemotePath{*node, *share, std::string(text.substr(path_start))};
+  return {};
 }
 
 Result<> RunRequest(client::Client& client, const std::string& node, const Request& request,

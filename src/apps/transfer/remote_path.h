@@ -16,15 +16,8 @@ namespace vantage::transfer {
 // Outlasts a slow sync or a change of route.
 inline constexpr Duration kMinStallTimeout = 30s;
 
-struct RemotePath {
-  std::string node;
-  std::string share;
-  // Relative to the share. May be empty.
-  std::string path;
-
-  // Parses "NODE:SHARE" or "NODE:SHARE/PATH". NODE may end with ".vantage".
-  static Result<RemotePath> Parse(std::string_view text);
-};
+// Fails for kAnycastName. Commits and their IDs belong to one node.
+Result<> CheckNamedNode(const RemotePath& remote);
 
 // Sends `request` to `node` on a new stream, on which `exchange_messages` then continues.
 Result<> RunRequest(client::Client& client, const std::string& node, const Request& request,

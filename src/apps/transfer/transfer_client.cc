@@ -406,15 +406,8 @@ Result<> CheckOptions(const TransferOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is not the ID of a commit",
                      QuoteText(options.commit_id));
   }
-  for (const std::string& pattern : options.exclude_patterns) {
-    if (pattern.starts_with("+ ")) {
-      return MakeError(
-          ErrorCode::kInvalidArgument,
-          "--exclude does not support the include rule {}; the prefix \"- \" makes it literal",
-          QuoteText(pattern));
-    }
-  }
-  return CheckExcludePatterns(options.exclude_patterns);
+  RETURN_IF_ERROR(CheckNamedNode(options.remote));
+  return CheckUserExcludePatterns(options.exclude_patterns);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
+#include <stop_token>
 #include <string>
 
 #include "transfer/progress.h"
@@ -25,6 +27,10 @@ struct TransferOptions {
   std::string commit_id;
   // The transfer fails after this long without progress.
   Duration retry_timeout = 1h;
+  // Limits the bytes that cross the network, from the source and from peers together.
+  std::optional<Bandwidth> max_rate;
+  // A stop makes the transfer fail soon. It keeps its partial data.
+  std::stop_token stop_token;
   // Runs before each retry, and while the transfer waits for another.
   std::function<void(const Error& error)> retry_callback;
 };
