@@ -7,7 +7,7 @@
 #include "transfer/delta.h"
 #include "transfer/exclude_list.h"
 #include "transfer/manifest_reader.h"
-#include "transfer/messages.h"
+#include "transfer/message_codec.h"
 #include "wire/byte_io.h"
 
 namespace vantage::fuzz {
@@ -37,6 +37,14 @@ void CheckDelta(ByteView input) {
   CheckInvariant(delta.empty() || basis.ApplyDelta(delta) == chunk, "a delta restores its chunk");
   if (const Result<transfer::Need> need = transfer::Need::Decode(input)) {
     std::ignore = transfer::DeltaEncoder(need->signature).EncodeChunk(chunk);
+  }
+}
+
+void CheckFraming(ByteView input) {
+  transfer::MessageDecoder decoder;
+  decoder.AddBytes(input);
+  // Each compressed block of a few bytes can have a million messages.
+  for (int count = 0; count < 1000 && decoder.TakeMessage().value_or(std::nullopt); ++count) {
   }
 }
 
@@ -102,7 +110,10 @@ std::vector<Bytes> ListSeedInputs() {
       {.path = "a", .type = EntryType::kDirectory},
       {.path = "a/link", .type = EntryType::kSymlink, .text = "../b"},
       {.path = "b", .mode = 0644, .size = 40'000, .digest = node.ComputeDigest()}};
+  transfer::MessageEncoder encoder;
+  encoder.AddMessage(transfer::MessageType::kChunk, Bytes(1000));
   return {
+      encoder.TakeBatch(),
       transfer::Request{transfer::Operation::kPut, "builds", "a/b", {"*.o"}, "1f", "c"}.Encode(),
       transfer::Accept{"1f", "a/b"}.Encode(),
       transfer::ListedEntry::FromEntry(entries.back()).Encode(),
@@ -128,6 +139,7 @@ void RunInput(ByteView input) {
   std::ignore = transfer::DecodeHistoryEntry(input);
   CheckManifest(input);
   CheckDelta(input);
+  CheckFraming(input);
   CheckExcludePattern(AsText(input));
 
   const auto resolve = [&] {

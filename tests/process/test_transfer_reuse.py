@@ -1,5 +1,8 @@
 """An update sends only what changed, and reads only what the hash caches lack."""
 
+import contextlib
+import json
+import os
 import random
 import re
 import subprocess
@@ -7,7 +10,9 @@ import time
 from pathlib import Path
 
 import pytest
-from shares import CACHEABLE_AGE_S, LARGE_SIZE, update_share, write_build, write_random_file
+from cluster import wait_until
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, overwrite_bytes, read_texts, update_share,
+                    write_build, write_random_file, write_texts)
 
 
 def overwrite_sparsely(content):
@@ -74,15 +79,73 @@ def test_member_that_may_only_write_gets_no_hashes_or_names(office, upload):
     assert (summary["transferred_bytes"], summary["extra_paths"]) == (30_001, [])
 
 
-def test_office_does_not_read_unchanged_files_again_even_after_a_restart(office, share, download):
-    file_system = subprocess.check_output(["stat", "-f", "-c%T", share], text=True).strip()
+def skip_unless_hashes_are_cached(directory):
+    file_system = subprocess.check_output(["stat", "-f", "-c%T", directory], text=True).strip()
     if file_system not in ("ext2/ext3", "xfs", "btrfs", "f2fs"):
         pytest.skip(f"hashes are not cached on {file_system}")
+
+
+def get_read_size(node):
+    return int(re.search(r"rchar: (\d+)", Path(f"/proc/{node.process.pid}/io").read_text())[1])
+
+
+def test_office_does_not_read_unchanged_files_again_even_after_a_restart(office, share, download):
+    skip_unless_hashes_are_cached(share)
     write_build(download.source)
     time.sleep(CACHEABLE_AGE_S)
     download.run()
     office.stop()
     office.start()
     assert download.run()["unchanged_file_count"] == 30
-    counters = Path(f"/proc/{office.process.pid}/io").read_text()
-    assert int(re.search(r"rchar: (\d+)", counters)[1]) < LARGE_SIZE / 10
+    assert get_read_size(office) < LARGE_SIZE / 10
+
+
+def test_compressible_data_is_compressed(transfer):
+    write_texts(transfer.source, {str(size): os.urandom(size).hex()
+                                  for size in [*range(1000, 1200), 2_000_000]})
+    with transfer.start_paused(0, "--quiet") as command:
+        summary = json.loads(command.finish()[0])
+        assert command.passed_byte_count < 0.6 * summary["total_bytes"]
+    transfer.assert_copied()
+
+
+def test_repeated_content_is_sent_once(transfer):
+    content = os.urandom(3_000_000)
+    transfer.source.mkdir()
+    for name, copy in [("a", content), ("b", content), ("c", b"shifted" + 2 * content),
+                       *((f"small-{index}", content[:20_000]) for index in range(50))]:
+        (transfer.source / name).write_bytes(copy)
+    assert transfer.run()["transferred_bytes"] < 4_500_000
+    transfer.assert_copied()
+
+
+def test_readers_that_wait_for_the_network_have_no_thread(office, download):
+    write_build(download.source)
+    threads = Path(f"/proc/{office.process.pid}/task")
+    old_count = len(os.listdir(threads))
+    with contextlib.ExitStack() as stack:
+        commands = [stack.enter_context(download.start_paused(200_000, paths=["game", str(index)]))
+                    for index in range(20)]
+        wait_until(lambda: len(os.listdir(threads)) < old_count + 10, "the threads have ended")
+        commands[0].finish()
+    assert read_texts(download.destination_directory / "0") == read_texts(download.source)
+
+
+def test_reader_shares_a_snapshot_only_while_that_is_current(office, share, download):
+    skip_unless_hashes_are_cached(share)
+    for index in range(500):
+        write_random_file(download.source / str(index), 10_000)
+    time.sleep(CACHEABLE_AGE_S)
+    download.run()
+    old_size = get_read_size(office)
+    download.run()
+    assert get_read_size(office) - old_size < 1_000_000
+    status = (download.source / "0").stat()
+    for change in [lambda path: (overwrite_bytes(path, 0, b"changed"),
+                                 os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))),
+                   lambda path: path.chmod(0o600), lambda path: os.utime(path.parent, (1, 1)),
+                   Path.unlink]:
+        change(download.source / "0")
+        time.sleep(CACHEABLE_AGE_S)
+        download.run(options=["--delete"])
+        download.assert_copied()

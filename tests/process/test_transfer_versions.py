@@ -174,8 +174,9 @@ def test_damage_during_the_read_back_is_never_committed(download):
 
 
 def test_comparison_of_unchanged_data_restarts_the_retry_timeout(transfer):
+    texts = {os.urandom(100).hex(): "text" for _ in range(6000)}
     for directory in (transfer.source, transfer.destination):
-        write_texts(directory, {f"{index:0200}": "text" for index in range(3000)})
+        write_texts(directory, texts)
     with transfer.start_paused(400_000, "--quiet", "--retry-timeout=3") as command:
         time.sleep(3)
         command.disconnect()

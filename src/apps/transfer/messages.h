@@ -43,6 +43,7 @@ enum class MessageType : uint8_t {
   kNeed = 13,
   kDone = 14,
   // From either side.
+  kCompressed = 15,
   kWorking = 128,
 };
 // A message of this type or a higher one is optional: a peer that does not know it skips it.

@@ -1,6 +1,7 @@
 #include "transfer/receiver.h"
 
 #include "base/text.h"
+#include "transfer/duplicate_source.h"
 #include "transfer/manifest_reader.h"
 #include "transfer/origin_source.h"
 #include "transfer/result_macros.h"
@@ -142,12 +143,13 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
                                       options_.progress, GetDisplayPath(),   add_received_file};
   const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
   PartialDataSource partial_data;
+  DuplicateSource duplicates(*transaction_);
   OriginSource origin(messages,
                       options_.may_disclose_content && !is_pushed ? &*old_files_ : nullptr,
                       is_pushed, options_.progress);
   const std::vector<ChunkSource*> sources =
       is_pushed ? std::vector<ChunkSource*>{&origin}
-                : std::vector<ChunkSource*>{&partial_data, &*old_files_, &origin};
+                : std::vector<ChunkSource*>{&partial_data, &*old_files_, &duplicates, &origin};
   for (Database::Cursor row = missing_files_.RunQuery("SELECT path, entry FROM files");
        row.ReadRow();) {
     ASSIGN_OR_RETURN(Entry entry, Entry::Decode(row.GetText(0), row.GetBlob(1)));
@@ -169,6 +171,7 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
   for (ChunkSource* source : sources) {
     RETURN_IF_ERROR(source->Finish());
   }
+  RETURN_IF_ERROR(duplicates.CopyChunks());
   // NFS and FUSE would keep an open file under a hidden name.
   old_files_.reset();
   return {};

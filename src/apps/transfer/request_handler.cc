@@ -7,7 +7,6 @@
 #include "transfer/file_operations.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
-#include "transfer/sender.h"
 
 namespace vantage::transfer {
 namespace {
@@ -82,21 +81,6 @@ Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept
     accept.matches_lexical_path = other && other->second == resolved_path;
   }
   return std::move(opened.first);
-}
-
-Result<Summary> HandleGet(MessageStream& messages, const Request& request, const OpenShare& share,
-                          Progress& progress) {
-  Accept accept;
-  ASSIGN_OR_RETURN(const Source source, OpenSource(request, share, accept));
-  accept.is_tree = source.IsTree();
-  RETURN_IF_ERROR(messages.Send(MessageType::kAccept, accept.Encode()));
-  RETURN_IF_ERROR(messages.Flush());
-  ASSIGN_OR_RETURN(const SourceSnapshot snapshot,
-                   source.TakeSnapshot(ExcludeList(request.exclude_patterns), share.cache, [&] {
-                     messages.ReportWork();
-                     return messages.CheckStream();
-                   }));
-  return SendSource(messages, source, snapshot, progress);
 }
 
 Result<Summary> ReceiveUpload(MessageStream& messages, const Request& request, Receiver& receiver) {
@@ -196,14 +180,32 @@ Result<> SendHistory(MessageStream& messages, const Request& request, const Open
 
 }  // namespace
 
+Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& request,
+                                        const OpenShare& share, Progress& progress) {
+  RETURN_IF_ERROR(CheckNoReservedName(request.path, request.path));
+  const ActivityObserver observer([&] { messages.ReportWork(); });
+  Accept accept;
+  ASSIGN_OR_RETURN(Source source, OpenSource(request, share, accept));
+  ASSIGN_OR_RETURN(const FileStatus status, source.GetRoot().GetStatus());
+  accept.is_tree = source.IsTree();
+  RETURN_IF_ERROR(messages.Send(MessageType::kAccept, accept.Encode()));
+  RETURN_IF_ERROR(messages.Flush());
+  const Request key{Operation::kGet, request.share, accept.resolved_path, request.exclude_patterns,
+                    request.transaction_id};
+  return AcceptedDownload{messages,
+                          progress,
+                          std::move(source),
+                          ExcludeList(request.exclude_patterns),
+                          fmt::format("{} {} {} {}", status.device, status.inode, status.mount_id,
+                                      AsText(key.Encode())),
+                          status.device};
+}
+
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
                               const OpenShare& share, Progress& progress) {
   const Request& request = authorized.request;
   RETURN_IF_ERROR(CheckNoReservedName(request.path, request.path));
   const ActivityObserver observer([&] { messages.ReportWork(); });
-  if (request.operation == Operation::kGet) {
-    return HandleGet(messages, request, share, progress);
-  }
   if (request.operation == Operation::kPut) {
     return HandlePut(messages, authorized, share, progress);
   }

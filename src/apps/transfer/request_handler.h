@@ -1,8 +1,7 @@
 #pragma once
 
 #include "config/config.h"
-#include "transfer/message_stream.h"
-#include "transfer/progress.h"
+#include "transfer/download_server.h"
 #include "transfer/transfer_cache.h"
 
 namespace vantage::transfer {
@@ -26,7 +25,10 @@ struct OpenShare {
   TransferCache& cache;
 };
 
-// Runs the server's side of one attempt of `get`, `put`, `ls` or `history`.
+// Opens the source of a `get`, and accepts it.
+Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& request,
+                                        const OpenShare& share, Progress& progress);
+// Runs the server's side of one attempt of `put`, `ls` or `history`.
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
                               const OpenShare& share, Progress& progress);
 

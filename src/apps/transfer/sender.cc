@@ -1,110 +1,144 @@
 #include "transfer/sender.h"
 
 #include "transfer/chunk_reader.h"
-#include "transfer/delta.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
 
-class Sender {
- public:
-  Sender(MessageStream& messages, const Source& source, const SourceSnapshot& snapshot,
-         Progress& progress)
-      : messages_(messages), source_(source), snapshot_(snapshot), progress_(progress) {}
-
-  Result<Summary> Run(const std::function<void()>& on_manifest_end) {
-    progress_.SetTotals(snapshot_.header.file_count, snapshot_.header.byte_count);
-    RETURN_IF_ERROR(SendManifest(on_manifest_end));
-    while (true) {
-      ASSIGN_OR_RETURN(const Message message, messages_.Receive());
-      if (message.type == MessageType::kDone) {
-        return Summary::Decode(message.payload);
-      }
-      if (message.type != MessageType::kNeed) {
-        return MakeProtocolError("unexpected message from the receiver");
-      }
-      ASSIGN_OR_RETURN(const Need need, Need::Decode(message.payload));
-      ASSIGN_OR_RETURN(const LocatedSegment located,
-                       snapshot_.segments.FindSegment(need.segment_digest));
-      RETURN_IF_ERROR(SendChunks(located, need));
-    }
-  }
-
- private:
-  Result<> SendManifest(const std::function<void()>& on_manifest_end) {
-    RETURN_IF_ERROR(messages_.Send(MessageType::kHeader, snapshot_.header.Encode()));
-    std::optional<Entry> pushed_file;
-    RETURN_IF_ERROR(snapshot_.manifest.VisitEntries([&](const Entry& entry) -> Result<> {
-      if (entry.path.empty() && IsPushed(entry)) {
-        pushed_file = entry;
-      }
-      RETURN_IF_ERROR(SendNode(MessageType::kEntry, ListedEntry::FromEntry(entry).Encode()));
-      const auto send_segment = [this](const LocatedSegment& located) {
-        return SendNode(MessageType::kSegment, located.segment.Encode());
-      };
-      return IsSmallFile(entry.size) ? Result<>()
-                                     : snapshot_.segments.VisitSegments(entry, send_segment);
-    }));
-    on_manifest_end();
-    RETURN_IF_ERROR(messages_.Send(MessageType::kEnd));
-    const auto push_segment = [this](const LocatedSegment& located) {
-      return SendChunks(located, {.chunk_mask = UINT64_MAX});
-    };
-    return pushed_file ? snapshot_.segments.VisitSegments(*pushed_file, push_segment) : Result<>();
-  }
-
-  Result<> SendNode(MessageType type, ByteView payload) {
-    progress_.compared_byte_count += payload.size();
-    return messages_.Send(type, payload);
-  }
-
-  // The receiver verifies each chunk, so a change of the source since the snapshot is harmless
-  // unless it affects a needed one.
-  Result<> SendChunks(const LocatedSegment& located, const Need& need) {
-    progress_.finished_byte_count += need.reused_byte_count;
-    const Result<FilePointer> file = source_.OpenFile(located.path);
-    const DeltaEncoder encoder(need.signature);
-    return VisitChunks(located, need.chunk_mask, [&](size_t, uint64_t offset, const Chunk& chunk) {
-      const MutableByteView content(buffer_.get(), chunk.size);
-      const Result<> status = file.and_then(
-          [&](const FilePointer& input) { return ReadExactly(*input, offset, content); });
-      if (!status) {
-        return SendChunkError(located.path, status.error());
-      }
-      const Bytes delta = encoder.EncodeChunk(content);
-      const ByteView payload = delta.empty() ? ByteView(content) : delta;
-      progress_.transferred_byte_count += payload.size();
-      progress_.finished_byte_count += chunk.size;
-      return messages_.Send(delta.empty() ? MessageType::kChunk : MessageType::kDelta, payload);
-    });
-  }
-
-  // Reports that one file of a tree is unreadable. Fails if `error` has another cause.
-  Result<> SendChunkError(const std::string& path, const Error& error) {
-    if (error.file_error == FileError::kNotFound) {
-      return MakeChangedFileError(source_.GetRoot().GetDisplayPath(path));
-    }
-    if (!source_.IsTree() || error.code != ErrorCode::kIo) {
-      return tl::unexpected(error);
-    }
-    return messages_.Send(MessageType::kChunkError, AsBytes(error.message));
-  }
-
-  MessageStream& messages_;
-  const Source& source_;
-  const SourceSnapshot& snapshot_;
-  Progress& progress_;
-  const std::unique_ptr<uint8_t[]> buffer_ =
-      std::make_unique_for_overwrite<uint8_t[]>(kMaxChunkSize);
-};
+// The chunks and messages of one call of Advance().
+constexpr int kMaxStepCount = 64;
 
 }  // namespace
 
-Result<Summary> SendSource(MessageStream& messages, const Source& source,
-                           const SourceSnapshot& snapshot, Progress& progress,
-                           const std::function<void()>& on_manifest_end) {
-  return Sender(messages, source, snapshot, progress).Run(on_manifest_end);
+Result<std::shared_ptr<const SharedSnapshot>> SharedSnapshot::Create(SourceSnapshot snapshot) {
+  auto shared = std::make_shared<SharedSnapshot>();
+  MessageEncoder encoder;
+  const auto add_message = [&](MessageType type, ByteView payload) {
+    if (encoder.IsFull()) {
+      shared->manifest_batches.push_back(encoder.TakeBatch());
+    }
+    encoder.AddMessage(type, payload);
+  };
+  RETURN_IF_ERROR(snapshot.manifest.VisitEntries([&](const Entry& entry) {
+    add_message(MessageType::kEntry, ListedEntry::FromEntry(entry).Encode());
+    return snapshot.segments.VisitSegments(entry, [&](LocatedSegment located) {
+      if (!IsSmallFile(entry.size)) {
+        add_message(MessageType::kSegment, located.segment.Encode());
+      }
+      if (entry.path.empty() && IsPushed(entry)) {
+        shared->pushed_segment = std::move(located);
+      }
+      return Result<>();
+    });
+  }));
+  shared->manifest_batches.push_back(encoder.TakeBatch());
+  shared->snapshot = std::move(snapshot);
+  return shared;
+}
+
+Sender::Sender(MessageStream& messages, const Source& source, const SharedSnapshot& shared,
+               Progress& progress)
+    : messages_(messages), source_(source), shared_(shared), progress_(progress) {
+  progress.SetTotals(shared.snapshot.header.file_count, shared.snapshot.header.byte_count);
+}
+
+Result<Sender::State> Sender::Advance() {
+  for (int step_count = 0; step_count < kMaxStepCount; ++step_count) {
+    if (HasEndedManifest() && !pending_) {
+      ASSIGN_OR_RETURN(const std::optional<Message> message, messages_.TryReceive());
+      if (!message) {
+        messages_.TryFlush(/*is_complete=*/true);
+        return State::kWaitingForStream;
+      }
+      if (message->type == MessageType::kDone) {
+        ASSIGN_OR_RETURN(summary_, Summary::Decode(message->payload));
+        return State::kDone;
+      }
+      RETURN_IF_ERROR(HandleNeed(*message));
+    } else if (!messages_.TryFlush(/*is_complete=*/false)) {
+      return State::kWaitingForStream;
+    } else if (!pending_) {
+      QueueManifestBatch();
+    } else {
+      const uint64_t lowest_bit = pending_->chunk_mask & -pending_->chunk_mask;
+      RETURN_IF_ERROR(VisitChunks(pending_->located, lowest_bit,
+                                  [this](size_t, uint64_t offset, const Chunk& chunk) {
+                                    return QueueChunk(offset, chunk);
+                                  }));
+      if ((pending_->chunk_mask ^= lowest_bit) == 0) {
+        pending_.reset();
+      }
+    }
+  }
+  return State::kRunnable;
+}
+
+Result<> Sender::Run() {
+  while (true) {
+    ASSIGN_OR_RETURN(const State state, Advance());
+    if (state == State::kDone) {
+      return {};
+    }
+    RETURN_IF_ERROR(state == State::kWaitingForStream ? messages_.WaitForStream() : Result<>());
+  }
+}
+
+void Sender::QueueManifestBatch() {
+  if (const size_t index = batch_index_++; index < shared_.manifest_batches.size()) {
+    progress_.compared_byte_count += shared_.manifest_batches[index].size();
+    messages_.QueueBatch(shared_.manifest_batches[index]);
+    return;
+  }
+  messages_.QueueMessage(MessageType::kEnd);
+  if (const std::optional<LocatedSegment>& located = shared_.pushed_segment) {
+    BeginChunks(*located, {.chunk_mask = (uint64_t{1} << located->segment.chunks.size()) - 1});
+  }
+}
+
+Result<> Sender::HandleNeed(const Message& message) {
+  if (message.type != MessageType::kNeed) {
+    return MakeProtocolError("unexpected message from the receiver");
+  }
+  ASSIGN_OR_RETURN(const Need need, Need::Decode(message.payload));
+  std::unique_lock lock(shared_.mutex);
+  ASSIGN_OR_RETURN(LocatedSegment located,
+                   shared_.snapshot.segments.FindSegment(need.segment_digest));
+  lock.unlock();
+  BeginChunks(std::move(located), need);
+  return {};
+}
+
+void Sender::BeginChunks(LocatedSegment located, const Need& need) {
+  progress_.finished_byte_count += need.reused_byte_count;
+  Result<FilePointer> file = source_.OpenFile(located.path);
+  pending_.emplace(std::move(located), need.chunk_mask, DeltaEncoder(need.signature),
+                   std::move(file));
+}
+
+// The receiver verifies each chunk, so a change of the source since the snapshot is harmless unless
+// it affects a needed one.
+Result<> Sender::QueueChunk(uint64_t offset, const Chunk& chunk) {
+  std::array<uint8_t, kMaxChunkSize> buffer;
+  const MutableByteView content = MutableByteView(buffer).first(chunk.size);
+  const Result<> status = pending_->file.and_then(
+      [&](const FilePointer& file) { return ReadExactly(*file, offset, content); });
+  if (HasFileError(status, FileError::kNotFound)) {
+    return MakeChangedFileError(source_.GetRoot().GetDisplayPath(pending_->located.path));
+  }
+  if (!status) {
+    // An unreadable file of a tree fails alone.
+    RETURN_IF_ERROR(source_.IsTree() && status.error().code == ErrorCode::kIo ? Result<>()
+                                                                              : status);
+    messages_.QueueMessage(MessageType::kChunkError, AsBytes(status.error().message));
+    return {};
+  }
+  const Bytes delta = pending_->encoder.EncodeChunk(content);
+  const ByteView payload = delta.empty() ? ByteView(content) : delta;
+  progress_.transferred_byte_count += payload.size();
+  progress_.finished_byte_count += chunk.size;
+  messages_.QueueMessage(delta.empty() ? MessageType::kChunk : MessageType::kDelta, payload);
+  return {};
 }
 
 }  // namespace vantage::transfer

@@ -1,15 +1,68 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
+
+#include "transfer/delta.h"
 #include "transfer/message_stream.h"
 #include "transfer/progress.h"
 #include "transfer/source.h"
 
 namespace vantage::transfer {
 
-// Sends the manifest of `snapshot`, and then the chunks that the receiver needs, until it is done.
-// `on_manifest_end` runs before the first message that could let the receiver commit.
-Result<Summary> SendSource(
-    MessageStream& messages, const Source& source, const SourceSnapshot& snapshot,
-    Progress& progress, const std::function<void()>& on_manifest_end = [] {});
+// A snapshot with its encoded manifest, which any number of senders on any threads can share.
+struct SharedSnapshot {
+  static Result<std::shared_ptr<const SharedSnapshot>> Create(SourceSnapshot snapshot);
+
+  // Guards the tables of `snapshot`.
+  mutable std::mutex mutex;
+  SourceSnapshot snapshot;
+  // The kEntry and kSegment messages, for MessageStream::QueueBatch().
+  std::vector<Bytes> manifest_batches;
+  // The segment of a file whose chunks follow its manifest unasked.
+  std::optional<LocatedSegment> pushed_segment;
+};
+
+// Sends a manifest, and then the chunks that the receiver needs, until that is done. The caller
+// sends the header. The arguments must outlive it.
+class Sender {
+ public:
+  enum class State : uint8_t { kRunnable, kWaitingForStream, kDone };
+
+  Sender(MessageStream& messages, const Source& source, const SharedSnapshot& shared,
+         Progress& progress);
+
+  // Sends a bounded amount, and never waits for the stream.
+  Result<State> Advance();
+  // Calls Advance() until the result is kDone.
+  Result<> Run();
+
+  // True once the receiver may have been able to commit.
+  bool HasEndedManifest() const { return batch_index_ > shared_.manifest_batches.size(); }
+  // Valid after kDone.
+  const Summary& GetSummary() const { return summary_; }
+
+ private:
+  // What remains of one kNeed.
+  struct PendingChunks {
+    LocatedSegment located;
+    uint64_t chunk_mask = 0;
+    DeltaEncoder encoder;
+    Result<FilePointer> file;
+  };
+
+  void QueueManifestBatch();
+  Result<> HandleNeed(const Message& message);
+  void BeginChunks(LocatedSegment located, const Need& need);
+  Result<> QueueChunk(uint64_t offset, const Chunk& chunk);
+
+  MessageStream& messages_;
+  const Source& source_;
+  const SharedSnapshot& shared_;
+  Progress& progress_;
+  size_t batch_index_ = 0;
+  std::optional<PendingChunks> pending_;
+  Summary summary_;
+};
 
 }  // namespace vantage::transfer

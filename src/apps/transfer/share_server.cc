@@ -13,13 +13,15 @@
 namespace vantage::transfer {
 namespace {
 
-// Each transfer has a thread.
-constexpr size_t kMaxTransferCount = 1024;
+constexpr size_t kMaxTransferCount = 8192;
+// A running download has none.
+constexpr size_t kMaxThreadCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
 // Per share. These count towards no other limit, so that a stalled share does not block the others.
 constexpr size_t kMaxAbandonedTransferCount = 64;
 constexpr Duration kRequestTimeout = 30s;
 constexpr Duration kMaintenanceInterval = 6h;
+constexpr Duration kSweepInterval = 5s;
 constexpr const char* kUnknownRequest = "operation=unknown";
 
 bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
@@ -85,11 +87,12 @@ void ShareServer::Reconfigure(const Config& config) {
   }
   StartMaintenance();
   for (Worker& worker : workers_) {
-    if (worker.request && !worker.is_finished &&
+    if (worker.request && !worker.IsFinished() &&
         AuthorizeRequest(worker.request->request, worker.stream.GetPeer()) != *worker.request) {
       worker.stream.Reset("the share's configuration changed");
     }
   }
+  downloads_.Sweep();
 }
 
 bool ShareServer::Stop(Duration timeout) {
@@ -134,17 +137,27 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
     return;
   }
   const std::stop_callback close_listener(stop, [&] { listener->Close(); });
+  Instant sweep_time = ReadMonotonicClock();
+  bool has_freed_memory = false;
   for (Instant maintenance_time = ReadMonotonicClock() + kMaintenanceInterval;;) {
-    Result<client::Stream> stream = listener->Accept(kMaintenanceInterval);
+    Result<client::Stream> stream = listener->Accept(kSweepInterval);
     if (!stream && stream.error().code != ErrorCode::kTimeout) {
       break;
     }
+    const Instant now = ReadMonotonicClock();
+    if (now >= sweep_time + kSweepInterval) {
+      sweep_time = now;
+      if (const bool has_dropped_snapshot = downloads_.Sweep();
+          std::exchange(has_freed_memory, false) || has_dropped_snapshot) {
+        TrimHeap();
+      }
+    }
     std::unique_lock lock(mutex_);
-    if (const Instant now = ReadMonotonicClock(); now >= maintenance_time) {
+    if (now >= maintenance_time) {
       maintenance_time = now + kMaintenanceInterval;
       StartMaintenance();
     }
-    workers_.remove_if([](const Worker& worker) { return worker.is_finished.load(); });
+    has_freed_memory |= workers_.remove_if(std::mem_fn(&Worker::IsFinished)) != 0;
     if (!stream) {
       continue;
     }
@@ -163,16 +176,17 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   for (Worker& worker : workers_) {
     worker.thread = {};
   }
+  downloads_.Stop();
 }
 
 void ShareServer::StartWorker(Worker& worker) {
   worker.thread = TryStartThread([this, &worker](const std::stop_token&) {
     ServeStream(worker);
-    worker.is_finished = true;
+    worker.has_thread = false;
   });
   if (!worker.thread.joinable()) {
     RefuseStream(worker.stream, {ErrorCode::kOverloaded, "cannot start a thread"});
-    worker.is_finished = true;
+    worker.has_thread = false;
   }
 }
 
@@ -200,55 +214,66 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
     return MakeError(ErrorCode::kDenied, "no share allows {}", QuoteText(peer.name));
   }
   size_t transfer_count = 0;
+  size_t thread_count = 0;
   size_t peer_transfer_count = 0;
   for (const Worker& worker : workers_) {
     if (!worker.IsAbandoned()) {
       ++transfer_count;
+      thread_count += worker.has_thread ? 1 : 0;
       peer_transfer_count += worker.stream.GetPeer().name == peer.name ? 1 : 0;
     }
   }
-  if (transfer_count >= kMaxTransferCount || peer_transfer_count >= kMaxPeerTransferCount) {
-    return MakeError(ErrorCode::kOverloaded,
-                     "too many transfers: max_transfers={}, max_transfers_per_peer={}",
-                     kMaxTransferCount, kMaxPeerTransferCount);
+  if (transfer_count >= kMaxTransferCount || thread_count >= kMaxThreadCount ||
+      peer_transfer_count >= kMaxPeerTransferCount) {
+    return MakeError(
+        ErrorCode::kOverloaded,
+        "too many transfers: max_transfers={}, max_threads={}, max_transfers_per_peer={}",
+        kMaxTransferCount, kMaxThreadCount, kMaxPeerTransferCount);
   }
   return {};
 }
 
 void ShareServer::ServeStream(Worker& worker) {
-  client::Stream& stream = worker.stream;
-  MessageStream messages(stream);
-  std::string description = kUnknownRequest;
-  Progress& progress = worker.progress;
-  Summary summary;
+  worker.description = kUnknownRequest;
+  std::optional<Summary> summary;
   const Result<> status = CatchThreadFailure([&]() -> Result<> {
-    ASSIGN_OR_RETURN(
-        const Request request,
-        messages.ReceivePayload(MessageType::kRequest, kRequestTimeout).and_then(Request::Decode));
-    description = DescribeRequest(request);
-    ASSIGN_OR_RETURN(summary, ServeRequest(worker, messages, request));
+    ASSIGN_OR_RETURN(const Request request,
+                     worker.messages.ReceivePayload(MessageType::kRequest, kRequestTimeout)
+                         .and_then(Request::Decode));
+    worker.description = DescribeRequest(request);
+    ASSIGN_OR_RETURN(summary, ServeRequest(worker, request));
     return {};
   });
-  LogAttempt(stream, description, progress,
-             status.and_then([&] { return CheckFailures(summary); }));
-  if (status) {
-    stream.Close();
-  } else {
-    messages.CloseWithError(status.error());
+  if (!status) {
+    LogAttempt(worker.stream, worker.description, worker.progress, status);
+    worker.messages.CloseWithError(status.error());
+  } else if (summary) {
+    LogAttempt(worker.stream, worker.description, worker.progress, CheckFailures(*summary));
+    worker.stream.Close();
   }
 }
 
-Result<Summary> ShareServer::ServeRequest(Worker& worker, MessageStream& messages,
-                                          const Request& request) {
+Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const Request& request) {
   RETURN_IF_ERROR(AuthorizeWorker(worker, request));
   const Config& config = *worker.config;
   const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
   ASSIGN_OR_RETURN(const ShareRoot root,
                    OpenShareRoot(share, config, shared_state_->path_inspector));
-  return HandleRequest(
-      messages, *worker.request,
-      {GetPosixFileSystem(), root.directory, root.unmounted_paths, GetRetention(share), cache_},
-      worker.progress);
+  const OpenShare open_share{GetPosixFileSystem(), root.directory, root.unmounted_paths,
+                             GetRetention(share), cache_};
+  if (request.operation != Operation::kGet) {
+    return HandleRequest(worker.messages, *worker.request, open_share, worker.progress);
+  }
+  ASSIGN_OR_RETURN(AcceptedDownload download,
+                   AcceptDownload(worker.messages, request, open_share, worker.progress));
+  download.on_end = [&worker](const Result<Summary>& result) {
+    LogAttempt(worker.stream, worker.description, worker.progress, result.and_then(CheckFailures));
+    worker.stream.Close();
+    worker.is_downloading = false;
+  };
+  worker.is_downloading = true;
+  downloads_.AddDownload(std::move(download));
+  return std::nullopt;
 }
 
 Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,

@@ -19,8 +19,9 @@
 namespace vantage::transfer {
 
 // Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
-// daemon's local API, with one thread per transfer, so disk I/O and hashing never run on the event
-// loop. Without shares it has no thread and offers no service.
+// daemon's local API, so disk I/O and hashing never run on the event loop. A request has a thread
+// until it ends, or until the DownloadServer takes it. Without shares it has no thread and offers
+// no service.
 class ShareServer {
  public:
   // The LocalApiServer must already listen.
@@ -36,15 +37,19 @@ class ShareServer {
  private:
   struct Worker {
     client::Stream stream;
-    std::atomic<bool> is_finished = false;
+    MessageStream messages{stream};
+    std::string description;
+    std::atomic<bool> has_thread = true;
+    std::atomic<bool> is_downloading = false;
     // Set once the request is authorized.
     std::optional<AuthorizedRequest> request;
     std::shared_ptr<const Config> config;
     Progress progress;
     std::jthread thread;
 
+    bool IsFinished() const { return !has_thread && !is_downloading; }
     // True if it outlives its stream, as when it is blocked in a stalled file system.
-    bool IsAbandoned() const { return !is_finished && request && stream.GetError(); }
+    bool IsAbandoned() const { return has_thread && request && stream.GetError(); }
   };
 
   // Outlives the server, because its detached threads can be blocked in a stalled file system.
@@ -63,7 +68,8 @@ class ShareServer {
   Result<> AdmitPeer(const client::Peer& peer) const;
   // Serves one request, logs its result and closes the stream.
   void ServeStream(Worker& worker);
-  Result<Summary> ServeRequest(Worker& worker, MessageStream& messages, const Request& request);
+  // Returns nothing if the DownloadServer has taken the request.
+  Result<std::optional<Summary>> ServeRequest(Worker& worker, const Request& request);
   Result<> AuthorizeWorker(Worker& worker, const Request& request);
   // Requires `mutex_`.
   Result<AuthorizedRequest> AuthorizeRequest(const Request& request,
@@ -77,6 +83,7 @@ class ShareServer {
   std::shared_ptr<const Config> config_;
   // Changed by `accept_thread_` only.
   std::list<Worker> workers_;
+  DownloadServer downloads_{cache_};
   // Released when `accept_thread_` has joined the workers.
   std::binary_semaphore accept_thread_ended_{0};
   std::jthread accept_thread_;

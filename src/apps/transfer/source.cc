@@ -70,6 +70,8 @@ class TreeWalk {
     // Of the directories' stamps. A walk can miss an entry that is being moved, unless the next
     // walk finds the same digest.
     Sha256Digest directories{};
+
+    Sha256Digest Combine() const { return ComputeSha256({entries, directories}); }
   };
 
   TreeWalk(FileSystem& file_system, const ExcludeList& excludes, Visitor visit)
@@ -157,6 +159,8 @@ class TreeWalk {
     status.inode = 0;
     (item.entry.type == EntryType::kDirectory ? directory_hasher_ : entry_hasher_)
         .Update(AsBytes(EncodeStamp(has_stable_inodes_ ? item.status : status)));
+    // A disk that is mounted again may have lost writes.
+    directory_hasher_.Update(AsBytes(std::to_string(item.status.mount_id)));
     return visit_(item);
   }
 
@@ -167,6 +171,18 @@ class TreeWalk {
   Sha256Hasher entry_hasher_;
   Sha256Hasher directory_hasher_;
 };
+
+Result<TreeWalk::Digests> WalkSource(FileSystem& file_system, const FileHandle& root,
+                                     const DirectoryPointer& tree, const ExcludeList& excludes,
+                                     const TreeWalk::Visitor& visit) {
+  if (!tree) {
+    ASSIGN_OR_RETURN(const FileStatus status, root.GetStatus());
+    RETURN_IF_ERROR(visit(MakeEntry("", EntryType::kFile, status)));
+    return TreeWalk::Digests{ComputeSha256(AsBytes(EncodeStamp(status)))};
+  }
+  RETURN_IF_ERROR(CheckEnclosingTrees(file_system, *tree));
+  return TreeWalk(file_system, excludes, visit).Run(tree);
+}
 
 }  // namespace
 
@@ -186,7 +202,7 @@ class Source::Scanner {
       return item.entry.type == EntryType::kFile ? hasher_.AddFile(item.entry)
                                                  : snapshot_.manifest.PutEntry(item.entry);
     };
-    ASSIGN_OR_RETURN(TreeWalk::Digests digests, WalkSource(add_entry));
+    ASSIGN_OR_RETURN(TreeWalk::Digests digests, Walk(add_entry));
     RETURN_IF_ERROR(hasher_.Flush());
     is_rehashing_ = true;
     for (Database::Cursor row = unreliable_files_.RunQuery("SELECT path, entry FROM files");
@@ -198,11 +214,13 @@ class Source::Scanner {
     RETURN_IF_ERROR(hasher_.Flush());
     for (int walk_count = 0; walk_count < kMaxFinalWalkCount; ++walk_count) {
       ASSIGN_OR_RETURN(const TreeWalk::Digests next,
-                       WalkSource([](const InspectedEntry&) { return Result<>(); }));
+                       Walk([](const InspectedEntry&) { return Result<>(); }));
       if (next.entries != digests.entries) {
         return MakeChangedFileError(source_.GetRoot().GetDisplayPath());
       }
       if (std::exchange(digests, next).directories == next.directories) {
+        snapshot_.stamp_digest =
+            has_reliable_stamps_ ? std::optional(next.Combine()) : std::nullopt;
         break;
       }
     }
@@ -211,17 +229,11 @@ class Source::Scanner {
   }
 
  private:
-  Result<TreeWalk::Digests> WalkSource(const TreeWalk::Visitor& visit) const {
-    if (!source_.IsTree()) {
-      ASSIGN_OR_RETURN(const FileStatus status, source_.file_->GetStatus());
-      RETURN_IF_ERROR(visit(MakeEntry("", EntryType::kFile, status)));
-      return TreeWalk::Digests{ComputeSha256(AsBytes(EncodeStamp(status)))};
-    }
-    RETURN_IF_ERROR(CheckEnclosingTrees(*source_.file_system_, *source_.tree_));
-    const auto check_and_visit = [&](const InspectedEntry& item) {
-      return check_cancellation_().and_then([&] { return visit(item); });
-    };
-    return TreeWalk(*source_.file_system_, excludes_, check_and_visit).Run(source_.tree_);
+  Result<TreeWalk::Digests> Walk(const TreeWalk::Visitor& visit) const {
+    return WalkSource(*source_.file_system_, source_.GetRoot(), source_.tree_, excludes_,
+                      [&](const InspectedEntry& item) {
+                        return check_cancellation_().and_then([&] { return visit(item); });
+                      });
   }
 
   Result<ChunkReader> OpenReader(const Entry& file) const {
@@ -236,6 +248,7 @@ class Source::Scanner {
 
   Result<> FinishFile(HashedFile& file) {
     Entry& entry = file.entry;
+    has_reliable_stamps_ &= file.digest && file.reliable_status;
     if (!file.digest) {
       const Error& error = file.digest.error();
       if (is_rehashing_ || entry.path.empty() || error.code != ErrorCode::kIo ||
@@ -268,6 +281,7 @@ class Source::Scanner {
   SourceSnapshot snapshot_;
   // The files that can change without a change of their status. They are hashed twice.
   Database unreliable_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry)");
+  bool has_reliable_stamps_ = true;
   bool is_rehashing_ = false;
   BatchHasher hasher_{{std::bind_front(&Scanner::OpenReader, this),
                        std::bind_front(&Scanner::AddSegment, this),
@@ -305,6 +319,13 @@ Result<SourceSnapshot> Source::TakeSnapshot(
     const ExcludeList& excludes, TransferCache& cache,
     const std::function<Result<>()>& check_cancellation) const {
   return Scanner(*this, excludes, cache, check_cancellation).Run();
+}
+
+Result<Sha256Digest> Source::ComputeStampDigest(
+    const ExcludeList& excludes, const std::function<Result<>()>& check_cancellation) const {
+  return WalkSource(*file_system_, GetRoot(), tree_, excludes,
+                    [&](const InspectedEntry&) { return check_cancellation(); })
+      .map(&TreeWalk::Digests::Combine);
 }
 
 Result<> Source::VisitListing(const Manifest::Visitor& visit) const {

@@ -16,6 +16,8 @@ struct SourceSnapshot {
   Header header;
   Manifest manifest;
   SegmentStore segments;
+  // Set by a scan if the source has this version whenever ComputeStampDigest() returns this.
+  std::optional<Sha256Digest> stamp_digest;
 };
 
 // The file or tree that a transfer sends. Its path is resolved once, by Open().
@@ -35,6 +37,9 @@ class Source {
   // `check_cancellation`, which runs often, ends the call.
   Result<SourceSnapshot> TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
                                       const std::function<Result<>()>& check_cancellation) const;
+  // Walks the metadata once, and opens no file.
+  Result<Sha256Digest> ComputeStampDigest(
+      const ExcludeList& excludes, const std::function<Result<>()>& check_cancellation) const;
   // Visits the children of a tree, or a lone file, with names as paths and without digests.
   Result<> VisitListing(const Manifest::Visitor& visit) const;
 

@@ -109,6 +109,12 @@ class FileTransaction final : public Transaction {
     return ExplainLoss(RetryWithSpace([&] { return staging_->OpenFile(entry); }));
   }
 
+  Result<FilePointer> ReadStagedFile(const std::string& entry_path) const override {
+    return directory_->GetDirectory().OpenFile(
+        GetStagedName(directory_->GetRecord(), destination_.ToPath(entry_path)),
+        OpenMode::kReadOwn);
+  }
+
   Result<> FinishStagedFile(const Entry& entry, const File& file) override {
     ReportProgress();
     return ExplainLoss(staging_->FinishFile(entry, file));

@@ -94,6 +94,8 @@ class Transaction {
   // Returns a file that no other transfer writes. It can have the unverified content that an
   // interrupted transfer staged for that path.
   virtual Result<FilePointer> OpenStagedFile(const Entry& entry) = 0;
+  // Opens the staged file of this Entry::path for reading. Its content is unverified.
+  virtual Result<FilePointer> ReadStagedFile(const std::string& entry_path) const = 0;
   // Call it when `file` has the size and the digest of `entry`. For a file that cannot be
   // received, make its entry in the manifest kUnavailable instead.
   virtual Result<> FinishStagedFile(const Entry& entry, const File& file) = 0;

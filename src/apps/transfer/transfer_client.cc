@@ -355,20 +355,24 @@ class Upload {
     command_.result.commit_id = accept.transaction_id;
     if (!snapshot_) {
       // The snapshot outlives this attempt, so a failure of the stream does not end it.
-      ASSIGN_OR_RETURN(
-          snapshot_,
-          source_.TakeSnapshot(ExcludeList(command_.options.exclude_patterns), command_.cache, [&] {
-            messages.ReportWork();
-            return Result<>();
-          }));
-      command_.result.version = snapshot_->header.version;
+      ASSIGN_OR_RETURN(snapshot_, source_
+                                      .TakeSnapshot(ExcludeList(command_.options.exclude_patterns),
+                                                    command_.cache,
+                                                    [&] {
+                                                      messages.ReportWork();
+                                                      return Result<>();
+                                                    })
+                                      .and_then(SharedSnapshot::Create));
+      command_.result.version = snapshot_->snapshot.header.version;
       command_.progress_time = std::chrono::steady_clock::now();
     }
-    snapshot_->header.is_late = is_late_;
-    ASSIGN_OR_RETURN(command_.result.summary,
-                     SendSource(messages, source_, *snapshot_, command_.progress,
-                                [this] { may_have_committed_ = !command_.options.is_dry_run; }));
-    return {};
+    Header header = snapshot_->snapshot.header;
+    header.is_late = is_late_;
+    messages.QueueMessage(MessageType::kHeader, header.Encode());
+    Sender sender(messages, source_, *snapshot_, command_.progress);
+    const Result<> status = sender.Run();
+    may_have_committed_ |= sender.HasEndedManifest() && !command_.options.is_dry_run;
+    return status.map([&] { command_.result.summary = sender.GetSummary(); });
   }
 
   // Returns the first message other than kWaiting. A server that is busy with this request shows
@@ -393,7 +397,7 @@ class Upload {
 
   Command& command_;
   const Source source_;
-  std::optional<SourceSnapshot> snapshot_;
+  std::shared_ptr<const SharedSnapshot> snapshot_;
   bool is_late_ = false;
   bool may_have_committed_ = false;
 };

@@ -1,0 +1,188 @@
+#include "transfer/download_server.h"
+
+#include <atomic>
+
+#include "file_system/activity.h"
+#include "io/system.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Within this time of a scan, one walk over the stamps can confirm its snapshot.
+constexpr Duration kMaxSnapshotAge = 30s;
+constexpr Duration kWorkReportInterval = 500ms;
+
+}  // namespace
+
+struct DownloadServer::Reader {
+  AcceptedDownload download;
+  ThreadPool& pool;
+  // The events since its task began. Whoever raises it from zero schedules a task.
+  std::atomic<int> wake_count = 1;
+  std::shared_ptr<const SharedSnapshot> snapshot;
+  std::optional<Sender> sender;
+  // It only has to send this, and end.
+  std::optional<Error> error;
+
+  void Fail(const Error& cause) {
+    download.messages.QueueError(cause);
+    error = cause;
+  }
+};
+
+void DownloadServer::AddDownload(AcceptedDownload download) {
+  std::unique_lock lock(mutex_);
+  SourceState& state = sources_[download.source_key];
+  ThreadPool& pool = pools_[download.device];
+  const auto added = std::make_shared<Reader>(std::move(download), pool);
+  readers_.insert(added);
+  state.waiting_readers.push_back(added);
+  if (std::exchange(state.is_scanning, true)) {
+    return;
+  }
+  while (!state.waiting_readers.empty()) {
+    Readers readers = std::exchange(state.waiting_readers, {});
+    lock.unlock();
+    std::shared_ptr<const SharedSnapshot> snapshot;
+    const Result<> status = CatchThreadFailure([&] {
+      return RefreshSnapshot(state, readers).map([&](auto value) { snapshot = std::move(value); });
+    });
+    for (const std::shared_ptr<Reader>& reader : readers) {
+      if (AcceptedDownload& next = reader->download; status) {
+        Header header = snapshot->snapshot.header;
+        if (next.on_snapshot) {
+          next.on_snapshot(snapshot, header);
+        }
+        next.messages.QueueMessage(MessageType::kHeader, header.Encode());
+        reader->snapshot = snapshot;
+        reader->sender.emplace(next.messages, next.source, *snapshot, next.progress);
+      } else {
+        reader->Fail(status.error());
+      }
+      Schedule(reader);
+    }
+    readers.clear();
+    lock.lock();
+  }
+  state.is_scanning = false;
+}
+
+Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(SourceState& state,
+                                                                              Readers& readers) {
+  const Source source = readers.back()->download.source;
+  const ExcludeList excludes = readers.back()->download.excludes;
+  const Instant start_time = ReadMonotonicClock();
+  Instant report_time = start_time;
+  const auto report_work = [&] {
+    if (const Instant now = ReadMonotonicClock(); now >= report_time + kWorkReportInterval) {
+      report_time = now;
+      std::unique_lock lock(mutex_);
+      Readers waiting_readers = std::exchange(state.waiting_readers, {});
+      lock.unlock();
+      ReportWork(readers);
+      ReportWork(waiting_readers);
+      lock.lock();
+      std::ranges::move(waiting_readers, std::back_inserter(state.waiting_readers));
+    }
+  };
+  const ActivityObserver observer(report_work);
+  const auto check_readers = [&]() -> Result<> {
+    report_work();
+    return readers.empty() ? MakeError(ErrorCode::kReset, "every reader has left") : Result<>();
+  };
+  const SourceSnapshot* old = state.snapshot ? &state.snapshot->snapshot : nullptr;
+  if (old != nullptr && old->stamp_digest && start_time < state.scan_time + kMaxSnapshotAge) {
+    ASSIGN_OR_RETURN(const Sha256Digest digest, source.ComputeStampDigest(excludes, check_readers));
+    if (digest == old->stamp_digest) {
+      return state.snapshot;
+    }
+  }
+  ASSIGN_OR_RETURN(SourceSnapshot snapshot, source.TakeSnapshot(excludes, cache_, check_readers));
+  if (old == nullptr || !old->stamp_digest || old->stamp_digest != snapshot.stamp_digest ||
+      old->header != snapshot.header) {
+    ASSIGN_OR_RETURN(state.snapshot, SharedSnapshot::Create(std::move(snapshot)));
+  }
+  state.scan_time = ReadMonotonicClock();
+  return state.snapshot;
+}
+
+void DownloadServer::ReportWork(Readers& readers) {
+  std::erase_if(readers, [this](const std::shared_ptr<Reader>& reader) {
+    MessageStream& messages = reader->download.messages;
+    messages.ReportWork();
+    const std::optional<Error> error = messages.GetStream().GetError();
+    if (error) {
+      reader->Fail(*error);
+      Schedule(reader);
+    }
+    return error.has_value();
+  });
+}
+
+void DownloadServer::Schedule(const std::shared_ptr<Reader>& reader) {
+  reader->download.messages.GetStream().SetEventCallback([this, weak = std::weak_ptr(reader)] {
+    if (const std::shared_ptr<Reader> strong = weak.lock()) {
+      Wake(strong);
+    }
+  });
+  reader->pool.AddTask([this, reader] { Advance(reader); });
+}
+
+void DownloadServer::Wake(const std::shared_ptr<Reader>& reader) {
+  if (reader->wake_count++ == 0) {
+    reader->pool.AddTask([this, reader] { Advance(reader); });
+  }
+}
+
+void DownloadServer::Advance(const std::shared_ptr<Reader>& reader) {
+  const int wake_count = reader->wake_count;
+  MessageStream& messages = reader->download.messages;
+  const std::optional<Error> stream_error = messages.GetStream().GetError();
+  Sender::State state = Sender::State::kWaitingForStream;
+  if (!reader->error) {
+    const ActivityObserver observer([&] { messages.ReportWork(); });
+    state = reader->sender->Advance()
+                .or_else([&](const Error& error) { reader->Fail(error); })
+                .value_or(state);
+  }
+  const bool has_sent_error = reader->error && messages.TryFlush(/*is_complete=*/true);
+  if (state == Sender::State::kDone) {
+    reader->download.on_end(reader->sender->GetSummary());
+  } else if (has_sent_error || (stream_error && state != Sender::State::kRunnable)) {
+    reader->download.on_end(tl::unexpected(reader->error ? *reader->error : *stream_error));
+  } else {
+    if (state == Sender::State::kRunnable || (reader->wake_count -= wake_count) != 0) {
+      reader->pool.AddTask([this, reader] { Advance(reader); });
+    }
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  readers_.erase(reader);
+}
+
+bool DownloadServer::Sweep() {
+  std::unique_lock lock(mutex_);
+  const size_t dropped_count =
+      std::erase_if(sources_, [now = ReadMonotonicClock()](const auto& item) {
+        const SourceState& state = item.second;
+        return !state.is_scanning && state.snapshot.use_count() <= 1 &&
+               now >= state.scan_time + kMaxSnapshotAge;
+      });
+  const Readers readers(readers_.begin(), readers_.end());
+  lock.unlock();
+  for (const std::shared_ptr<Reader>& reader : readers) {
+    Wake(reader);
+  }
+  return dropped_count != 0;
+}
+
+void DownloadServer::Stop() {
+  for (std::unique_lock lock(mutex_); !readers_.empty(); lock.lock()) {
+    lock.unlock();
+    Sweep();
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+
+#include "transfer/sender.h"
+#include "transfer/thread_pool.h"
+
+namespace vantage::transfer {
+
+// An accepted `get`. Its references must stay valid until `on_end` runs.
+struct AcceptedDownload {
+  MessageStream& messages;
+  Progress& progress;
+  Source source;
+  ExcludeList excludes;
+  // Equal only for downloads of one open file or directory with equal patterns.
+  std::string source_key;
+  uint64_t device = 0;
+  // Runs before the header is sent, and may change it.
+  std::function<void(const std::shared_ptr<const SharedSnapshot>& snapshot, Header& header)>
+      on_snapshot;
+  // Runs once, and closes the stream. An error has been sent.
+  std::function<void(const Result<Summary>& result)> on_end;
+};
+
+// Serves any number of downloads with one scan at a time for each source, one snapshot for each
+// version, and one ThreadPool for each device, so that a stalled disk delays only its own readers.
+class DownloadServer {
+ public:
+  explicit DownloadServer(TransferCache& cache) : cache_(cache) {}
+
+  // Unless another thread is scanning its source, this one does, until no download waits for that.
+  void AddDownload(AcceptedDownload download);
+  // Ends the downloads whose streams this side has reset, and forgets the old snapshots. Returns
+  // true if there were any of those.
+  bool Sweep();
+  // As Sweep(), but waits until the downloads have ended. Reset all streams first.
+  void Stop();
+
+ private:
+  struct Reader;
+  using Readers = std::vector<std::shared_ptr<Reader>>;
+
+  struct SourceState {
+    bool is_scanning = false;
+    // They have come after the start of the running scan, which could be too old for them.
+    Readers waiting_readers;
+    std::shared_ptr<const SharedSnapshot> snapshot;
+    Instant scan_time;
+  };
+
+  // Returns a snapshot that was current at some instant of this call. Updates `state`.
+  Result<std::shared_ptr<const SharedSnapshot>> RefreshSnapshot(SourceState& state,
+                                                                Readers& readers);
+  // Tells `readers` that the scan advances, and ends those that have left.
+  void ReportWork(Readers& readers);
+  // The caller must own `reader`: it is waiting, or its wake count is not zero.
+  void Schedule(const std::shared_ptr<Reader>& reader);
+  void Wake(const std::shared_ptr<Reader>& reader);
+  void Advance(const std::shared_ptr<Reader>& reader);
+
+  TransferCache& cache_;
+  std::mutex mutex_;
+  std::map<std::string, SourceState> sources_;
+  std::set<std::shared_ptr<Reader>> readers_;
+  std::map<uint64_t, ThreadPool> pools_;
+};
+
+}  // namespace vantage::transfer
