@@ -1,6 +1,8 @@
 // Nodes interoperate with a later release. Encryption and link tags are disabled in this program,
 // so a packet filter can add what such a release might send.
 
+#include <map>
+
 #include "crypto/packet_protector.h"
 #include "faults/relayed_mesh.h"
 #include "link/link.h"
@@ -39,7 +41,7 @@ class PacketRewriter {
         return true;
       }
       NetworkPacket rewritten = packet;
-      rewritten.data = RewriteLinkPacket(packet.data);
+      rewritten.data = RewriteLinkPacket(packet);
       if (rewritten.data.size() > kMaxDatagramSize) {
         rewritten.data = packet.data;
       }
@@ -54,10 +56,27 @@ class PacketRewriter {
   size_t GetForwardedExtensionCount() const { return forwarded_extension_count_; }
 
  private:
-  Bytes RewriteLinkPacket(ByteView datagram) {
-    ByteReader reader(datagram.first(datagram.size() - kLinkTagSize));
+  // Restores the bits that a compact header omits, because an addition can need the full header.
+  void ExpandHeader(NodeIndex source, LinkHeader& header) {
+    LinkHeader& previous = previous_headers_[{source, static_cast<ShortLinkId>(header.link_id)}];
+    if (header.IsCompact()) {
+      header.link_id = previous.link_id;
+      header.sequence = static_cast<uint32_t>(
+          ExpandTruncatedNumber(header.sequence, kCompactSequenceBits, previous.sequence));
+    }
+    previous = header;
+  }
+
+  Bytes RewriteLinkPacket(const NetworkPacket& packet) {
+    ByteReader reader(packet.data);
     LinkHeader header = ReadLinkHeader(reader);
-    ByteView payload = reader.ReadRemaining();
+    ExpandHeader(packet.source, header);
+    if (header.link_id == 0) {  // No full header has passed yet.
+      return packet.data;
+    }
+    const ByteView body =
+        reader.ReadBytes(reader.PeekRemaining().size() - Link::GetTagSize(header));
+    ByteView payload = body;
     if (DelayReport report; header.has_report) {
       payload = payload.first(ParseTrailingDelayReport(payload, report).value());
     }
@@ -69,8 +88,9 @@ class PacketRewriter {
     ByteWriter writer(rewritten);
     WriteLinkHeader(header, writer);
     writer.WriteBytes(new_payload);
-    writer.WriteBytes(datagram.subspan(LinkHeader::kSize + payload.size()));
-    if (addition_ == Addition::kLinkFlags) {
+    writer.WriteBytes(body.subspan(payload.size()));
+    writer.WriteBytes(ByteView(LinkMac({}).ComputeTag(0, {})).first(Link::GetTagSize(header)));
+    if (addition_ == Addition::kLinkFlags && !header.IsCompact()) {
       rewritten[1 + sizeof(LinkId)] |= 0xc0;
     }
     return rewritten;
@@ -135,6 +155,7 @@ class PacketRewriter {
   }
 
   Addition addition_;
+  std::map<std::pair<NodeIndex, ShortLinkId>, LinkHeader> previous_headers_;
   CircuitId last_circuit_id_ = 0;
   size_t rewrite_count_ = 0;
   size_t forwarded_extension_count_ = 0;

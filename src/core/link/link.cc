@@ -35,8 +35,7 @@ constexpr int64_t kUnvalidatedAllowance = 48 * 1024;
 
 constexpr Duration kJitterProbeInterval = 16ms;
 
-constexpr size_t kBulkCoveredPrefix = LinkHeader::kSize + CircuitHeader::kMinBulkSize;
-constexpr size_t kMinBulkPayloadSize = CircuitHeader::kMinBulkSize + kPacketTagSize;
+constexpr size_t kMinBulkPayloadSize = CircuitHeader::kMaxMinimalSize + kPacketTagSize;
 
 LinkMac DeriveMac(const Secret& secret, bool is_initiator_sending) {
   return LinkMac(DeriveSecret(secret, is_initiator_sending ? "link initiator" : "link responder"));
@@ -69,16 +68,17 @@ void Link::StartAddressValidation() {
 }
 
 // `packet` excludes the tag. The end-to-end tag stands in for the ciphertext of large data packets.
-LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind, ByteView packet,
-                         size_t payload_size) {
-  const bool skips_ciphertext = kind == PayloadKind::kCircuitBulk ||
-                                (kind == PayloadKind::kCircuit &&
-                                 HasMinimalInteractiveHeader(packet.subspan(LinkHeader::kSize)));
+LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, const LinkHeader& header,
+                         ByteView packet, size_t payload_size) {
+  const size_t header_size = header.GetEncodedSize();
+  const bool skips_ciphertext = header.payload_kind == PayloadKind::kCircuitBulk ||
+                                (header.payload_kind == PayloadKind::kCircuit &&
+                                 HasMinimalInteractiveHeader(packet.subspan(header_size)));
   if (!skips_ciphertext || payload_size < kMinBulkPayloadSize) {
     return mac.ComputeTag(sequence, packet);
   }
-  return mac.ComputeTag(sequence, packet.first(kBulkCoveredPrefix),
-                        packet.subspan(LinkHeader::kSize + payload_size - kPacketTagSize));
+  return mac.ComputeTag(sequence, packet.first(header_size + CircuitHeader::kMaxMinimalSize),
+                        packet.subspan(header_size + payload_size - kPacketTagSize));
 }
 
 // No packet is empty, so the token is no packet's tag.
@@ -140,7 +140,8 @@ size_t Link::SendPacket(PacketSource& source) {
     SendHello();
   }
   const size_t max_datagram_size = path_.GetMtu().GetMaxDatagramSize();
-  OutgoingPayload payload = StartPacket(max_datagram_size);
+  OutgoingPayload payload = StartPacket(
+      max_datagram_size - (IsPaced(source.GetPriority()) ? kCompactOverhead : kOverhead));
   if (source.GetPriority() == Priority::kLargeMessage) {
     payload.lead_time = path_.GetPacer().GetLargeMessagePacer().GetLeadTime();
   } else if (source.GetPriority() == Priority::kBulk) {
@@ -172,9 +173,8 @@ size_t Link::SendPacket(PacketSource& source) {
   return FinishPacket(source.GetPriority(), payload, max_datagram_size);
 }
 
-OutgoingPayload Link::StartPacket(size_t max_datagram_size) {
-  return {ByteWriter(
-      context_.sink.GetBuffer().subspan(LinkHeader::kSize, max_datagram_size - kOverhead))};
+OutgoingPayload Link::StartPacket(size_t max_payload_size) {
+  return {ByteWriter(context_.sink.GetBuffer().subspan(LinkHeader::kSize, max_payload_size))};
 }
 
 size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
@@ -185,34 +185,37 @@ size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
   const bool has_report = path_.GetUnreportedCount() > 0 &&
                           kOverhead + payload_size + path_.GetReportSize() <= max_datagram_size;
 
-  ByteWriter writer(context_.sink.GetBuffer());
   const bool is_own_batch =
       priority == Priority::kBulk && context_.load.GetBulkThrottle().IsBatching();
-  WriteLinkHeader({.payload_kind = payload.kind,
-                   .urgency = payload.urgency,
-                   .is_reply_fragment = payload.is_reply_fragment,
-                   .has_report = has_report,
-                   .is_competing = context_.tuning.link_control &&
-                                   path_.GetPacer().GetController().IsCompeting(),
-                   .is_batched = payload.is_batched || is_own_batch,
-                   .link_id = id_,
-                   .sequence = static_cast<uint32_t>(sequence),
-                   .timestamp = ToTimestamp(now),
-                   .demand = demand_encoder_.Encode(
-                       path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0),
-                   .is_large_message = priority == Priority::kLargeMessage,
-                   .has_large_backlog = path_.GetPacer().HasLargeBacklog(now),
-                   .is_preempting = path_.GetPacer().IsPreempting(),
-                   .load = context_.load.GetLoad(now)},
-                  writer);
-  writer.Reserve(payload_size);
+  const LinkHeader header{.payload_kind = payload.kind,
+                          .urgency = payload.urgency,
+                          .is_reply_fragment = payload.is_reply_fragment,
+                          .has_report = has_report,
+                          .is_competing = context_.tuning.link_control &&
+                                          path_.GetPacer().GetController().IsCompeting(),
+                          .is_batched = payload.is_batched || is_own_batch,
+                          .link_id = id_,
+                          .sequence = static_cast<uint32_t>(sequence),
+                          .timestamp = ToTimestamp(now),
+                          .demand = demand_encoder_.Encode(
+                              path_.GetPacer().IsRateLimited(now) ? owner_.GetDemandWeight() : 0),
+                          .is_large_message = priority == Priority::kLargeMessage,
+                          .has_large_backlog = path_.GetPacer().HasLargeBacklog(now),
+                          .is_preempting = path_.GetPacer().IsPreempting(),
+                          .load = context_.load.GetLoad(now)};
+  ByteWriter writer(context_.sink.GetBuffer());
+  WriteLinkHeader(header, writer);
+  const MutableByteView payload_bytes = writer.Reserve(payload_size);
+  if (header.IsCompact()) {  // StartPacket() has left room for a full header.
+    std::ranges::copy(payload.writer.GetWritten(), payload_bytes.begin());
+  }
   if (has_report) {
     WriteDelayReport(path_.TakeReport(), writer);
     report_timer_.Cancel();
     ScheduleReport(ReportUrgency::kPrompt);  // For the packets behind a gap.
   }
-  writer.WriteBytes(
-      ComputeTag(send_mac_, sequence, payload.kind, writer.GetWritten(), payload_size));
+  const LinkTag tag = ComputeTag(send_mac_, sequence, header, writer.GetWritten(), payload_size);
+  writer.WriteBytes(ByteView(tag).first(GetTagSize(header)));
 
   if (context_.tuning.hop_repair && payload.kind == PayloadKind::kCircuit &&
       payload.urgency == ReportUrgency::kPrompt) {
@@ -234,7 +237,7 @@ size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
 
 void Link::SendControlPacket(ReportUrgency urgency, PayloadKind kind, size_t padded_size) {
   const size_t max_datagram_size = padded_size > 0 ? padded_size : kBaseDatagramSize;
-  OutgoingPayload payload = StartPacket(max_datagram_size);
+  OutgoingPayload payload = StartPacket(max_datagram_size - kOverhead);
   payload.kind = kind;
   payload.urgency = urgency;
   if (padded_size > 0) {
@@ -270,23 +273,25 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
                                                     const AddressPair& address,
                                                     const LinkHeader& header,
                                                     MutableByteView datagram) {
-  if (datagram.size() < kOverhead) {
+  const size_t tag_size = GetTagSize(header);
+  if (datagram.size() < header.GetEncodedSize() + tag_size) {
     return std::nullopt;
   }
-  const MutableByteView packet = datagram.first(datagram.size() - kLinkTagSize);
-  const MutableByteView body = packet.subspan(LinkHeader::kSize);
+  const MutableByteView packet = datagram.first(datagram.size() - tag_size);
+  const MutableByteView body = packet.subspan(header.GetEncodedSize());
   DelayReport report;
   const std::optional<size_t> payload_size =
       header.has_report ? ParseTrailingDelayReport(body, report) : body.size();
   const uint64_t expected_sequence = replay_window_.GetNextExpected();
   const uint64_t sequence =
-      ExpandTruncatedNumber(header.sequence, kSequenceBits, expected_sequence);
+      ExpandTruncatedNumber(header.sequence, header.GetSequenceBits(), expected_sequence);
   const bool is_stale =
       sequence < expected_sequence && receive_time - last_in_order_time_ > kMaxReorderTime;
-  if (!payload_size || is_stale || !replay_window_.IsFresh(sequence) ||
-      !IsEqualConstantTime(
-          datagram.last(kLinkTagSize),
-          ComputeTag(receive_mac_, sequence, header.payload_kind, packet, *payload_size))) {
+  if (!payload_size || is_stale || !replay_window_.IsFresh(sequence)) {
+    return std::nullopt;
+  }
+  const LinkTag tag = ComputeTag(receive_mac_, sequence, header, packet, *payload_size);
+  if (!IsEqualConstantTime(datagram.last(tag_size), ByteView(tag).first(tag_size))) {
     return std::nullopt;
   }
   replay_window_.Insert(sequence);
@@ -378,7 +383,7 @@ void Link::HandleReport(const DelayReport& report) {
   }
   probe_count_ = 0;
   for (const Bytes& lost_payload : hop_repair_.TakeLostPayloads(report, *sequence)) {
-    OutgoingPayload payload = StartPacket(kMaxDatagramSize);
+    OutgoingPayload payload = StartPacket(kMaxDatagramSize - kOverhead);
     payload.writer.WriteBytes(lost_payload);
     FinishPacket(Priority::kInteractive, payload, path_.GetMtu().GetMaxDatagramSize());
   }

@@ -36,8 +36,15 @@ struct IncomingPayload {
 // sequence numbers.
 class Link {
  public:
-  // The bytes of a datagram that are not payload.
+  // The most bytes of a datagram that are not payload or report.
   static constexpr size_t kOverhead = LinkHeader::kSize + kLinkTagSize;
+  // The same for paced data of kind kCircuitBulk, which carries a report only if it has room for
+  // kOverhead too.
+  static constexpr size_t kCompactOverhead = LinkHeader::kCompactSize + LinkHeader::kCompactTagSize;
+
+  static size_t GetTagSize(const LinkHeader& header) {
+    return header.IsCompact() ? LinkHeader::kCompactTagSize : kLinkTagSize;
+  }
 
   // Callbacks must not destroy the link.
   class Owner {
@@ -109,9 +116,9 @@ class Link {
  private:
   static constexpr int kMaxProbeCount = 5;
 
-  static LinkTag ComputeTag(const LinkMac& mac, uint64_t sequence, PayloadKind kind,
+  static LinkTag ComputeTag(const LinkMac& mac, uint64_t sequence, const LinkHeader& header,
                             ByteView packet, size_t payload_size);
-  OutgoingPayload StartPacket(size_t max_datagram_size);
+  OutgoingPayload StartPacket(size_t max_payload_size);
   size_t FinishPacket(Priority priority, const OutgoingPayload& payload, size_t max_datagram_size);
   void SendControlPacket(ReportUrgency urgency, PayloadKind kind = PayloadKind::kNone,
                          size_t padded_size = 0);

@@ -98,6 +98,9 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
   if (!reader.IsValid()) {
     return false;
   }
+  if (header.IsCompact()) {
+    return HandleCompactPacket(receive_time, address, header, datagram);
+  }
   const auto entry = links_.find(header.link_id);
   if (entry == links_.end() && handshakes_.IsPending(header.link_id)) {
     handshakes_.DeferPacket(header.link_id, [=, this, copy = CopyBytes(datagram)]() mutable {
@@ -119,20 +122,55 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     link->GetPath().PrefetchState();
   }
   const auto payload = link->HandleDatagram(receive_time, address, header, datagram);
-  if (!payload) {
+  return payload && HandleAuthenticPacket({neighbor, link}, header, datagram.size(), *payload);
+}
+
+// The tag tells apart the links that share a short ID. If none fits, the sender's next probe has
+// the full ID, and is answered as an unknown link.
+bool LinkTable::HandleCompactPacket(Instant receive_time, const AddressPair& address,
+                                    const LinkHeader& header, MutableByteView datagram) {
+  const auto candidates = links_by_short_id_.find(static_cast<ShortLinkId>(header.link_id));
+  if (candidates == links_by_short_id_.end()) {
     return false;
   }
+  for (const LinkEntry entry : candidates->second) {
+    if (const auto payload = entry.link->HandleDatagram(receive_time, address, header, datagram)) {
+      return HandleAuthenticPacket(entry, header, datagram.size(), *payload);
+    }
+  }
+  return false;
+}
+
+bool LinkTable::HandleAuthenticPacket(LinkEntry entry, const LinkHeader& header,
+                                      size_t datagram_size, const IncomingPayload& payload) {
   if (header.is_batched) {
-    context_.load.GetBulkThrottle().HandleBatchReceived(context_.runtime.GetNow(), datagram.size());
+    context_.load.GetBulkThrottle().HandleBatchReceived(context_.runtime.GetNow(), datagram_size);
   }
-  neighbor->HandlePacketReceived(*link, header.load);
+  entry.neighbor->HandlePacketReceived(*entry.link, header.load);
   if (header.is_large_message) {
-    preemption_.HandleLargeMessage(*neighbor);
+    preemption_.HandleLargeMessage(*entry.neighbor);
   }
-  if (payload->kind == PayloadKind::kMessage) {
-    SendHeldRecordToClone(*neighbor, *link);
+  if (payload.kind == PayloadKind::kMessage) {
+    SendHeldRecordToClone(*entry.neighbor, *entry.link);
   }
-  return HandlePayload(*neighbor, *payload);
+  return HandlePayload(*entry.neighbor, payload);
+}
+
+void LinkTable::IndexLink(Neighbor& neighbor, Link& link) {
+  links_.emplace(link.GetId(), LinkEntry{&neighbor, &link});
+  links_by_short_id_[static_cast<ShortLinkId>(link.GetId())].push_back({&neighbor, &link});
+  context_.load.SetLinkCount(links_.size());
+}
+
+void LinkTable::UnindexLink(const Link& link) {
+  links_.erase(link.GetId());
+  const auto found = links_by_short_id_.find(static_cast<ShortLinkId>(link.GetId()));
+  auto& entries = found->second;
+  entries.erase(std::ranges::find(entries, &link, &LinkEntry::link));
+  if (entries.empty()) {
+    links_by_short_id_.erase(found);
+  }
+  context_.load.SetLinkCount(links_.size());
 }
 
 void LinkTable::AnswerUnknownLink(const AddressPair& address, const LinkHeader& header,

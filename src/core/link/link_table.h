@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
@@ -86,6 +87,10 @@ class LinkTable final : public Neighbors {
 
   // Each returns false if the datagram is invalid.
   bool HandleLinkPacket(Instant receive_time, const AddressPair& address, MutableByteView datagram);
+  bool HandleCompactPacket(Instant receive_time, const AddressPair& address,
+                           const LinkHeader& header, MutableByteView datagram);
+  bool HandleAuthenticPacket(LinkEntry entry, const LinkHeader& header, size_t datagram_size,
+                             const IncomingPayload& payload);
   bool HandlePayload(Neighbor& neighbor, IncomingPayload payload);
   bool HandleSetupDatagram(const AddressPair& address, ByteView datagram);
   bool HandleHello(const AddressPair& address, ByteView body);
@@ -97,6 +102,8 @@ class LinkTable final : public Neighbors {
   bool HandleRecordReply(const SocketAddress& address, ByteView body);
   bool HandleUnknownLink(const SocketAddress& address, ByteView body);
   bool HandleSessionRefusal(const SocketAddress& address, ByteView body);
+  void IndexLink(Neighbor& neighbor, Link& link);
+  void UnindexLink(const Link& link);
   // Returns null unless the link exists and leads to `address`.
   const LinkEntry* FindLink(LinkId id, const SocketAddress& address) const;
 
@@ -123,6 +130,8 @@ class LinkTable final : public Neighbors {
   CircuitHandler* circuit_handler_ = nullptr;
 
   boost::unordered_flat_map<LinkId, LinkEntry> links_;
+  boost::unordered_flat_map<ShortLinkId, boost::container::small_vector<LinkEntry, 1>>
+      links_by_short_id_;
   boost::unordered_flat_map<NodeId, std::shared_ptr<Neighbor>> neighbors_;
   mutable BottleneckBandwidths bandwidths_;
   TokenBucket reply_budget_;

@@ -105,7 +105,7 @@ TEST_F(LinkTableTest, TagCoversAllButTheCiphertextOfAnInteractivePacket) {
     return accepted_count;
   };
   EXPECT_EQ(count_accepted(Priority::kUrgent), 0);
-  EXPECT_EQ(count_accepted(Priority::kInteractive), 100 - 10 - 12);
+  EXPECT_EQ(count_accepted(Priority::kInteractive), 100 - 9 - 12);
 }
 
 TEST_F(LinkTableTest, SimultaneousOpenDeliversBothWays) {

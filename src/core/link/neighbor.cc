@@ -304,15 +304,13 @@ Link& Neighbor::AddLink(Link::Parameters parameters) {
   Link::Owner& owner = *this;
   Link& link =
       *links_.emplace_back(std::make_unique<Link>(table_.context_, owner, std::move(parameters)));
-  table_.links_.emplace(link.GetId(), LinkTable::LinkEntry{this, &link});
-  table_.context_.load.SetLinkCount(table_.links_.size());
+  table_.IndexLink(*this, link);
   SelectActiveLink();
   return link;
 }
 
 void Neighbor::RemoveLink(const Link& link) {
-  table_.links_.erase(link.GetId());
-  table_.context_.load.SetLinkCount(table_.links_.size());
+  table_.UnindexLink(link);
   if (active_link_ == &link) {
     SetActiveLink(nullptr);
   }

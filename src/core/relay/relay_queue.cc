@@ -137,7 +137,9 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
                   EncodeDelay(*packet.queue_delay +
                               std::max(reported_wait_, GetWaitTime() - kMaxUnreportedWait)));
   }
-  const size_t ip_size = packet.size + Link::kOverhead + kIpv4Overhead;
+  const size_t ip_size =
+      packet.size + kIpv4Overhead +
+      (IsPacedData(packet.kind, packet.urgency) ? Link::kCompactOverhead : Link::kOverhead);
   resources_.counters_.relayed_bytes += ip_size;
   resources_.bulk_cap_.Charge(ip_size);
   resources_.interactive_cap_.Charge(ip_size);

@@ -171,7 +171,9 @@ bool RelayTable::ForwardPacket(Neighbor& from, const IncomingPayload& payload,
     NotifyOpener(id, *circuit, CircuitNotice::Reason::kDraining);
   }
   circuit->last_packet_time = context_.runtime.GetNow();
-  if (payload.bytes.size() + Link::kOverhead > leg->next_hop->GetMaxDatagramSize()) {
+  const bool is_compact = IsPaced(header.priority) && IsPacedData(payload.kind, payload.urgency);
+  if (payload.bytes.size() + (is_compact ? Link::kCompactOverhead : Link::kOverhead) >
+      leg->next_hop->GetMaxDatagramSize()) {
     ++context_.counters.relay_drops;
     SendCircuitNotice(from, {id, CircuitNotice::Reason::kTooLarge});
   } else {

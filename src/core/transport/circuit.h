@@ -258,7 +258,7 @@ class Circuit {
   void FinishPacket(PacketBuilder& builder, OutgoingPayload& payload);
   void ScheduleRepetition(const OutgoingPayload& payload);
   void HandleSendTimer();
-  size_t GetMaxPacketSize() const;
+  size_t GetMaxPacketSize(size_t link_overhead) const;
   // The size of a padded probe, which grows to kBaseDatagramSize as each relay adds its hop.
   size_t GetBasePacketSize() const;
   LossStatistics GetOutboundLoss() const;

@@ -425,8 +425,12 @@ CircuitHeader Circuit::BuildHeader(Priority priority) const {
   header.circuit_id = identity_.id;
   header.priority = priority;
   static const uint8_t kUnitWeight = EncodeWeight(1);
-  header.weight = priority == Priority::kBulk ? weight_encoder_.Encode(owner_.GetBulkWeight(*this))
-                                              : kUnitWeight;
+  // Only relays read the weight. Without one, the header has no field for their queueing delay.
+  if (!identity_.route.empty()) {
+    header.weight = priority == Priority::kBulk
+                        ? std::max<uint8_t>(1, weight_encoder_.Encode(owner_.GetBulkWeight(*this)))
+                        : kUnitWeight;
+  }
   header.packet_number = static_cast<uint32_t>(recovery_.GetSent(priority).GetNextNumber());
   if (!is_opener_) {
     header.handshake_response = keys_.handshake_message;
@@ -441,24 +445,28 @@ size_t Circuit::GetBasePacketSize() const {
          (identity_.route.size() * CircuitHeader::kHopMetricsSize);
 }
 
-size_t Circuit::GetMaxPacketSize() const {
+size_t Circuit::GetMaxPacketSize(size_t link_overhead) const {
   const size_t datagram_size =
       std::min(next_hop_->GetMaxDatagramSize(), telemetry_.GetMaxDatagramSize());
   // With no smaller size to fall back to, data must fit wherever a padded probe does.
-  return datagram_size > kBaseDatagramSize ? datagram_size - Link::kOverhead : GetBasePacketSize();
+  return datagram_size > kBaseDatagramSize ? datagram_size - link_overhead : GetBasePacketSize();
 }
 
 size_t Circuit::GetMaxStreamFramesSize(Priority priority) const {
   std::array<uint8_t, kMaxDatagramSize> buffer;
   ByteWriter writer(buffer);
   WriteCircuitHeader(BuildHeader(priority), writer);
-  return GetMaxPacketSize() - writer.GetSize() - kPacketTagSize - RepairEncoder::kOverhead;
+  return GetMaxPacketSize(Link::kOverhead) - writer.GetSize() - kPacketTagSize -
+         RepairEncoder::kOverhead;
 }
 
 Circuit::PacketBuilder Circuit::StartPacket(const CircuitHeader& header, OutgoingPayload& payload) {
-  const size_t max_size = std::min(GetMaxPacketSize(), payload.writer.GetRemainingSize());
+  const bool is_compact = IsPaced(header.priority) && !header.HasOptionalParts();
+  const size_t max_size =
+      std::min(GetMaxPacketSize(is_compact ? Link::kCompactOverhead : Link::kOverhead),
+               payload.writer.GetRemainingSize());
   WriteCircuitHeader(header, payload.writer);
-  if (IsPaced(header.priority) && !header.HasOptionalParts()) {
+  if (is_compact) {
     payload.kind = PayloadKind::kCircuitBulk;
   }
   const size_t max_plaintext_size = max_size - payload.writer.GetSize() - kPacketTagSize;

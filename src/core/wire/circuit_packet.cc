@@ -19,6 +19,11 @@ constexpr uint8_t kResponseFlag = 0x08;
 constexpr uint8_t kHopsFlag = 0x10;
 constexpr uint8_t kRejectionFlag = 0x20;
 constexpr uint8_t kExtensionsFlag = 0x40;
+// The flags of a paced packet without optional parts. The other bits start its packet number.
+constexpr uint8_t kCompactFlag = 0x80;
+constexpr uint8_t kCompactBulkFlag = 0x40;
+constexpr uint8_t kCompactRelayedFlag = 0x20;
+constexpr uint32_t kPacedNumberMask = (uint32_t{1} << GetPacketNumberBits(Priority::kBulk)) - 1;
 constexpr Duration kRttUnit = 100us;
 constexpr Duration kMaxUnusableDuration = 24h * 365;
 
@@ -59,10 +64,35 @@ CircuitSetup ReadSetup(ByteReader& reader) {
   return setup;
 }
 
+void WriteCompactFields(const CircuitHeader& header, ByteWriter& writer) {
+  const bool is_relayed = header.weight != 0 || header.queue_delay != 0;
+  const uint32_t flags = kCompactFlag |
+                         (header.priority == Priority::kBulk ? kCompactBulkFlag : 0) |
+                         (is_relayed ? kCompactRelayedFlag : 0);
+  writer.WriteU24((flags << 16) | (header.packet_number & kPacedNumberMask));
+  if (is_relayed) {
+    writer.WriteU8(header.weight);
+    writer.WriteU8(header.queue_delay);
+  }
+}
+
+void ReadCompactFields(uint8_t flags, ByteReader& reader, CircuitHeader& header) {
+  header.priority = (flags & kCompactBulkFlag) != 0 ? Priority::kBulk : Priority::kLargeMessage;
+  header.packet_number = ((uint32_t{flags} << 16) | reader.ReadU16()) & kPacedNumberMask;
+  if ((flags & kCompactRelayedFlag) != 0) {
+    header.weight = reader.ReadU8();
+    header.queue_delay = reader.ReadU8();
+  }
+}
+
 }  // namespace
 
 void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer) {
   writer.WriteU32(header.circuit_id);
+  if (IsPaced(header.priority) && !header.HasOptionalParts() && !header.is_rejection) {
+    WriteCompactFields(header, writer);
+    return;
+  }
   writer.WriteU8(static_cast<uint8_t>(header.priority) | (header.setup ? kSetupFlag : 0) |
                  (header.handshake_response.empty() ? 0 : kResponseFlag) |
                  (header.hops ? kHopsFlag : 0) | (header.is_rejection ? kRejectionFlag : 0) |
@@ -93,8 +123,8 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
   CircuitHeader header;
   header.circuit_id = reader.ReadU32();
   const uint8_t flags = reader.ReadU8();
-  if (flags >= 2 * kExtensionsFlag) {
-    reader.Invalidate();
+  if ((flags & kCompactFlag) != 0) {
+    ReadCompactFields(flags, reader, header);
     return header;
   }
   header.priority = static_cast<Priority>(flags & kPriorityMask);
@@ -105,6 +135,7 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
     header.packet_number >>= kShortDelayBits;
   }
   if (IsPaced(header.priority)) {
+    header.packet_number &= kPacedNumberMask;
     header.weight = reader.ReadU8();
     header.queue_delay = reader.ReadU8();
   }
@@ -120,6 +151,10 @@ CircuitHeader ReadCircuitHeader(ByteReader& reader) {
   if ((flags & kExtensionsFlag) != 0) {
     header.extensions = reader.ReadBlob();
   }
+  // Each header has one encoding, which kMaxMinimalSize relies on.
+  if (IsPaced(header.priority) && !header.HasOptionalParts() && !header.is_rejection) {
+    reader.Invalidate();
+  }
   return header;
 }
 
@@ -129,12 +164,17 @@ bool HasMinimalInteractiveHeader(ByteView packet) {
 }
 
 void SetQueueDelay(MutableByteView packet, uint8_t queue_delay) {
-  if (static_cast<Priority>(packet[sizeof(CircuitId)] & kPriorityMask) == Priority::kInteractive) {
+  const uint8_t flags = packet[sizeof(CircuitId)];
+  if ((flags & kCompactFlag) != 0) {
+    if ((flags & kCompactRelayedFlag) != 0) {
+      packet[CircuitHeader::kMaxMinimalSize - 1] = queue_delay;
+    }
+  } else if (static_cast<Priority>(flags & kPriorityMask) == Priority::kInteractive) {
     uint8_t& last_byte = packet[kInteractiveHeaderSize - 1];
     last_byte = static_cast<uint8_t>((last_byte >> kShortDelayBits << kShortDelayBits) |
                                      (queue_delay >> kShortDelayShift));
   } else {
-    packet[CircuitHeader::kMinBulkSize - 1] = queue_delay;
+    packet[kInteractiveHeaderSize + 1] = queue_delay;  // After the weight.
   }
 }
 

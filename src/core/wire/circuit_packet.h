@@ -22,6 +22,9 @@ using CircuitId = uint32_t;
 using SessionToken = std::array<uint8_t, 12>;
 
 constexpr int GetPacketNumberBits(Priority priority) {
+  if (IsPaced(priority)) {
+    return 21;
+  }
   return priority == Priority::kInteractive ? 18 : 24;
 }
 
@@ -42,8 +45,8 @@ struct CircuitSetup {
 };
 
 struct CircuitHeader {
-  // Of a bulk packet without optional parts.
-  static constexpr size_t kMinBulkSize = 10;
+  // No header without optional parts is longer.
+  static constexpr size_t kMaxMinimalSize = 9;
   static constexpr size_t kHopMetricsSize = 14;
 
   CircuitId circuit_id = 0;
@@ -52,7 +55,8 @@ struct CircuitHeader {
   uint32_t packet_number = 0;
   // Encoded as in log_scale.h: the circuit's scheduling weight, at paced priorities, and the
   // queueing delay that the packet has accumulated, at all but the urgent priority. An interactive
-  // packet omits the two low bits.
+  // packet omits the two low bits. A paced packet omits both if both are zero, as on a direct
+  // route.
   uint8_t weight = 0;
   uint8_t queue_delay = 0;
   // The body is a signed SessionRejection instead of encrypted frames.
@@ -76,7 +80,7 @@ void WriteCircuitHeader(const CircuitHeader& header, ByteWriter& writer);
 CircuitHeader ReadCircuitHeader(ByteReader& reader);
 // True if `packet` is of interactive priority, and its header has no optional part.
 bool HasMinimalInteractiveHeader(ByteView packet);
-// Rewrites `queue_delay` in an encoded packet that is not urgent.
+// Rewrites `queue_delay` in an encoded packet that is not urgent, if the packet has that field.
 void SetQueueDelay(MutableByteView packet, uint8_t queue_delay);
 
 void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer);

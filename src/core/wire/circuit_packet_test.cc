@@ -79,8 +79,35 @@ TEST(CircuitPacketTest, BulkHeaderHasTheDocumentedLayoutAndARewritableDelay) {
       WriteCircuitHeader,
       CircuitHeader{.circuit_id = 1, .priority = Priority::kBulk, .packet_number = 3, .weight = 4});
   SetQueueDelay(encoded, 5);
-  EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 3, 0, 0, 3, 4, 5}));
-  EXPECT_EQ(encoded.size(), CircuitHeader::kMinBulkSize);
+  EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 0xe0, 0, 3, 4, 5}));
+  EXPECT_EQ(encoded.size(), CircuitHeader::kMaxMinimalSize);
+}
+
+TEST(CircuitPacketTest, PacedHeaderOfADirectRouteHasNoWeightOrDelay) {
+  Bytes encoded = EncodeWith(WriteCircuitHeader, CircuitHeader{.circuit_id = 1,
+                                                               .priority = Priority::kLargeMessage,
+                                                               .packet_number = 0x3f0003});
+  SetQueueDelay(encoded, 5);
+  EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 0x9f, 0, 3}));
+}
+
+TEST(CircuitPacketTest, PacedHeaderWithAnOptionalPartHasARewritableDelay) {
+  const Bytes response = {9};
+  Bytes encoded = EncodeWith(WriteCircuitHeader, CircuitHeader{.circuit_id = 1,
+                                                               .priority = Priority::kBulk,
+                                                               .packet_number = 3,
+                                                               .weight = 4,
+                                                               .handshake_response = response});
+  SetQueueDelay(encoded, 5);
+  EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 0x0b, 0, 0, 3, 4, 5, 1, 9}));
+}
+
+// The link's tag would not cover its last byte.
+TEST(CircuitPacketTest, LongEncodingOfAMinimalPacedHeaderIsInvalid) {
+  const Bytes encoded = {0, 0, 0, 1, 3, 0, 0, 3, 4, 5};
+  ByteReader reader(encoded);
+  ReadCircuitHeader(reader);
+  EXPECT_FALSE(reader.IsValid());
 }
 
 TEST(CircuitPacketTest, InteractiveHeaderHasARewritableDelayBesideItsNumber) {
@@ -92,14 +119,13 @@ TEST(CircuitPacketTest, InteractiveHeaderHasARewritableDelayBesideItsNumber) {
   EXPECT_EQ(encoded, Bytes({0, 0, 0, 1, 1, 0, 1, 0xc5}));
 }
 
-TEST(CircuitPacketTest, IllegalFlagsAndCountsAreInvalid) {
+TEST(CircuitPacketTest, IllegalCountsAreInvalid) {
   const auto make_header = [](uint8_t flags, size_t count_offset = 8, uint8_t count = 0) {
     Bytes encoded(200);
     encoded[4] = flags;
     encoded[count_offset] = count;
     return encoded;
   };
-  EXPECT_FALSE(IsValidHeader(make_header(0x80)));
   EXPECT_TRUE(IsValidHeader(make_header(0x04, 16, kMaxRelayCount)));
   EXPECT_FALSE(IsValidHeader(make_header(0x04, 16, kMaxRelayCount + 1)));
   EXPECT_TRUE(IsValidHeader(make_header(0x10, 8, kMaxRelayCount + 1)));

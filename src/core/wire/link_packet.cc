@@ -15,9 +15,6 @@ constexpr uint8_t kLargeMessageDemand = 253;
 constexpr uint8_t kPreemptingDemand = 254;
 constexpr uint8_t kLargeBacklogDemand = 255;
 constexpr int kUrgencyShift = 3;
-// The highest bit of the field is a reserved flag: sent as zero and ignored on receipt.
-constexpr uint32_t kBatchedFlag = uint32_t{1} << kSequenceBits;
-constexpr uint32_t kSequenceMask = (uint32_t{1} << kSequenceBits) - 1;
 constexpr int64_t kTimestampModulus = int64_t{1} << kTimestampBits;
 
 uint8_t EncodeDemand(const LinkHeader& header) {
@@ -28,6 +25,12 @@ uint8_t EncodeDemand(const LinkHeader& header) {
     return kPreemptingDemand;
   }
   return header.has_large_backlog ? kLargeBacklogDemand : kLargeMessageDemand;
+}
+
+// The bit above the sequence number. A full header has one more, which is reserved: sent as zero
+// and ignored on receipt.
+uint32_t GetBatchedFlag(const LinkHeader& header) {
+  return uint32_t{1} << header.GetSequenceBits();
 }
 
 ReportUrgency DecodeUrgency(uint8_t flags) {
@@ -112,8 +115,16 @@ void WriteLinkHeader(const LinkHeader& header, ByteWriter& writer) {
                  (header.has_report ? kReportFlag : 0) |
                  (static_cast<uint8_t>(urgency) << kUrgencyShift) |
                  static_cast<uint8_t>(header.payload_kind));
-  writer.WriteU32(header.link_id);
-  writer.WriteU24((header.sequence & kSequenceMask) | (header.is_batched ? kBatchedFlag : 0));
+  const uint32_t batched_flag = GetBatchedFlag(header);
+  const uint32_t sequence_field =
+      (header.sequence & (batched_flag - 1)) | (header.is_batched ? batched_flag : 0);
+  if (header.IsCompact()) {
+    writer.WriteU16(static_cast<ShortLinkId>(header.link_id));
+    writer.WriteU16(static_cast<uint16_t>(sequence_field));
+  } else {
+    writer.WriteU32(header.link_id);
+    writer.WriteU24(sequence_field);
+  }
   writer.WriteU24(header.timestamp);
   writer.WriteU8(EncodeDemand(header));
   writer.WriteU8(header.load.Encode());
@@ -125,17 +136,18 @@ LinkHeader ReadLinkHeader(ByteReader& reader) {
     reader.Invalidate();
     return {};
   }
-  LinkHeader header{.payload_kind = static_cast<PayloadKind>(flags & 7),
-                    .urgency = DecodeUrgency(flags),
-                    .has_report = (flags & kReportFlag) != 0,
-                    .is_competing = (flags & kCompetingFlag) != 0,
-                    .link_id = reader.ReadU32(),
-                    .sequence = reader.ReadU24(),
-                    .timestamp = reader.ReadU24(),
-                    .demand = reader.ReadU8(),
-                    .load = CpuLoad::Decode(reader.ReadU8())};
-  header.is_batched = (header.sequence & kBatchedFlag) != 0;
-  header.sequence &= kSequenceMask;
+  LinkHeader header;
+  header.payload_kind = static_cast<PayloadKind>(flags & 7);
+  header.urgency = DecodeUrgency(flags);
+  header.has_report = (flags & kReportFlag) != 0;
+  header.is_competing = (flags & kCompetingFlag) != 0;
+  header.link_id = header.IsCompact() ? reader.ReadU16() : reader.ReadU32();
+  const uint32_t sequence_field = header.IsCompact() ? reader.ReadU16() : reader.ReadU24();
+  header.is_batched = (sequence_field & GetBatchedFlag(header)) != 0;
+  header.sequence = sequence_field & (GetBatchedFlag(header) - 1);
+  header.timestamp = reader.ReadU24();
+  header.demand = reader.ReadU8();
+  header.load = CpuLoad::Decode(reader.ReadU8());
   if ((flags & kFragmentFlagsMask) == kFragmentFlags) {
     header.urgency = ReportUrgency::kPrompt;
     header.is_reply_fragment = true;

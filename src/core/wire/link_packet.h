@@ -21,6 +21,8 @@ inline constexpr size_t kInitialDatagramSize = 1200;
 
 // Chosen at random by the side that opens a link, and used in both directions.
 using LinkId = uint32_t;
+// The low bits of a LinkId, which several links of a node can share.
+using ShortLinkId = uint16_t;
 
 // Datagrams that need no link. Their first five bytes are the same in every protocol version.
 enum class SetupType : uint8_t {
@@ -75,6 +77,7 @@ std::optional<Hello> ParseHello(ByteView body);
 inline constexpr Duration kTimestampTick = 4us;
 inline constexpr int kTimestampBits = 24;
 inline constexpr int kSequenceBits = 22;
+inline constexpr int kCompactSequenceBits = 15;
 uint32_t ToTimestamp(Instant time);
 // Returns the duration closest to `reference` that equals `ticks` modulo the timestamp range.
 Duration ExpandTimestampDifference(uint32_t ticks, Duration reference);
@@ -157,8 +160,19 @@ std::optional<Reservation> ParseReservation(ByteView encoded);
 // How soon the receiver must report a packet.
 enum class ReportUrgency : uint8_t { kNone = 0, kLazy = 1, kPrompt = 2, kImmediate = 3 };
 
+constexpr bool IsPacedData(PayloadKind kind, ReportUrgency urgency) {
+  return kind == PayloadKind::kCircuitBulk && urgency != ReportUrgency::kNone;
+}
+
 struct LinkHeader {
   static constexpr size_t kSize = 13;
+  static constexpr size_t kCompactSize = 10;
+  static constexpr size_t kCompactTagSize = 4;
+
+  // Paced data without a report has a shorter link ID, sequence number and tag.
+  bool IsCompact() const { return IsPacedData(payload_kind, urgency) && !has_report; }
+  size_t GetEncodedSize() const { return IsCompact() ? kCompactSize : kSize; }
+  int GetSequenceBits() const { return IsCompact() ? kCompactSequenceBits : kSequenceBits; }
 
   PayloadKind payload_kind = PayloadKind::kNone;
   ReportUrgency urgency = ReportUrgency::kNone;
@@ -171,8 +185,9 @@ struct LinkHeader {
   bool is_competing = false;
   // The source of this bulk packet is short of CPU time. See BatchGrid.
   bool is_batched = false;
+  // Truncated to a ShortLinkId in a compact header.
   LinkId link_id = 0;
-  // Truncated to kSequenceBits.
+  // Truncated to GetSequenceBits().
   uint32_t sequence = 0;
   uint32_t timestamp = 0;
   // The encoded weight of the bulk streams that wait for this link's rate; 0 if none does.

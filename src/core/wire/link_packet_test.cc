@@ -117,10 +117,14 @@ TEST(LinkPacketTest, HeaderRoundTripsAndRejectsTruncation) {
       header.urgency = ReportUrgency::kPrompt;
       header.is_reply_fragment = true;
     }
+    if (header.IsCompact()) {
+      header.link_id = values.DrawInteger<ShortLinkId>();
+      header.sequence = values.DrawInteger<uint32_t>(kCompactSequenceBits);
+    }
     const Bytes encoded = EncodeWith(WriteLinkHeader, header);
     ByteReader reader(encoded);
 
-    EXPECT_EQ(encoded.size(), LinkHeader::kSize);
+    EXPECT_EQ(encoded.size(), header.GetEncodedSize());
     EXPECT_TRUE(IsLinkPacket(encoded));
     EXPECT_EQ(GetFields(ReadLinkHeader(reader)), GetFields(header));
     EXPECT_TRUE(reader.IsComplete());
@@ -138,6 +142,17 @@ TEST(LinkPacketTest, HeaderHasTheDocumentedLayout) {
                           .demand = 7,
                           .load = {.is_shared = true}};
   EXPECT_EQ(EncodeWith(WriteLinkHeader, header), Bytes({0xaa, 1, 2, 3, 4, 0, 0, 5, 0, 0, 6, 7, 1}));
+}
+
+TEST(LinkPacketTest, CompactHeaderHasTheDocumentedLayout) {
+  const LinkHeader header{.payload_kind = PayloadKind::kCircuitBulk,
+                          .urgency = ReportUrgency::kPrompt,
+                          .is_batched = true,
+                          .link_id = 0x01020304,
+                          .sequence = 0x10005,
+                          .timestamp = 6,
+                          .demand = 7};
+  EXPECT_EQ(EncodeWith(WriteLinkHeader, header), Bytes({0x95, 3, 4, 0x80, 5, 0, 0, 6, 7, 0}));
 }
 
 TEST(LinkPacketTest, ReservedFlagsAreIgnored) {
