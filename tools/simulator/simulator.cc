@@ -19,6 +19,13 @@ constexpr size_t kMaxSeedCount = 3;
 // The cache should hold every member's certificate, record and credential.
 constexpr size_t kCacheEntriesPerNode = 16;
 
+// Selects other start times and random numbers for the nodes of the same scenario.
+uint64_t GetPlaceboIndex() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+  const char* text = std::getenv("VANTAGE_PLACEBO");
+  return text == nullptr ? 0 : std::stoull(text);
+}
+
 }  // namespace
 
 Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
@@ -37,7 +44,7 @@ Simulator::Simulator(const Scenario& scenario, SimulatorOptions options)
       observer->HandleDropped(packet, reason);
     }
   });
-  FastRandom random(scenario.seed, 6ULL << 56);
+  FastRandom random(scenario.seed, (6ULL << 56) + GetPlaceboIndex());
   OfficeOrigin next_origin{.is_first_office = true};
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     const NodeSpec& spec = scenario.nodes[node];
