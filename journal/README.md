@@ -19,6 +19,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Which congestion controller](controller_choice.md)
 - [The comparison controllers](comparison_controllers.md)
 - [The link's rate controller](link_control.md) (0.1.0)
+- [Shorter headers for bulk packets](compact_headers.md) (0.3.0)
 - [Uplink shaping and the downlink ceiling](access_links.md) (0.1.0)
 - [An uplink shared by hundreds of slow links](shared_uplink.md) (0.1.0)
 - [Finding blind spots with one-factor sweeps](blind_spots.md) (0.1.0)

@@ -234,9 +234,10 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundAmongSimilarOnes) {
 TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundSoonAfterItsOwnOutage) {
   constexpr int kRelayCount = 12;
   Duration longest_stall{};
-  for (NodeIndex working = kRelay; working < kRelay + kRelayCount && longest_stall < 3s;
-       ++working) {
-    FaultHarness harness(MakeHomeRelayScenario(kRelayCount), GetLargeMeshOptions());
+  for (int run = 0; run < 3 * kRelayCount && longest_stall < 3s; ++run) {
+    const NodeIndex working = kRelay + (run % kRelayCount);
+    FaultHarness harness(MakeHomeRelayScenario(kRelayCount + (run / kRelayCount)),
+                         GetLargeMeshOptions());
     harness.OpenStream(kClient, kServer, {.request_size = 16'000'000});
     harness.GetSimulator().RunFor(2s);
     CutOtherPathsToServer(harness, working);

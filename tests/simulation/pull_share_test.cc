@@ -10,7 +10,7 @@ namespace vantage::testbed {
 namespace {
 
 // The payload that the 50 Mbit/s downlink carries.
-constexpr double kTotalMbps = 46.5;
+constexpr double kTotalMbps = 46.8;
 
 // The home fetches from a service at the office.
 class PullShareTest : public testing::Test, private StreamListener {
