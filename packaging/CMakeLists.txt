@@ -1,7 +1,8 @@
 include(GNUInstallDirs)
 
 install(TARGETS vantage)
-install(FILES vantage.service DESTINATION lib/systemd/system)
+install(FILES vantage.service vantage-hosts.path vantage-hosts.service
+        DESTINATION lib/systemd/system)
 install(FILES 30-vantage.conf DESTINATION lib/sysctl.d)
 install(FILES vantage.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES vantage.bash RENAME vantage

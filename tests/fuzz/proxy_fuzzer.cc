@@ -8,13 +8,16 @@ std::vector<Bytes> ListSeedInputs() {
   return {CopyBytes(AsBytes("\5\1\0\5\1\0\3\13a.b.vantage\0\120data"sv)),
           CopyBytes(AsBytes("CONNECT a.b.vantage:443 HTTP/1.1\r\nHost: a\r\n\r\ndata")),
           CopyBytes(AsBytes("GET http://a.b.vantage/x HTTP/1.1\r\nProxy-Connection: a\r\n\r\n")),
+          CopyBytes(AsBytes("GET http://a.example:81/ HTTP/1.1\r\n\r\n")),
           CopyBytes(AsBytes("GET /proxy.pac HTTP/1.1\r\nHost: localhost:1080\r\n\r\n"))};
 }
 
 void RunInput(ByteView input) {
+  const HostDirectory::HostMap hosts = {{"a.example", {{Protocol::kTcp, {80, 443}}}}};
   const std::string_view text = AsText(input);
-  const ProxyStep whole = ParseProxyHandshake(text, "127.0.0.1:1080");
-  const ProxyStep half = ParseProxyHandshake(text.substr(0, text.size() / 2), "127.0.0.1:1080");
+  const ProxyStep whole = ParseProxyHandshake(text, "127.0.0.1:1080", hosts);
+  const ProxyStep half =
+      ParseProxyHandshake(text.substr(0, text.size() / 2), "127.0.0.1:1080", hosts);
   CheckInvariant(half.is_complete || whole.reply.starts_with(half.reply), "the reply only grows");
   CheckInvariant(!half.destination || half.destination == whole.destination,
                  "the destination does not depend on how the input is split");

@@ -11,6 +11,8 @@ void AddDaemonCommands(Command root);
 // status, ping, members
 void AddReportCommands(Command root);
 void AddDoctorCommand(Command root);
+// sync-hosts
+void AddHostsCommand(Command root);
 // nc
 void AddStreamCommands(Command root);
 // get, put

@@ -5,6 +5,7 @@ int main(int argument_count, char** arguments) {
     AddDaemonCommands(root);
     AddReportCommands(root);
     AddDoctorCommand(root);
+    AddHostsCommand(root);
     AddStreamCommands(root);
     AddTransferCommands(root);
     const vantage::Command ca = root.AddSubcommand("ca", "Manage the mesh's membership");

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "config/service_hosts.h"
 #include "config/table_reader.h"
 #include "config/toml_text.h"
 #include "congestion/circuit_controller.h"
@@ -144,7 +145,7 @@ class ConfigParser {
                std::vector<std::string>& errors)
       : root_(document, "",
               {"state_dir", "socket", "listen", "seeds", "service", "share", "mirror", "forward",
-               "proxy", "metrics", "relay", "limits", "tuning"},
+               "proxy", "resolver", "metrics", "relay", "limits", "tuning"},
               errors),
         path_(std::move(path)),
         share_check_(share_check) {}
@@ -183,6 +184,7 @@ class ConfigParser {
     ReadMirrors();
     ReadForwards();
     ReadProxy();
+    ReadResolver();
     ReadMetrics();
     ReadRelay();
     ReadLimits();
@@ -251,18 +253,20 @@ class ConfigParser {
 
   void ReadServices() {
     std::set<std::string> names;
+    HostTable claims;
     for (TableReader& table : root_.ReadTableArray(
-             "service", {"name", "target", "allow", "class", "protocol", "stall_timeout_s"})) {
+             "service", {"name", "target", "allow", "class", "protocol", "stall_timeout_s",
+                         "hostnames", "ports", "proxy_protocol"})) {
       table.Require({"name", "allow"});
       config_.services.push_back({
           .name = ReadUniqueName(table, ParseServiceName, names),
-          .target = table.ReadString("target", HostPort::Parse),
           .allow = table.ReadStringArray("allow", AccessRule::Parse),
           .stream_class = static_cast<StreamClass>(
               table.ReadChoice("class", {"auto", "interactive", "bulk"}).value_or(0)),
           .protocol = ReadProtocol(table),
           .stall_timeout = ReadStallTimeout(table),
       });
+      ReadServiceHosts(table, config_.services.back(), claims);
     }
   }
 
@@ -358,6 +362,21 @@ class ConfigParser {
   void ReadProxy() {
     if (std::optional<TableReader> table = root_.ReadTable("proxy", {"listen", "allow_remote"})) {
       config_.proxy_listen = ReadGuardedListenAddress(*table, Protocol::kTcp, kDefaultProxyPort);
+    }
+  }
+
+  void ReadResolver() {
+    std::optional<TableReader> table = root_.ReadTable("resolver", {"domains", "listen"});
+    if (!table) {
+      return;
+    }
+    table->Require({"domains"});
+    config_.resolver = {.domains = table->ReadStringArray("domains", NormalizeDomain)};
+    if (const SocketAddress address = ReadListenAddress(*table, Protocol::kUdp, /*default_port=*/0);
+        !IsLoopback(address)) {
+      table->AddError("listen", "expected a loopback address, because the answers are such");
+    } else if (address.port != 0) {
+      config_.resolver->listen = address;
     }
   }
 

@@ -13,6 +13,7 @@
 #include "config/host_port.h"
 #include "config/transfer_arguments.h"
 #include "membership/access_rule.h"
+#include "membership/host_table.h"
 #include "membership/lease_duration.h"
 #include "membership/name.h"
 #include "wire/stream_class.h"
@@ -24,19 +25,31 @@ namespace vantage {
 
 inline constexpr uint16_t kDefaultMeshPort = 7400;
 
-enum class Protocol : uint8_t { kTcp, kUdp };
-
 struct ServiceConfig {
   std::string name;
-  // Absent if a program offers the service through the client library.
+  // Absent if a program offers the service through the client library. Port 0 stands for the
+  // one of `ports` that a connection names.
   std::optional<HostPort> target;
   AccessList allow;
   StreamClass stream_class = StreamClass::kAuto;
   Protocol protocol = Protocol::kTcp;
   // Replaces Config::stall_timeout at both ends of the service's streams.
   std::optional<Duration> stall_timeout;
+  std::vector<std::string> hostnames;
+  // The ports under which members reach the service. If empty, `hostnames` have that of `target`.
+  std::vector<PortRange> ports;
+  bool has_proxy_protocol = false;
 
   bool operator==(const ServiceConfig&) const = default;
+};
+
+struct ResolverConfig {
+  // Only the claimed host names in these domains are resolved.
+  std::vector<std::string> domains;
+  // Where to answer DNS queries.
+  std::optional<SocketAddress> listen;
+
+  bool operator==(const ResolverConfig&) const = default;
 };
 
 struct ShareConfig {
@@ -85,12 +98,14 @@ struct Config {
   // The daemon's Unix socket.
   std::filesystem::path socket_path;
   SocketAddress listen;
+  std::optional<SocketAddress> listen_tcp;
   std::vector<HostPort> seeds;
   std::vector<ServiceConfig> services;
   std::vector<ShareConfig> shares;
   std::vector<MirrorConfig> mirrors;
   std::vector<ForwardConfig> forwards;
   std::optional<SocketAddress> proxy_listen;
+  std::optional<ResolverConfig> resolver;
   std::optional<SocketAddress> metrics_listen;
   RelayConfig relay;
   size_t max_streams = 131'072;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "config/service_hosts.h"
+
 namespace vantage {
 namespace {
 
@@ -21,6 +23,42 @@ TEST(ConfigTest, AppliesDefaults) {
   EXPECT_FALSE(config.relay.monthly_quota_bytes || config.proxy_listen || config.metrics_listen);
   EXPECT_EQ(config.max_streams, 131'072);
   EXPECT_FALSE(config.stall_timeout);
+}
+
+TEST(ConfigTest, ReadsHostNamesAndPorts) {
+  const Config config = Parse(R"(service = [
+    {name = 'web', allow = [], target = '[::1]:8443', ports = '443', hostnames = ['A.example.']},
+    {name = 'licence', allow = [], target = '[::1]', ports = '27000-27009, 80'},
+    {name = 'smb', allow = [], target = 'nas:445', hostnames = ['a.example']}])")
+                            .value();
+  EXPECT_EQ(config.services[1].target, (HostPort{"::1", 0}));
+  EXPECT_EQ(BuildHostTable(config.services),
+            (HostTable{{"", Protocol::kTcp, {80, 80}, "licence"},
+                       {"", Protocol::kTcp, {443, 443}, "web"},
+                       {"", Protocol::kTcp, {27000, 27009}, "licence"},
+                       {"a.example", Protocol::kTcp, {443, 443}, "web"},
+                       {"a.example", Protocol::kTcp, {445, 445}, "smb"}}));
+}
+
+TEST(ConfigTest, RejectsInvalidHostNamesAndPorts) {
+  for (const auto& [keys, expected] : std::vector<std::pair<std::string, std::string>>{
+           {"target = 'nas'", "has no port"},
+           {"target = 'nas', ports = '9-1'", "ascending range"},
+           {"target = 'nas', ports = '1-2000'", "limit of 1024"},
+           {"target = 'nas', ports = '1-5,5'", "port 5 is listed twice"},
+           {"target = 'nas:1', hostnames = ['nas']", "cannot be claimed"},
+           {"target = 'nas:1', hostnames = ['10.0.0.1']", "cannot be claimed"},
+           {"target = 'nas:1', hostnames = ['a.b.vantage']", "cannot be claimed"},
+           {"target = 'nas:1', hostnames = ['*.a.example']", "invalid DNS name"},
+           {"target = 'nas:1', hostnames = ['a.example', 'A.example']", "already belongs"},
+           {"hostnames = ['a.example']", "needs ports"},
+           {"target = 'nas:1', protocol = 'udp', proxy_protocol = true", "needs a TCP target"}}) {
+    EXPECT_THAT(Parse("service = [{name = 'a', allow = [], " + keys + "}]").error().message,
+                HasSubstr(expected));
+  }
+  EXPECT_THAT(Parse("[resolver]").error().message, HasSubstr("domains"));
+  EXPECT_THAT(Parse("resolver = {domains = [], listen = '0.0.0.0:53'}").error().message,
+              HasSubstr("loopback"));
 }
 
 TEST(ConfigTest, AcceptsListenersThatShareOnlyAPort) {

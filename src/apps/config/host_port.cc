@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/text.h"
 #include "io/socket_address.h"
+#include "membership/name.h"
 
 namespace vantage {
 namespace {
@@ -23,21 +23,9 @@ bool IsHostName(std::string_view text) {
          text.find_first_not_of("0123456789.") != std::string_view::npos;
 }
 
-}  // namespace
-
-Result<HostPort> HostPort::Parse(std::string_view text) {
-  const size_t separator = text.rfind(':');
-  if (separator == std::string_view::npos) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} has no port: expected \"HOST:PORT\"",
-                     QuoteText(text));
-  }
-  const std::string_view port = text.substr(separator + 1);
-  HostPort result{.host = std::string(text.substr(0, separator))};
-  const auto [end, error] = std::from_chars(port.begin(), port.end(), result.port);
-  if (error != std::errc() || end != port.end() || result.port == 0) {
-    return MakeError(ErrorCode::kInvalidArgument, "the port of {} is not between 1 and 65535",
-                     QuoteText(text));
-  }
+// `text` starts with `host`.
+Result<HostPort> ParseHost(std::string_view text, std::string_view host, uint16_t port) {
+  HostPort result{std::string(host), port};
   const bool has_brackets = result.host.starts_with('[') && result.host.ends_with(']');
   if (has_brackets) {
     result.host = result.host.substr(1, result.host.size() - 2);
@@ -50,6 +38,27 @@ Result<HostPort> HostPort::Parse(std::string_view text) {
                      QuoteText(text));
   }
   return result;
+}
+
+}  // namespace
+
+Result<HostPort> HostPort::Parse(std::string_view text) {
+  const size_t separator = text.rfind(':');
+  if (separator == std::string_view::npos) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} has no port: expected \"HOST:PORT\"",
+                     QuoteText(text));
+  }
+  const uint16_t port = ParsePort(text.substr(separator + 1));
+  if (port == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "the port of {} is not between 1 and 65535",
+                     QuoteText(text));
+  }
+  return ParseHost(text, text.substr(0, separator), port);
+}
+
+Result<HostPort> HostPort::ParseWithOptionalPort(std::string_view text) {
+  return text.ends_with(']') || text.find(':') == std::string_view::npos ? ParseHost(text, text, 0)
+                                                                         : Parse(text);
 }
 
 std::optional<SocketAddress> HostPort::GetAddress() const { return ParseIpAddress(host, port); }

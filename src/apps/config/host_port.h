@@ -17,6 +17,8 @@ struct HostPort {
 
   // Parses "HOST:PORT" or "[IPV6]:PORT".
   static Result<HostPort> Parse(std::string_view text);
+  // Also accepts "HOST" and "[IPV6]", for which the port is 0.
+  static Result<HostPort> ParseWithOptionalPort(std::string_view text);
   // Returns std::nullopt if `host` is a name.
   std::optional<SocketAddress> GetAddress() const;
   std::string ToString() const;

@@ -22,6 +22,7 @@ class TableReader {
   TableReader(const toml::table& table, std::string prefix,
               const std::vector<std::string_view>& keys, std::vector<std::string>& errors);
 
+  bool HasKey(std::string_view key) const { return table_.contains(key); }
   // Reports each of `keys` that is absent.
   void Require(const std::vector<std::string_view>& keys);
   void AddError(std::string_view key, std::string_view problem);

@@ -63,6 +63,17 @@ void EndRemovedAccess(const Config& previous, const Config& current, StreamHost&
   });
 }
 
+Result<> CheckRole(const Config& config, Role role) {
+  for (const ServiceConfig& service : config.services) {
+    if (role != Role::kOffice && !service.hostnames.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       R"(service "{}" has hostnames, which only an office may claim)",
+                       service.name);
+    }
+  }
+  return {};
+}
+
 Result<> CheckListenAddresses(const Config& config) {
   std::vector<SocketAddress> addresses = {config.listen,
                                           config.proxy_listen.value_or(config.listen),

@@ -19,5 +19,7 @@ void EndRemovedAccess(const Config& previous, const Config& current, StreamHost&
 // Fails while a listen address is assigned to no interface. Its socket is bound regardless, and
 // works once the address appears.
 Result<> CheckListenAddresses(const Config& config);
+// Fails if the configuration of a home has a key that only an office may have.
+Result<> CheckRole(const Config& config, Role role);
 
 }  // namespace vantage

@@ -11,6 +11,7 @@
 
 #include "base/combine_errors.h"
 #include "base/text.h"
+#include "config/service_hosts.h"
 #include "daemon/access_log.h"
 #include "daemon/background_log.h"
 #include "daemon/config_change.h"
@@ -134,7 +135,8 @@ class Daemon {
   Result<> StartServers() {
     const size_t descriptor_limit = RaiseDescriptorLimit();
     gateway_.emplace(
-        loop_, node_->GetStreams(), *services_, connection_failures_,
+        loop_, node_->GetStreams(), node_->GetHosts(), *services_, state_store_,
+        connection_failures_,
         descriptor_limit - std::min(descriptor_limit / 4, kMaxReservedDescriptorCount));
     if (Result<> result = ConfigureListeners(); !result) {
       return result;
@@ -179,7 +181,8 @@ class Daemon {
     if (monitoring_address_ != config_.metrics_listen) {
       monitoring_server_.reset();
     }
-    return CombineErrors({gateway_->Configure(config_),
+    return CombineErrors({CheckRole(config_, identity_.certificate.role),
+                          gateway_->Configure(config_),
                           CatchThreadFailure([this] { return ConfigureMonitoring(); })});
   }
 
@@ -231,6 +234,7 @@ class Daemon {
     NodeConfig result{.seeds = seeds_.GetAddresses(),
                       .has_unresolved_seed = seeds_.HasUnresolvedSeed(),
                       .local_addresses = local_addresses_,
+                      .host_table = BuildHostTable(config_.services),
                       .relay_enabled = config_.relay.enabled,
                       .relay_max_rate = config_.relay.max_rate,
                       .relay_monthly_quota = config_.relay.monthly_quota_bytes,

@@ -8,6 +8,7 @@
 #include "daemon/membership_problems.h"
 #include "daemon/seed_list.h"
 #include "gateway/gateway.h"
+#include "gateway/local_resolver.h"
 #include "io/mesh_socket.h"
 #include "membership/identity.h"
 #include "node/node.h"
@@ -162,6 +163,15 @@ json::object DescribeProblem(const MembershipProblem& problem) {
   return {{"check", problem.check}, {"detail", problem.detail}, {"fix", problem.fix}};
 }
 
+json::array DescribeHostnames(const LocalResolver& resolver) {
+  json::array hostnames;
+  for (const LocalResolver::HostStatus& host : resolver.ListHosts()) {
+    hostnames.push_back(
+        {{"name", host.name}, {"address", host.address}, {"problem", host.problem}});
+  }
+  return hostnames;
+}
+
 // Empty if all of the configuration file is in effect, as of the latest reload.
 std::string DescribeConfigProblem(const DaemonView& daemon) {
   const Result<> status = CheckListenAddresses(daemon.config);
@@ -196,6 +206,7 @@ json::object BuildStatusReport(const DaemonView& daemon, const TrafficSummary& s
       {"name", status.name},
       {"role", GetRoleName(daemon.identity.certificate.role)},
       {"version", VANTAGE_VERSION},
+      {"hostnames", DescribeHostnames(daemon.gateway.GetResolver())},
       {"certificate_expiry", FormatWallTime(expiry)},
       {"certificate_remaining_s", (expiry - daemon.runtime.GetWallTime()).count()},
       {"health", health},

@@ -4,68 +4,29 @@
 #include <optional>
 #include <utility>
 
+#include "anycast/host_directory.h"
 #include "base/combine_errors.h"
 #include "gateway/datagram_bridge.h"
-#include "gateway/proxy_connection.h"
+#include "gateway/local_resolver.h"
 #include "gateway/service_target.h"
-#include "gateway/socket_bridge.h"
-#include "io/acceptor.h"
+#include "gateway/tcp_listener.h"
 #include "io/socket.h"
 
 namespace vantage {
 
-// A forward, or the proxy if it has no destination.
-class Gateway::TcpListener {
- public:
-  TcpListener(GatewayContext& context, Descriptor socket)
-      : context_(context),
-        acceptor_(context.loop, std::move(socket), [this](Descriptor connection) {
-          if (const Result<> result = StartConnection(std::move(connection)); !result) {
-            context_.failures.Record(*label_, result.error());
-          }
-        }) {}
-
-  void SetDestination(const std::optional<ServiceAddress>& destination) {
-    if (label_ && destination_ == destination) {
-      return;
-    }
-    destination_ = destination;
-    node_id_ = destination ? GetNodeId(destination->node) : NodeId{};
-    label_ = std::make_shared<std::string>(destination ? "forward to " + destination->ToString()
-                                                       : "proxy connection");
-  }
-
- private:
-  Result<> StartConnection(Descriptor connection) {
-    if (Result<> admission = context_.CheckSocketLimit(); !admission) {
-      return admission;
-    }
-    if (!destination_) {
-      StartProxyConnection(context_, label_, std::move(connection));
-      return {};
-    }
-    return context_.streams.Open(node_id_, destination_->service, {}).map([&](StreamHandle stream) {
-      StartBridge(context_, std::move(connection), stream, label_);
-    });
-  }
-
-  GatewayContext& context_;
-  std::optional<ServiceAddress> destination_;
-  NodeId node_id_{};
-  // Proxy connections take requests only while it exists.
-  ConnectionLabel label_;
-  Acceptor acceptor_;
-};
-
-Gateway::Gateway(EventLoop& loop, StreamHost& streams, ServiceRegistry& services,
-                 FailureLog& failures, size_t max_socket_count)
+Gateway::Gateway(EventLoop& loop, StreamHost& streams, HostDirectory& hosts,
+                 ServiceRegistry& services, StateStore& state_store, FailureLog& failures,
+                 size_t max_socket_count)
     : context_{.loop = loop,
                .streams = streams,
                .failures = failures,
-               .max_socket_count = max_socket_count},
-      services_(services) {}
+               .max_socket_count = max_socket_count,
+               .hosts = &hosts},
+      services_(services),
+      resolver_(std::make_unique<LocalResolver>(context_, state_store)) {}
 
 Gateway::~Gateway() {
+  context_.hosts->FollowChanges(nullptr);
   for (const auto& [name, target] : targets_) {
     services_.RemoveService(name);
   }
@@ -76,13 +37,21 @@ Result<> Gateway::Configure(const Config& config) {
   ConfigureServices(config, errors);
   ConfigureTcpListeners(config, errors);
   ConfigureDatagramForwards(config, errors);
+  if (config.proxy_listen || config.resolver) {
+    context_.hosts->FollowChanges([this] { resolver_->UpdateHosts(); });
+  }
+  errors.push_back(resolver_->Configure(config));
   return CombineErrors(errors);
 }
 
-void Gateway::StopAccepting() { tcp_listeners_.clear(); }
+void Gateway::StopAccepting() {
+  tcp_listeners_.clear();
+  resolver_->StopAccepting();
+}
 
 void Gateway::ResetConnections() {
   datagram_forwards_.clear();
+  resolver_->CloseSockets();
   context_.connections.Clear();
 }
 
@@ -104,9 +73,8 @@ void Gateway::ConfigureServices(const Config& config, std::vector<Result<>>& err
     }
     auto target = std::make_unique<ServiceTarget>(context_, service);
     const Result<> result = services_.AddService(
-        service.name, service.allow, [target = target.get()](const IncomingStream& stream) {
-          target->HandleStream(stream.handle);
-        });
+        service.name, service.allow,
+        [target = target.get()](const IncomingStream& stream) { target->HandleStream(stream); });
     if (result) {
       targets_.emplace(service.name, std::move(target));
     } else {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/state_store.h"
 #include "config/config.h"
 #include "gateway/gateway_context.h"
 #include "gateway/service_registry.h"
@@ -11,14 +12,17 @@
 namespace vantage {
 
 class DatagramForward;
+class LocalResolver;
 class ServiceTarget;
+class TcpListener;
 
-// Connects unmodified programs to the mesh: the services with a target, the forwards and the proxy.
+// Connects unmodified programs to the mesh: the services with a target, the forwards, the proxy and
+// the resolver.
 class Gateway {
  public:
   // The referenced objects must outlive the gateway.
-  Gateway(EventLoop& loop, StreamHost& streams, ServiceRegistry& services, FailureLog& failures,
-          size_t max_socket_count);
+  Gateway(EventLoop& loop, StreamHost& streams, HostDirectory& hosts, ServiceRegistry& services,
+          StateStore& state_store, FailureLog& failures, size_t max_socket_count);
   // Resets all connections.
   ~Gateway();
 
@@ -33,10 +37,9 @@ class Gateway {
   size_t GetSocketCount() const { return context_.socket_count; }
   size_t GetMaxSocketCount() const { return context_.max_socket_count; }
   const FailureLog& GetFailures() const { return context_.failures; }
+  const LocalResolver& GetResolver() const { return *resolver_; }
 
  private:
-  class TcpListener;
-
   void ConfigureServices(const Config& config, std::vector<Result<>>& errors);
   void ConfigureTcpListeners(const Config& config, std::vector<Result<>>& errors);
   void ConfigureDatagramForwards(const Config& config, std::vector<Result<>>& errors);
@@ -46,6 +49,7 @@ class Gateway {
   std::map<std::string, std::unique_ptr<ServiceTarget>> targets_;
   std::map<SocketAddress, std::unique_ptr<TcpListener>> tcp_listeners_;
   std::map<SocketAddress, std::unique_ptr<DatagramForward>> datagram_forwards_;
+  std::unique_ptr<LocalResolver> resolver_;
 };
 
 }  // namespace vantage

@@ -11,6 +11,8 @@
 
 namespace vantage {
 
+class HostDirectory;
+
 // What the forwards, services and the proxy of one daemon share.
 struct GatewayContext {
   // Fails with kOverloaded if one more socket would exceed `max_socket_count`.
@@ -21,6 +23,8 @@ struct GatewayContext {
   FailureLog& failures;
   // Below RLIMIT_NOFILE, so that a full daemon still answers commands and saves its state.
   size_t max_socket_count = 0;
+  // Only the proxy and the resolver need it.
+  HostDirectory* hosts = nullptr;
   size_t socket_count = 0;
   // They outlive the forward or service that created them, so a reload does not end them.
   OwningList connections;

@@ -20,6 +20,10 @@ constexpr Duration kHandshakeTimeout = 30s;
 // within microseconds. They then share a packet; a protocol whose server speaks first pays this.
 constexpr Duration kFirstDataTimeout = 1ms;
 
+// How long a request waits while the node loads the offices' host names.
+constexpr Duration kHostLoadingTimeout = 3s;
+constexpr Duration kHostPollInterval = 20ms;
+
 // Each method that takes part in the handshake may destroy the object.
 class ProxyConnection final : public GatewayConnection {
  public:
@@ -69,9 +73,17 @@ class ProxyConnection final : public GatewayConnection {
   void HandleTimeout() {
     if (step_.destination) {
       OpenStream();
+    } else if (loading_deadline_) {
+      AdvanceHandshake();
     } else {
       Close();
     }
+  }
+
+  bool ShouldWaitForHosts() {
+    const Instant now = GetContext().loop.GetRuntime().GetNow();
+    loading_deadline_ = loading_deadline_.value_or(now + kHostLoadingTimeout);
+    return GetContext().hosts->IsLoading() && now < *loading_deadline_;
   }
 
   bool IsEarlierResponsePending() const {
@@ -91,12 +103,17 @@ class ProxyConnection final : public GatewayConnection {
     }
     // Some clients send an empty line after a request's body (RFC 9112, section 2.2).
     input_.erase(0, input_.find_first_not_of("\r\n"));
-    const size_t sent_size = step_.reply.size();
-    step_ = ParseProxyHandshake(input_, GetLocalAddress(socket_.Get()).ToString());
+    ProxyStep step = ParseProxyHandshake(input_, GetLocalAddress(socket_.Get()).ToString(),
+                                         GetContext().hosts->GetHosts());
+    if (step.depends_on_hosts && ShouldWaitForHosts()) {
+      timer_.ArmAfter(kHostPollInterval);
+      return;
+    }
+    const size_t sent_size = std::exchange(step_, std::move(step)).reply.size();
     if (step_.error) {
       GetContext().failures.Record("proxy request", *step_.error);
     }
-    // A writable socket has room for any reply.
+    // A writable socket has room for any reply, up to a PAC file of about 10,000 names.
     const std::string_view reply = std::string_view(step_.reply).substr(sent_size);
     if (!reply.empty() &&
         send(socket_.Get(), reply.data(), reply.size(), MSG_NOSIGNAL) != std::ssize(reply)) {
@@ -143,6 +160,7 @@ class ProxyConnection final : public GatewayConnection {
   Timer timer_;
   std::string input_;
   ProxyStep step_;
+  std::optional<Instant> loading_deadline_;
 };
 
 }  // namespace

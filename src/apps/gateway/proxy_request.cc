@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 
@@ -15,6 +14,7 @@ namespace {
 namespace http = boost::beast::http;
 using namespace std::string_view_literals;  // NOLINT(google-build-using-namespace)
 
+constexpr uint16_t kHttpPort = 80;
 constexpr char kSocksVersion = 5;
 constexpr char kSocksNoAuthentication = 0;
 constexpr char kSocksConnect = 1;
@@ -27,16 +27,31 @@ enum class SocksStatus : char {
   kAddressTypeNotSupported = 8,
 };
 
+using HostMap = HostDirectory::HostMap;
+
 // The suffix is required, because other two-label names belong to the internet.
-Result<ServiceAddress> ParseMeshName(std::string_view host) {
-  if (host.ends_with('.')) {
-    host.remove_suffix(1);
+Result<ServiceAddress> FindDestination(std::string_view host, uint16_t port, const HostMap& hosts) {
+  const std::string name = NormalizeDomain(host).value_or("");
+  if (name.ends_with(kDomainSuffix) && std::ranges::count(name, '.') == 2) {
+    return GetHostAddress(name, Protocol::kTcp, port);
   }
-  if (!boost::iends_with(host, kDomainSuffix) || std::ranges::count(host, '.') != 2) {
-    return MakeError(ErrorCode::kDenied, "{} is not of the form SERVICE.NODE.vantage",
+  const auto entry = hosts.find(name);
+  if (entry == hosts.end()) {
+    return MakeError(ErrorCode::kDenied,
+                     "{} is not of the form SERVICE.NODE.vantage, and no office claims it",
                      QuoteText(host));
   }
-  return ServiceAddress::Parse(host);
+  for (const auto& [protocol, ports] : entry->second) {
+    if (protocol == Protocol::kTcp && ports.Contains(port)) {
+      return GetHostAddress(name, protocol, port);
+    }
+  }
+  return MakeError(ErrorCode::kDenied, "no office claims TCP port {} of {}", port, name);
+}
+
+ProxyStep MarkDependentOnHosts(ProxyStep step) {
+  step.depends_on_hosts = true;
+  return step;
 }
 
 ProxyStep FinishSocks(ProxyStep step, SocksStatus status, std::string problem = "") {
@@ -49,7 +64,7 @@ ProxyStep FinishSocks(ProxyStep step, SocksStatus status, std::string problem = 
   return step;
 }
 
-ProxyStep ParseSocks(std::string_view input) {
+ProxyStep ParseSocks(std::string_view input, const HostMap& hosts) {
   if (input.size() < 2 || input.size() < size_t{2} + static_cast<uint8_t>(input[1])) {
     return {};
   }
@@ -76,9 +91,12 @@ ProxyStep ParseSocks(std::string_view input) {
   if (request.size() < name_size + 7) {
     return step;
   }
-  const Result<ServiceAddress> destination = ParseMeshName(request.substr(5, name_size));
+  const Result<ServiceAddress> destination =
+      FindDestination(request.substr(5, name_size),
+                      ByteReader(AsBytes(request.substr(5 + name_size))).ReadU16(), hosts);
   if (!destination) {
-    return FinishSocks(step, SocksStatus::kNotAllowed, destination.error().message);
+    return MarkDependentOnHosts(
+        FinishSocks(step, SocksStatus::kNotAllowed, destination.error().message));
   }
   step.destination = *destination;
   step.stream_prefix = request.substr(name_size + 7);
@@ -91,31 +109,42 @@ ProxyStep RejectHttp(std::string_view status, const std::string& problem) {
           .error = Error{ErrorCode::kDenied, problem}};
 }
 
-ProxyStep ServePacFile(std::string_view proxy_address) {
+// A claimed name has no character that JavaScript would need escaped.
+ProxyStep ServePacFile(std::string_view proxy_address, const HostMap& hosts) {
+  std::string names;
+  for (const auto& [name, ports] : hosts) {
+    names += name.ends_with(kDomainSuffix) ? "" : fmt::format("  \"{}\": true,\n", name);
+  }
   const std::string script = fmt::format(
+      "var claimedNames = {{\n{1}}};\n"
       "function FindProxyForURL(url, host) {{\n"
-      "  return dnsDomainIs(host, \".vantage\") ? \"SOCKS5 {0}; PROXY {0}\" : \"DIRECT\";\n"
+      "  var name = host.toLowerCase().replace(/\\.$/, \"\");\n"
+      "  return dnsDomainIs(name, \".vantage\") || claimedNames[name] === true\n"
+      "      ? \"SOCKS5 {0}; PROXY {0}\" : \"DIRECT\";\n"
       "}}\n",
-      proxy_address);
+      proxy_address, names);
   return {.reply = FormatHttpResponse("200 OK", "application/x-ns-proxy-autoconfig", script),
           .is_complete = true};
 }
 
 ProxyStep RouteHttpRequest(const http::request_header<>& request, std::string_view remainder,
-                           std::string_view proxy_address) {
+                           std::string_view proxy_address, const HostMap& hosts) {
   const std::string_view target = request.target();
   const bool is_tunnel = request.method() == http::verb::connect;
   if (request.method() == http::verb::get && target == "/proxy.pac") {
-    return ServePacFile(proxy_address);
+    return MarkDependentOnHosts(ServePacFile(proxy_address, hosts));
   }
   const Result<HttpUrl> url = is_tunnel ? HttpUrl{.authority = target} : ParseHttpUrl(target);
   if (!url) {
     return RejectHttp("400 Bad Request", url.error().message);
   }
-  const Result<ServiceAddress> destination =
-      ParseMeshName(url->authority.substr(0, url->authority.find(':')));
+  const std::string_view host = url->authority.substr(0, url->authority.find(':'));
+  const uint16_t port = url->authority.size() <= host.size() + 1
+                            ? kHttpPort
+                            : ParsePort(url->authority.substr(host.size() + 1));
+  const Result<ServiceAddress> destination = FindDestination(host, port, hosts);
   if (!destination) {
-    return RejectHttp("403 Forbidden", destination.error().message);
+    return MarkDependentOnHosts(RejectHttp("403 Forbidden", destination.error().message));
   }
   if (!is_tunnel) {
     return {.is_complete = true, .destination = *destination, .is_http_request = true};
@@ -126,14 +155,14 @@ ProxyStep RouteHttpRequest(const http::request_header<>& request, std::string_vi
           .stream_prefix = std::string(remainder)};
 }
 
-ProxyStep ParseHttp(std::string_view input, std::string_view proxy_address) {
+ProxyStep ParseHttp(std::string_view input, std::string_view proxy_address, const HostMap& hosts) {
   http::request_parser<http::empty_body> parser;
   parser.header_limit(kMaxProxyHandshakeSize);
   parser.body_limit(std::numeric_limits<uint64_t>::max());
   boost::system::error_code error;
   const size_t header_size = parser.put(boost::asio::buffer(input.data(), input.size()), error);
   if (parser.is_header_done()) {
-    return RouteHttpRequest(parser.get(), input.substr(header_size), proxy_address);
+    return RouteHttpRequest(parser.get(), input.substr(header_size), proxy_address, hosts);
   }
   if (input.size() >= kMaxProxyHandshakeSize) {
     return RejectHttp("431 Request Header Fields Too Large",
@@ -148,11 +177,13 @@ ProxyStep ParseHttp(std::string_view input, std::string_view proxy_address) {
 
 }  // namespace
 
-ProxyStep ParseProxyHandshake(std::string_view input, std::string_view proxy_address) {
+ProxyStep ParseProxyHandshake(std::string_view input, std::string_view proxy_address,
+                              const HostMap& hosts) {
   if (input.empty()) {
     return {};
   }
-  return input.front() == kSocksVersion ? ParseSocks(input) : ParseHttp(input, proxy_address);
+  return input.front() == kSocksVersion ? ParseSocks(input, hosts)
+                                        : ParseHttp(input, proxy_address, hosts);
 }
 
 }  // namespace vantage

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "anycast/host_directory.h"
 #include "base/error.h"
 #include "membership/name.h"
 
@@ -28,11 +29,15 @@ struct ProxyStep {
   std::string stream_prefix;
   // Why the request is rejected.
   std::optional<Error> error;
+  // True if a host name that has yet to arrive could change the result.
+  bool depends_on_hosts = false;
 };
 
 // Interprets a SOCKS5 (RFC 1928) or HTTP (RFC 9112) proxy handshake, or a request for /proxy.pac.
-// Success is replied at once, so that the client's data leaves with the stream's open. Only names
-// of the form SERVICE.NODE.vantage are served. `proxy_address` is "HOST:PORT", for the PAC file.
-ProxyStep ParseProxyHandshake(std::string_view input, std::string_view proxy_address);
+// Success is replied at once, so that the client's data leaves with the stream's open. Only `hosts`
+// and names of the form SERVICE.NODE.vantage are served. `proxy_address` is "HOST:PORT", for the
+// PAC file.
+ProxyStep ParseProxyHandshake(std::string_view input, std::string_view proxy_address,
+                              const HostDirectory::HostMap& hosts);
 
 }  // namespace vantage

@@ -7,13 +7,17 @@ namespace {
 
 using std::string_literals::operator""s;
 
-ProxyStep Parse(std::string_view input) { return ParseProxyHandshake(input, "127.0.0.1:1080"); }
+ProxyStep Parse(std::string_view input) {
+  return ParseProxyHandshake(
+      input, "127.0.0.1:1080",
+      {{"assets.example", {{Protocol::kTcp, {80, 81}}, {Protocol::kUdp, {443, 443}}}}});
+}
 
 TEST(ProxyRequestTest, EveryPrefixIsIncompleteAndRepliesOnlyGrow) {
   for (const std::string& handshake : {"\x05\x02\x02\0\x05\x01\0\x03\x0bx.Y.vantage\0\x50"s,
                                        "CONNECT x.Y.vantage.:80 HTTP/1.1\r\nA: b\r\n\r\n"s}) {
     const ProxyStep last = Parse(handshake + "data");
-    EXPECT_EQ(last.destination, (ServiceAddress{"x", "y"}));
+    EXPECT_EQ(last.destination, (ServiceAddress{"x:80", "y"}));
     EXPECT_EQ(last.stream_prefix, "data");
     for (size_t size = 0; size < handshake.size(); ++size) {
       const ProxyStep step = Parse(handshake.substr(0, size));
@@ -26,8 +30,21 @@ TEST(ProxyRequestTest, EveryPrefixIsIncompleteAndRepliesOnlyGrow) {
 TEST(ProxyRequestTest, RoutesAnAbsoluteFormRequestByItsTarget) {
   const ProxyStep step = Parse("GET http://a.b.vantage:8?q HTTP/1.1\r\nHost: c.d.vantage\r\n\r\n");
   EXPECT_EQ(step.reply, "");
-  EXPECT_EQ(step.destination, (ServiceAddress{"a", "b"}));
+  EXPECT_EQ(step.destination, (ServiceAddress{"a:8", "b"}));
   EXPECT_TRUE(step.is_http_request);
+}
+
+TEST(ProxyRequestTest, RoutesAClaimedNameOnlyAtItsTcpPorts) {
+  for (const std::string& handshake : {"\x05\x01\0\x05\x01\0\x03\x0f"
+                                       "Assets.example.\0\x50"s,
+                                       "CONNECT assets.example:80 HTTP/1.1\r\n\r\n"s,
+                                       "GET http://assets.example/ HTTP/1.1\r\n\r\n"s}) {
+    EXPECT_EQ(Parse(handshake).destination, GetHostAddress("assets.example", Protocol::kTcp, 80));
+  }
+  for (const std::string host : {"assets.example:443", "www.assets.example:80"}) {
+    const ProxyStep step = Parse("CONNECT " + host + " HTTP/1.1\r\n\r\n");
+    EXPECT_TRUE(step.reply.starts_with("HTTP/1.1 403") && step.depends_on_hosts) << host;
+  }
 }
 
 TEST(ProxyRequestTest, RejectsWhatIsNotAMeshConnection) {

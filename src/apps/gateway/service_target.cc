@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "gateway/datagram_bridge.h"
+#include "gateway/proxy_protocol.h"
 #include "gateway/recent_ports.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
@@ -118,11 +119,12 @@ struct ServiceTarget::SharedState {
 class ServiceTarget::PendingConnection final : public GatewayConnection, private StreamHandler {
  public:
   PendingConnection(GatewayContext& context, std::shared_ptr<SharedState> shared,
-                    StreamHandle stream, std::vector<SocketAddress> addresses)
+                    StreamHandle stream, std::vector<SocketAddress> addresses, Bytes preamble)
       : GatewayConnection(context),
         shared_(std::move(shared)),
         stream_(stream),
         addresses_(std::move(addresses)),
+        preamble_(std::move(preamble)),
         timer_(context.loop.GetRuntime(), [this] {
           HandleFailure(MakeError(ErrorCode::kUnreachable, "{} did not answer within {} s",
                                   GetAddress().ToString(), kConnectTimeout / 1s)
@@ -194,11 +196,20 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     const Result<bool> is_connected = PollConnection(socket_->Get(), GetAddress());
     if (!is_connected) {
       HandleFailure(is_connected.error());
-    } else if (*is_connected) {
-      AcceptStream(socket_->Release());
-    } else {
+    } else if (!*is_connected) {
       socket_->Wait(Readiness::kWritable);
+    } else if (!SendPreamble()) {
+      HandleFailure({ErrorCode::kConnectionRefused,
+                     GetAddress().ToString() + " did not take the PROXY protocol header"});
+    } else {
+      AcceptStream(socket_->Release());
     }
+  }
+
+  // A new connection has room for it.
+  bool SendPreamble() const {
+    return preamble_.empty() || send(socket_->Get(), preamble_.data(), preamble_.size(),
+                                     MSG_NOSIGNAL) == std::ssize(preamble_);
   }
 
   void HandleFailure(const Error& error) {
@@ -230,6 +241,8 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   std::shared_ptr<SharedState> shared_;
   StreamHandle stream_;
   std::vector<SocketAddress> addresses_;
+  // Precedes the stream's data.
+  Bytes preamble_;
   size_t address_index_ = 0;
   std::shared_ptr<ConnectionAttempt> attempt_;
   std::optional<WatchedDescriptor> socket_;
@@ -246,8 +259,9 @@ ServiceTarget::ServiceTarget(GatewayContext& context, ServiceConfig config)
                 [this] { ConnectWaitingStreams(); }) {}
 
 ServiceTarget::~ServiceTarget() {
-  for (const StreamHandle stream : waiting_streams_) {
-    context_.streams.Refuse(stream, {ErrorCode::kUnknownService, "the service was reconfigured"});
+  for (const IncomingStream& incoming : waiting_streams_) {
+    context_.streams.Refuse(incoming.handle,
+                            {ErrorCode::kUnknownService, "the service was reconfigured"});
   }
 }
 
@@ -256,34 +270,58 @@ void ServiceTarget::Reconfigure(ServiceConfig config) {
   shared_->stream_class = config_.stream_class;
 }
 
-void ServiceTarget::HandleStream(StreamHandle stream) {
+void ServiceTarget::HandleStream(const IncomingStream& incoming) {
   if (std::exchange(shared_->has_failed, false)) {
     resolver_.Refresh();
   }
   const size_t pending_count = shared_->pending_count + waiting_streams_.size();
   if (pending_count >= kMaxPendingCount) {
-    shared_->Refuse(context_, stream,
+    shared_->Refuse(context_, incoming.handle,
                     {ErrorCode::kOverloaded,
                      fmt::format("{} is not accepting connections: pending_count={}, "
                                  "max_pending_count={}",
                                  config_.target->ToString(), pending_count, kMaxPendingCount)});
   } else if (resolver_.GetAddresses().empty() && !resolver_.GetError()) {
-    waiting_streams_.push_back(stream);
+    waiting_streams_.push_back(incoming);
   } else {
-    ConnectStream(stream);
+    ConnectStream(incoming);
   }
 }
 
-void ServiceTarget::ConnectStream(StreamHandle stream) {
-  const std::vector<SocketAddress>& addresses = resolver_.GetAddresses();
-  if (addresses.empty()) {
+Result<uint16_t> ServiceTarget::SelectPort(uint16_t requested_port) const {
+  const std::vector<PortRange>& ports = config_.ports;
+  if (config_.target->port != 0) {
+    return config_.target->port;
+  }
+  if (std::ranges::any_of(ports,
+                          [&](const auto& range) { return range.Contains(requested_port); })) {
+    return requested_port;
+  }
+  return MakeError(ErrorCode::kUnknownService, R"(service "{}" has the ports {}, and {})",
+                   config_.name, FormatPortRanges(ports),
+                   requested_port == 0 ? "the address names none; use SERVICE.NODE:PORT"
+                                       : fmt::format("not {}", requested_port));
+}
+
+void ServiceTarget::ConnectStream(const IncomingStream& incoming) {
+  const StreamHandle stream = incoming.handle;
+  const Result<uint16_t> port = SelectPort(incoming.port);
+  std::vector<SocketAddress> addresses = resolver_.GetAddresses();
+  for (SocketAddress& address : addresses) {
+    address.port = port.value_or(0);
+  }
+  if (!port) {
+    shared_->Refuse(context_, stream, port.error());
+  } else if (addresses.empty()) {
     shared_->Refuse(context_, stream, *resolver_.GetError());
   } else if (const Result<> admission = context_.CheckSocketLimit(); !admission) {
     shared_->Refuse(context_, stream, admission.error());
   } else if (config_.protocol == Protocol::kTcp) {
     context_.connections
-        .Emplace<PendingConnection>(context_, shared_, stream,
-                                    shared_->OrderTcpAddresses(addresses))
+        .Emplace<PendingConnection>(
+            context_, shared_, stream, shared_->OrderTcpAddresses(std::move(addresses)),
+            config_.has_proxy_protocol ? EncodeProxyHeader(*incoming.peer_certificate, *port)
+                                       : Bytes())
         .Connect();
   } else {
     const Runtime& runtime = context_.loop.GetRuntime();
@@ -301,8 +339,8 @@ void ServiceTarget::ConnectStream(StreamHandle stream) {
 }
 
 void ServiceTarget::ConnectWaitingStreams() {
-  for (const StreamHandle stream : std::exchange(waiting_streams_, {})) {
-    ConnectStream(stream);
+  for (const IncomingStream& incoming : std::exchange(waiting_streams_, {})) {
+    ConnectStream(incoming);
   }
 }
 

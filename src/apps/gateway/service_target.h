@@ -25,20 +25,22 @@ class ServiceTarget {
   const ServiceConfig& GetConfig() const { return config_; }
   // `config` has the same name and target, whose addresses are kept.
   void Reconfigure(ServiceConfig config);
-  // Takes ownership of `stream`.
-  void HandleStream(StreamHandle stream);
+  // Takes ownership of the stream.
+  void HandleStream(const IncomingStream& incoming);
 
  private:
   class PendingConnection;
   struct SharedState;
 
-  void ConnectStream(StreamHandle stream);
+  // Returns the target's port for a stream that names `requested_port`.
+  Result<uint16_t> SelectPort(uint16_t requested_port) const;
+  void ConnectStream(const IncomingStream& incoming);
   void ConnectWaitingStreams();
 
   GatewayContext& context_;
   ServiceConfig config_;
   std::shared_ptr<SharedState> shared_;
-  std::vector<StreamHandle> waiting_streams_;
+  std::vector<IncomingStream> waiting_streams_;
   HostResolver resolver_;
 };
 

@@ -18,9 +18,7 @@ class BusyServiceTargetTest : public testing::Test, public StreamListener {
  protected:
   BusyServiceTargetTest() { EXPECT_TRUE(streams.Listen("echo", *this)); }
 
-  void HandleIncomingStream(const IncomingStream& stream) override {
-    target.HandleStream(stream.handle);
-  }
+  void HandleIncomingStream(const IncomingStream& stream) override { target.HandleStream(stream); }
 
   StreamHandle OpenStream() { return streams.Open(NodeId{1}, "echo", {}).value(); }
 

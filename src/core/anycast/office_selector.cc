@@ -94,12 +94,13 @@ Result<std::optional<NodeId>> OfficeSelector::SelectPeer(const DispatchRequest& 
 
 Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest& request,
                                                            const std::string& service) {
+  const std::string_view name = ServiceRequest::Parse(service).service;
   if (const MemberRecordPtr member = context_.members.FindRecord(anycast_id_);
-      member && Contains(member->services, service)) {
+      member && Contains(member->services, name)) {
     return MakeError(ErrorCode::kUnknownNode,
                      "{0}.{1} is ambiguous, because a member named {1} offers that service; revoke "
                      "the member and enrol it under another name",
-                     service, kAnycastName);
+                     name, kAnycastName);
   }
   std::vector<Candidate> candidates = ListCandidates(request, service);
   const bool is_refused = IsRefused(request);
@@ -112,7 +113,7 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
       directory_.RequestRecordComparison();
       return std::nullopt;
     }
-    return MakeError(ErrorCode::kUnknownService, "no office offers service \"{}\"", service);
+    return MakeError(ErrorCode::kUnknownService, "no office offers service \"{}\"", name);
   }
   // A refused stream is safe to retry, which it would no longer be after a move to a dead office.
   const Candidate& best = candidates.front();
@@ -134,7 +135,7 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
     }
   }
   if (!is_usable && !is_waiting) {
-    return MakeError(ErrorCode::kUnreachable, "no other office serves \"{}\"", service);
+    return MakeError(ErrorCode::kUnreachable, "no other office serves \"{}\"", name);
   }
   if (!is_usable) {
     // Another office may have just begun to offer the service.

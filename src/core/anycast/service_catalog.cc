@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "anycast/host_directory.h"
 #include "crypto/hash.h"
 #include "wire/byte_io.h"
 
@@ -17,6 +18,14 @@ constexpr Duration kUnsupportedRetryInterval = 1min;
 constexpr Duration kSettlingTime = 3s;
 
 }  // namespace
+
+ServiceCatalog::ServiceCatalog(const ControlContext& context, Directory& directory, Rpc& rpc)
+    : context_(context),
+      directory_(directory),
+      rpc_(rpc),
+      hosts_(std::make_unique<HostDirectory>(context, directory, rpc)) {}
+
+ServiceCatalog::~ServiceCatalog() = default;
 
 void ServiceCatalog::Start() {
   rpc_.Serve(std::string(kCatalogService), [this](NodeId, ByteView) {
@@ -41,7 +50,12 @@ void ServiceCatalog::Start() {
 }
 
 ServiceCatalog::Offer ServiceCatalog::GetOffer(const MemberRecord& office,
-                                               const std::string& service) const {
+                                               std::string_view name) const {
+  const ServiceRequest request = ServiceRequest::Parse(name);
+  const std::string_view service = request.service;
+  if (IsHostSelector(service)) {
+    return hosts_->GetOffer(office, request);
+  }
   const bool is_self = office.GetId() == context_.self;
   if (Contains(is_self ? directory_.GetOwnRecord().GetServices() : office.services, service)) {
     return Offer::kPresent;

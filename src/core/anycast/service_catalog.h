@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -9,20 +10,25 @@
 
 namespace vantage {
 
+class HostDirectory;
+
 // Tells which services an office offers. A record has room for only a few dozen names, so the full
 // list of an office with more is fetched on demand, once for each version of its record.
 class ServiceCatalog {
  public:
   enum class Offer : uint8_t { kAbsent, kUnknown, kPresent };
 
-  ServiceCatalog(const ControlContext& context, const Directory& directory, Rpc& rpc)
-      : context_(context), directory_(directory), rpc_(rpc) {}
+  ServiceCatalog(const ControlContext& context, Directory& directory, Rpc& rpc);
+  ~ServiceCatalog();
+
+  HostDirectory& GetHosts() { return *hosts_; }
 
   // Starts to answer requests for this node's list.
   void Start();
 
-  // kAbsent only if a complete list, no older than the record `office`, lacks `service`.
-  Offer GetOffer(const MemberRecord& office, const std::string& service) const;
+  // kAbsent only if a complete list, no older than the record `office`, lacks the service.
+  // `name` is in the form of a ServiceRequest.
+  Offer GetOffer(const MemberRecord& office, std::string_view name) const;
   // True if this node is an office, and another may offer `service`.
   bool HasOtherProvider(const std::string& service) const;
   // Fetches the list of `office`, unless its record is complete or the list is current.
@@ -49,6 +55,7 @@ class ServiceCatalog {
   const ControlContext& context_;
   const Directory& directory_;
   Rpc& rpc_;
+  std::unique_ptr<HostDirectory> hosts_;
   // At most one for each office.
   std::map<NodeId, Entry> entries_;
   Instant settling_end_time_ = kDistantPast;

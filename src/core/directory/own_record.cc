@@ -71,6 +71,12 @@ void OwnRecord::SetOffers(std::vector<std::string> services, bool relay_enabled)
   SetField(content_.relay_enabled, relay_enabled);
 }
 
+void OwnRecord::SetHostTableDigest(std::optional<HostTableDigest> digest) {
+  SetField(content_.host_table_digest, digest);
+}
+
+void OwnRecord::SetTcpPort(uint16_t port) { SetField(content_.tcp_port, port); }
+
 void OwnRecord::SetCertificate(const Certificate& certificate) {
   setup_keys_.SetCertificate(certificate);
   ScheduleSigning();

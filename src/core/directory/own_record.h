@@ -34,6 +34,8 @@ class OwnRecord {
   void SetAddresses(std::vector<SocketAddress> addresses);
   void SetRendezvousOffices(std::vector<NodeId> offices);
   void SetOffers(std::vector<std::string> services, bool relay_enabled);
+  void SetHostTableDigest(std::optional<HostTableDigest> digest);
+  void SetTcpPort(uint16_t port);
   void SetCertificate(const Certificate& certificate);
 
  private:

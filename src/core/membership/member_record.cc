@@ -15,8 +15,10 @@ constexpr std::string_view kRecordLabel = "vantage member record";
 constexpr uint8_t kRelayEnabledFlag = 1;
 constexpr uint8_t kUnlistedServicesFlag = 2;
 constexpr size_t kIpv4Size = 4;
-// The tag of a record's only extension.
+// The tags of a record's extensions.
 constexpr uint8_t kFeaturesTag = 1;
+constexpr uint8_t kHostTableTag = 2;
+constexpr uint8_t kTcpPortTag = 3;
 
 void WriteAddress(ByteWriter& writer, const SocketAddress& address) {
   writer.WriteBlob(ByteView(address.ip).last(address.IsIpv4() ? kIpv4Size : address.ip.size()));
@@ -41,6 +43,12 @@ Extensions CollectExtensions(const RecordContent& content) {
   Extensions extensions = content.unknown_extensions;
   if (content.features != 0) {
     ByteWriter(extensions[kFeaturesTag]).WriteVarint(content.features);
+  }
+  if (content.host_table_digest) {
+    extensions[kHostTableTag] = CopyBytes(*content.host_table_digest);
+  }
+  if (content.tcp_port != 0) {
+    ByteWriter(extensions[kTcpPortTag]).WriteU16(content.tcp_port);
   }
   return extensions;
 }
@@ -96,6 +104,11 @@ RecordContent ReadContent(ByteReader& reader, SignedFormat format) {
   content.unknown_extensions = ReadExtensions(reader, format);
   TakeExtension(reader, content.unknown_extensions, kFeaturesTag,
                 [&](ByteReader& value) { content.features = value.ReadVarint(); });
+  TakeExtension(reader, content.unknown_extensions, kHostTableTag, [&](ByteReader& value) {
+    content.host_table_digest = value.ReadArray<sizeof(HostTableDigest)>();
+  });
+  TakeExtension(reader, content.unknown_extensions, kTcpPortTag,
+                [&](ByteReader& value) { content.tcp_port = value.ReadU16(); });
   return content;
 }
 

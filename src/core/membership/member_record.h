@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,7 @@
 #include "base/node_id.h"
 #include "crypto/keys.h"
 #include "membership/certificate.h"
+#include "membership/host_table.h"
 #include "membership/identity.h"
 #include "membership/verification_cache.h"
 
@@ -53,6 +55,9 @@ struct RecordContent {
   std::string software_version;
   // A set of Feature bits, below 2^63. Unknown bits are ignored.
   uint64_t features = 0;
+  // These two count only in an office's record. The port takes links over TCP at each address.
+  std::optional<HostTableDigest> host_table_digest;
+  uint16_t tcp_port = 0;
   Extensions unknown_extensions;
 
   bool HasFeature(Feature feature) const { return (features & GetFeatureMask(feature)) != 0; }

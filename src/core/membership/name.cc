@@ -1,6 +1,7 @@
 #include "membership/name.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/text.h"
 #include "crypto/hash.h"
@@ -60,12 +61,27 @@ NodeId GetNodeId(std::string_view name) {
   return NodeId{std::max<uint64_t>(ComputeFingerprint(labelled), 1)};
 }
 
+uint16_t ParsePort(std::string_view text) {
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
+  return error == std::errc() && end == text.end() ? port : 0;
+}
+
+ServiceRequest ServiceRequest::Parse(std::string_view text) {
+  const size_t colon = text.find(':', 1);
+  const uint16_t port = colon == std::string_view::npos ? 0 : ParsePort(text.substr(colon + 1));
+  return {port == 0 ? text : text.substr(0, colon), port};
+}
+
 Result<ServiceAddress> ServiceAddress::Parse(std::string_view text) {
-  if (const size_t dot = text.find('.'); dot != std::string_view::npos) {
-    const Result<std::string> service = NormalizeName(text.substr(0, dot));
-    const Result<std::string> node = ParseNodeName(text.substr(dot + 1));
+  const auto [names, port] = ServiceRequest::Parse(text);
+  if (const size_t dot = names.find('.'); dot != std::string_view::npos) {
+    const Result<std::string> service = NormalizeName(names.substr(0, dot));
+    const Result<std::string> node = ParseNodeName(names.substr(dot + 1));
     if (service && node) {
-      return ServiceAddress{*service, *node};
+      ServiceAddress address{*service, *node};
+      address.SetPort(port);
+      return address;
     }
   }
   return MakeError(ErrorCode::kInvalidArgument,
@@ -74,7 +90,17 @@ Result<ServiceAddress> ServiceAddress::Parse(std::string_view text) {
                    QuoteText(text), kDomainSuffix);
 }
 
-std::string ServiceAddress::ToString() const { return fmt::format("{}.{}", service, node); }
+void ServiceAddress::SetPort(uint16_t port) {
+  if (port != 0 && service.size() <= kMaxNameSizeWithPort) {
+    service += fmt::format(":{}", port);
+  }
+}
+
+std::string ServiceAddress::ToString() const {
+  const ServiceRequest request = ServiceRequest::Parse(service);
+  return hostname.empty() ? fmt::format("{}.{}", request.service, node)
+                          : fmt::format("{}:{}", hostname, request.port);
+}
 
 std::string_view GetRoleName(Role role) { return role == Role::kOffice ? "office" : "home"; }
 

@@ -11,6 +11,8 @@
 namespace vantage {
 
 inline constexpr size_t kMaxNameSize = 63;
+// Leaves room for ":65535".
+inline constexpr size_t kMaxNameSizeWithPort = kMaxNameSize - 6;
 // May follow the name of a node.
 inline constexpr std::string_view kDomainSuffix = ".vantage";
 
@@ -29,14 +31,32 @@ Result<std::string> ParseNodeName(std::string_view text);
 // Ignores case. Never returns NodeId{0}.
 NodeId GetNodeId(std::string_view name);
 
-// Both names are normalized.
+// Returns 0 unless `text` is a number from 1 to 65535.
+uint16_t ParsePort(std::string_view text);
+
+// The name in a stream's open: "SERVICE" or "SERVICE:PORT".
+struct ServiceRequest {
+  std::string_view service;
+  // Zero if absent.
+  uint16_t port = 0;
+
+  // Takes all of any other text for the service.
+  static ServiceRequest Parse(std::string_view text);
+};
+
+// All names are normalized.
 struct ServiceAddress {
+  // In the form of a ServiceRequest.
   std::string service;
   std::string node;
+  // The claimed host name that `service` selects, if any.
+  std::string hostname;
 
-  // Parses "SERVICE.NODE" or "SERVICE.NODE.vantage".
+  // Parses "SERVICE.NODE" or "SERVICE.NODE.vantage", with an optional ":PORT".
   static Result<ServiceAddress> Parse(std::string_view text);
-  // Returns "SERVICE.NODE".
+  // Does nothing for port 0, or for a name that is too long for a service with ports.
+  void SetPort(uint16_t port);
+  // Returns "SERVICE.NODE" or "HOSTNAME:PORT".
   std::string ToString() const;
 
   auto operator<=>(const ServiceAddress&) const = default;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "anycast/host_directory.h"
 #include "anycast/office_selector.h"
 #include "anycast/state_announcer.h"
 #include "node/awaited_listeners.h"
@@ -48,6 +49,7 @@ class Node::Components final : public CircuitHandler {
     streams.SetRequesterCheck([this](const Certificate& peer) { return CheckRequester(peer); });
     streams.SetGroupResolver(
         [this](const Certificate& peer) { return members.GetRevocations().GetGroups(peer); });
+    streams.SetServiceResolver(std::bind_front(&HostDirectory::ResolveRequest, &GetHosts()));
     streams.SetDeferralCondition([this](NodeId peer) {
       return router.GetDirectory().GetCatchUpMonitor().IsAwaitingLease(peer);
     });
@@ -82,7 +84,11 @@ class Node::Components final : public CircuitHandler {
                                                    OffersRelay());
   }
 
+  HostDirectory& GetHosts() { return router.GetServiceCatalog().GetHosts(); }
+
   void ApplyConfig() {
+    GetHosts().SetOwnTable(config.host_table);
+    router.GetDirectory().GetOwnRecord().SetTcpPort(config.tcp_port);
     relay.Reconfigure({config.relay_enabled, config.relay_max_rate, config.relay_monthly_quota});
     streams.SetLimits({.max_streams = config.max_streams,
                        .service_stall_timeouts = config.service_stall_timeouts});
@@ -234,6 +240,7 @@ size_t Node::CountAborts() const { return components_->sessions.CountAborts(); }
 
 StreamHost& Node::GetStreams() { return components_->streams; }
 Router& Node::GetRouter() { return components_->router; }
+HostDirectory& Node::GetHosts() { return components_->GetHosts(); }
 const MemberStore& Node::GetMembers() const { return components_->members; }
 const NodeCounters& Node::GetCounters() const { return components_->counters; }
 const Neighbors& Node::GetNeighbors() const { return components_->links; }

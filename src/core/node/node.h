@@ -14,11 +14,13 @@
 #include "base/timer.h"
 #include "base/tuning.h"
 #include "link/neighbors.h"
+#include "membership/host_table.h"
 #include "membership/lease_duration.h"
 #include "transport/route_policy.h"
 
 namespace vantage {
 
+class HostDirectory;
 struct Identity;
 class MemberStore;
 struct PeerAvailability;
@@ -34,6 +36,9 @@ struct NodeConfig {
   std::vector<SocketAddress> local_addresses;
   // Names to publish in this node's record. Listeners are registered with the StreamHost.
   std::vector<std::string> service_names;
+  // Only an office publishes these two.
+  HostTable host_table;
+  uint16_t tcp_port = 0;
 
   bool relay_enabled = true;
   std::optional<Bandwidth> relay_max_rate;
@@ -105,6 +110,7 @@ class Node {
 
   StreamHost& GetStreams();
   Router& GetRouter();
+  HostDirectory& GetHosts();
   const MemberStore& GetMembers() const;
   const Neighbors& GetNeighbors() const;
   PeerAvailability GetPeerAvailability(NodeId peer) const;

@@ -114,6 +114,10 @@ void StreamHost::SetAccessObserver(AccessObserver observer) {
   table_->SetAccessObserver(std::move(observer));
 }
 
+void StreamHost::SetServiceResolver(ServiceResolver resolver) {
+  table_->SetServiceResolver(std::move(resolver));
+}
+
 void StreamHost::StopListening(std::string_view service) { table_->RemoveListener(service); }
 
 Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view service,

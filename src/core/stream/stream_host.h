@@ -35,6 +35,8 @@ class StreamHost {
   // A stream for a service with no listener is refused with kUnknownService.
   Result<> Listen(std::string_view service, StreamListener& listener);
   void StopListening(std::string_view service);
+  // Replaces ServiceRequest::Parse(). Listeners, limits and observers see the resolved service.
+  void SetServiceResolver(ServiceResolver resolver);
   // The next process may have the listeners that this one loses. So from now on, a missing listener
   // is no reason for a refusal, and Refuse() sends kPeerRestarted unless its error is kDenied.
   void StopServing();

@@ -107,13 +107,14 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
 
 Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   internal_stream_count_ += IsInternalService(header.service) ? 1 : 0;
+  const ServiceRequest request = table_.ResolveService(header.service);
   const Result<Stream*> created =
-      table_.CheckListener(header.service).and_then([&] { return CreateStream(header.service); });
+      table_.CheckListener(request.service).and_then([&] { return CreateStream(request.service); });
   if (!created) {
     // The ID is already recorded as used, so a second copy of the open creates nothing.
     scheduler_.QueueAbort(header.stream_id, /*is_refusal=*/true, created.error());
     table_.ReportAccess(
-        {.member = peer_certificate_->name, .service = header.service, .error = &created.error()});
+        {.member = peer_certificate_->name, .service = request.service, .error = &created.error()});
     return nullptr;
   }
   Stream& stream = **created;
@@ -129,7 +130,7 @@ Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   }
   streams_[stream.id] = &stream;
   ++stream_count_;
-  table_.AnnounceIncoming({stream.handle, stream.service, peer_, peer_certificate_});
+  table_.AnnounceIncoming({stream.handle, stream.service, peer_, peer_certificate_, request.port});
   return &stream;
 }
 

@@ -39,6 +39,8 @@ class StreamTable {
 
   Result<> AddListener(std::string_view service, StreamListener& listener);
   void RemoveListener(std::string_view service);
+  void SetServiceResolver(ServiceResolver resolver) { resolve_service_ = std::move(resolver); }
+  ServiceRequest ResolveService(std::string_view name) const { return resolve_service_(name); }
   void HoldIncoming(bool is_holding);
   void StopServing() { is_stopping_ = true; }
   void SetListenerWaitCondition(std::function<bool(std::string_view)> condition) {
@@ -146,6 +148,7 @@ class StreamTable {
   boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;
+  ServiceResolver resolve_service_ = ServiceRequest::Parse;
   bool is_holding_ = false;
   bool is_stopping_ = false;
   RequesterCheck check_requester_;

@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/node_id.h"
 #include "membership/certificate.h"
+#include "membership/name.h"
 #include "wire/stream_class.h"
 #include "wire/stream_frames.h"
 
@@ -51,6 +52,8 @@ struct IncomingStream {
   std::string service;
   NodeId peer{};
   std::shared_ptr<const Certificate> peer_certificate;
+  // The port that the opener named, or zero.
+  uint16_t port = 0;
 };
 
 class StreamListener {
@@ -128,6 +131,8 @@ using AccessObserver = std::function<void(const StreamAccess& access)>;
 using RequesterCheck = std::function<Result<>(const Certificate& requester)>;
 // Returns the current groups of a member.
 using GroupResolver = std::function<std::vector<std::string>(const Certificate& member)>;
+// Returns the local service for the name in a stream's open.
+using ServiceResolver = std::function<ServiceRequest(std::string_view name)>;
 using ClosedFailureObserver = std::function<void(const StreamInfo& stream, const Error& error)>;
 
 struct StreamLimits {

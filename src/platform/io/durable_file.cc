@@ -140,6 +140,11 @@ Result<> CreatePublicFile(const std::filesystem::path& path, ByteView content) {
   return WriteFile(path, [&](const auto&) { return CopyBytes(content); }, {.is_public = true});
 }
 
+Result<> ReplacePublicFile(const std::filesystem::path& path, ByteView content) {
+  return WriteFile(path, [&](const auto&) { return CopyBytes(content); },
+                   {.existing_file = ExistingFile::kReplace, .is_public = true});
+}
+
 Result<> CreatePrivateDirectory(const std::filesystem::path& path, FileOwner owner) {
   return ResolvePath(path).and_then([&](const std::filesystem::path& directory) {
     return CreateDurableDirectory(directory, false).and_then([&]() -> Result<> {

@@ -24,6 +24,8 @@ Result<> WriteDurableFile(const std::filesystem::path& path,
                           ExistingFile existing_file, FileOwner owner);
 // As WriteDurableFile() with kRefuse, but with the modes 0644 and 0755, whatever the umask.
 Result<> CreatePublicFile(const std::filesystem::path& path, ByteView content);
+// As above, with kReplace.
+Result<> ReplacePublicFile(const std::filesystem::path& path, ByteView content);
 // Creates `path` and its missing parents with mode 0700, durably, unless it exists.
 Result<> CreatePrivateDirectory(const std::filesystem::path& path, FileOwner owner);
 

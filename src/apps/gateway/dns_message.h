@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace vantage {
+
+// Returns the IPv4 address of a lower-case name without a final dot, in host byte order.
+using AddressLookup = std::function<std::optional<uint32_t>(std::string_view name)>;
+
+// Returns the reply to a DNS query (RFC 1035), or nothing for a message that is no query. A name
+// without an address is refused, which makes a stub resolver ask its next server.
+std::optional<Bytes> AnswerDnsQuery(ByteView query, const AddressLookup& find_address);
+
+}  // namespace vantage

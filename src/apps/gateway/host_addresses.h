@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/state_store.h"
+
+namespace vantage {
+
+// True for the IPv4 addresses of 127.128.0.0/10, in host byte order.
+bool IsHostAddress(uint32_t address);
+
+// Gives each host name a loopback address for good. No other name ever gets it, so an answer that a
+// program has cached for any length of time leads to the same name or nowhere.
+class HostAddresses {
+ public:
+  static constexpr size_t kMaxCount = 65'536;
+
+  explicit HostAddresses(StateStore& state_store);
+
+  // The address derives from the name, so it is the same on most nodes, and after a loss of state.
+  Result<uint32_t> AssignAddress(const std::string& name);
+  // Starts to save the new assignments. Their addresses may be published once this returns true.
+  bool TrySave();
+
+ private:
+  StateStore& state_store_;
+  std::map<std::string, uint32_t> addresses_;
+  std::set<uint32_t> used_addresses_;
+  bool has_changed_ = false;
+  SaveReceipt receipt_;
+};
+
+}  // namespace vantage

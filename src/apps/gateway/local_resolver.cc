@@ -1,0 +1,246 @@
+#include "gateway/local_resolver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <utility>
+
+#include "gateway/dns_message.h"
+#include "io/durable_file.h"
+#include "io/reply_address.h"
+#include "io/socket.h"
+
+namespace vantage {
+namespace {
+
+constexpr Duration kSavePollInterval = 20ms;
+constexpr Duration kWriteRetryInterval = 10s;
+constexpr int kMaxQueriesPerTurn = 32;
+// The question fits, and what follows it is ignored.
+constexpr size_t kMaxQuerySize = 512;
+
+std::set<uint16_t> ListPorts(const HostDirectory::PortSet& ranges, Protocol protocol) {
+  std::set<uint16_t> ports;
+  for (const auto& [range_protocol, range] : ranges) {
+    for (uint32_t port = range.first; range_protocol == protocol && port <= range.last; ++port) {
+      ports.insert(static_cast<uint16_t>(port));
+    }
+  }
+  return ports;
+}
+
+}  // namespace
+
+LocalResolver::LocalResolver(GatewayContext& context, StateStore& state_store)
+    : context_(context), state_store_(state_store) {}
+
+Result<> LocalResolver::Configure(const Config& config) {
+  if (!config.resolver || !config_ || config.resolver->listen != config_->listen) {
+    dns_socket_.reset();
+  }
+  config_ = config.resolver;
+  hosts_file_path_ = config.state_directory / kHostsFileName;
+  own_destinations_.clear();
+  for (const HostPort& seed : config.seeds) {
+    own_destinations_.insert(NormalizeDomain(seed.host).value_or(""));
+  }
+  for (const ServiceConfig& service : config.services) {
+    own_destinations_.insert(
+        NormalizeDomain(service.target.value_or(HostPort()).host).value_or(""));
+  }
+  if (config_ && !addresses_) {
+    addresses_.emplace(state_store_);
+  }
+  for (Host& host : hosts_ | std::views::values) {
+    host.ports.clear();
+  }
+  UpdateHosts();
+  if (!config_ || !config_->listen || dns_socket_) {
+    return {};
+  }
+  return BindUdp(*config_->listen).map([this](Descriptor socket) {
+    dns_socket_.emplace(context_.loop, std::move(socket), [this](Readiness) { AnswerQueries(); });
+    dns_socket_->Wait(Readiness::kReadable);
+  });
+}
+
+void LocalResolver::UpdateHosts() {
+  if (is_stopping_) {
+    return;
+  }
+  const HostDirectory::HostMap no_hosts;
+  const HostDirectory::HostMap& claimed = config_ ? context_.hosts->GetHosts() : no_hosts;
+  std::erase_if(hosts_, [&](const auto& entry) { return !claimed.contains(entry.first); });
+  for (const auto& [name, ports] : claimed) {
+    // A port in use is not tried again by itself: its server may only be restarting.
+    Host& host = hosts_[name];
+    if (std::exchange(host.ports, ports) == ports) {
+      continue;
+    }
+    host.address = OpenHost(name, host);
+    if (!host.address) {
+      spdlog::warn("the resolver omits {}: {}", name, host.address.error().message);
+      host.tcp_listeners.clear();
+      host.datagram_forwards.clear();
+    }
+  }
+  PublishHosts();
+}
+
+Result<> LocalResolver::CheckName(const std::string& name) const {
+  const auto contains_name = [&](const std::string& domain) { return IsInDomain(name, domain); };
+  if (!name.ends_with(kDomainSuffix) && std::ranges::none_of(config_->domains, contains_name)) {
+    return MakeError(ErrorCode::kDenied, "it is outside resolver.domains");
+  }
+  if (own_destinations_.contains(name)) {
+    return MakeError(ErrorCode::kDenied, "it is a seed or a service's target of this node");
+  }
+  return {};
+}
+
+Result<uint32_t> LocalResolver::OpenHost(const std::string& name, Host& host) {
+  Result<uint32_t> ip = CheckName(name).and_then([&] { return addresses_->AssignAddress(name); });
+  if (!ip) {
+    return ip;
+  }
+  const std::set<uint16_t> tcp_ports = ListPorts(host.ports, Protocol::kTcp);
+  const std::set<uint16_t> udp_ports = ListPorts(host.ports, Protocol::kUdp);
+  std::erase_if(host.tcp_listeners,
+                [&](const auto& entry) { return !tcp_ports.contains(entry.first); });
+  std::erase_if(host.datagram_forwards,
+                [&](const auto& entry) { return !udp_ports.contains(entry.first); });
+  // A listener has two descriptors, and connections keep half of all.
+  const size_t max_count = std::min(kMaxSocketCount, context_.max_socket_count / 4);
+  if (CountSockets() - host.tcp_listeners.size() - host.datagram_forwards.size() +
+          tcp_ports.size() + udp_ports.size() >
+      max_count) {
+    return MakeError(ErrorCode::kOverloaded, "the ports of all names exceed the limit of {}",
+                     max_count);
+  }
+  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+    for (const uint16_t port : protocol == Protocol::kTcp ? tcp_ports : udp_ports) {
+      if (Result<> status = OpenPort(name, host, protocol, SocketAddress::FromIpv4(*ip, port));
+          !status) {
+        return tl::unexpected(status.error());
+      }
+    }
+  }
+  return ip;
+}
+
+Result<> LocalResolver::OpenPort(const std::string& name, Host& host, Protocol protocol,
+                                 const SocketAddress& address) {
+  const ServiceAddress destination = GetHostAddress(name, protocol, address.port);
+  if (protocol == Protocol::kTcp && !host.tcp_listeners.contains(address.port)) {
+    return ListenTcp(address).map([&](Descriptor socket) {
+      host.tcp_listeners[address.port] = std::make_unique<TcpListener>(context_, std::move(socket));
+      host.tcp_listeners[address.port]->SetDestination(destination);
+    });
+  }
+  if (protocol == Protocol::kUdp && !host.datagram_forwards.contains(address.port)) {
+    return BindUdp(address).map([&](Descriptor socket) {
+      host.datagram_forwards[address.port] =
+          std::make_unique<DatagramForward>(context_, std::move(socket), destination);
+    });
+  }
+  return {};
+}
+
+size_t LocalResolver::CountSockets() const {
+  size_t count = 0;
+  for (const Host& host : hosts_ | std::views::values) {
+    count += host.tcp_listeners.size() + host.datagram_forwards.size();
+  }
+  return count;
+}
+
+void LocalResolver::PublishHosts() {
+  const bool is_saved = !addresses_ || addresses_->TrySave();
+  HostEntries entries;
+  for (const auto& [name, host] : hosts_) {
+    if (host.address && (is_saved || published_.contains(name))) {
+      entries.emplace(name, *host.address);
+    }
+  }
+  published_ = std::move(entries);
+  if (!is_saved) {
+    publication_timer_.ArmAfter(kSavePollInterval);
+  }
+  // A restart does not send the names to the public DNS for a moment.
+  if (written_ != published_ &&
+      (written_ || !config_ || (is_saved && !context_.hosts->IsLoading()))) {
+    WriteHostsFile();
+  }
+}
+
+// A node that never had a resolver has no file, and so does not start vantage-hosts.service.
+void LocalResolver::WriteHostsFile() {
+  written_ = published_;
+  if (!config_ && IsMissingPath(hosts_file_path_)) {
+    return;
+  }
+  const auto status = std::make_shared<Result<>>();
+  file_writer_.Submit(
+      [status, path = hosts_file_path_, text = FormatHostEntries(published_)] {
+        *status = ReplacePublicFile(path, AsBytes(text));
+      },
+      [this, status] {
+        if (!*status) {
+          spdlog::warn("{}", status->error().message);
+          written_.reset();
+          publication_timer_.ArmAfter(kWriteRetryInterval);
+        }
+      });
+}
+
+void LocalResolver::AnswerQueries() {
+  const auto find_address = [this](std::string_view name) {
+    const auto entry = published_.find(name);
+    return entry != published_.end() ? std::optional(entry->second) : std::nullopt;
+  };
+  std::array<uint8_t, kMaxQuerySize> buffer{};
+  for (int count = 0; count < kMaxQueriesPerTurn; ++count) {
+    ReplyAddress client;
+    const std::optional<size_t> size = client.ReceiveDatagram(dns_socket_->Get(), buffer);
+    if (!size) {
+      break;
+    }
+    if (const auto reply = AnswerDnsQuery(ByteView(buffer).first(*size), find_address)) {
+      client.SendReply(dns_socket_->Get(), *reply);
+    }
+  }
+  dns_socket_->Wait(Readiness::kReadable);
+}
+
+void LocalResolver::StopAccepting() {
+  is_stopping_ = true;
+  dns_socket_.reset();
+  for (Host& host : hosts_ | std::views::values) {
+    host.tcp_listeners.clear();
+  }
+}
+
+void LocalResolver::CloseSockets() {
+  StopAccepting();
+  publication_timer_.Cancel();
+  hosts_.clear();
+}
+
+std::vector<LocalResolver::HostStatus> LocalResolver::ListHosts() const {
+  std::vector<HostStatus> list;
+  list.reserve(hosts_.size());
+  for (const auto& [name, host] : hosts_) {
+    if (!host.address) {
+      list.push_back({name, "", host.address.error().message});
+    } else if (published_.contains(name)) {
+      list.push_back({name, FormatIpv4(*host.address)});
+    } else {
+      list.push_back({name, "", "its address is not saved yet"});
+    }
+  }
+  return list;
+}
+
+}  // namespace vantage

@@ -1,0 +1,56 @@
+// DNS queries, host tables, port lists and hosts files.
+
+#include "fuzz/fuzz_target.h"
+#include "gateway/dns_message.h"
+#include "gateway/hosts_file.h"
+#include "membership/host_table.h"
+
+namespace vantage::fuzz {
+namespace {
+
+constexpr uint32_t kAddress = 0x7f'80'01'02;
+constexpr size_t kAnswerSize = 16;
+
+void CheckDnsQuery(ByteView input) {
+  const std::optional<Bytes> reply = AnswerDnsQuery(input, [](std::string_view name) {
+    return name == "a.example" ? std::optional(kAddress) : std::nullopt;
+  });
+  CheckInvariant(!reply || reply->size() <= input.size() + kAnswerSize, "a reply is small");
+  CheckInvariant(!reply || !AnswerDnsQuery(*reply, nullptr), "a reply is never answered");
+}
+
+void CheckHostsFile(std::string_view text) {
+  if (const Result<HostEntries> entries = ParseHostEntries(text)) {
+    CheckInvariant(ParseHostEntries(FormatHostEntries(*entries)).value() == *entries,
+                   "entries round-trip");
+    CheckInvariant(MergeHostEntries(text, {}).empty(), "each accepted line is removed again");
+  }
+  const HostEntries entries = {{"a.example", kAddress}};
+  const std::string merged = MergeHostEntries(text, entries);
+  CheckInvariant(MergeHostEntries(merged, entries) == merged, "merging is idempotent");
+}
+
+}  // namespace
+
+std::vector<Bytes> ListSeedInputs() {
+  using std::string_view_literals::operator""sv;
+  return {CopyBytes(AsBytes("id\1\0\0\1\0\0\0\0\0\0\1a\7example\0\0\1\0\1"sv)),
+          EncodeHostTable({{"a.example", Protocol::kTcp, {443, 445}, "assets"}}),
+          CopyBytes(AsBytes("80, 443,27000-27009")),
+          CopyBytes(AsBytes(FormatHostEntries({{"b.example", kAddress}})))};
+}
+
+void RunInput(ByteView input) {
+  CheckDnsQuery(input);
+  CheckHostsFile(AsText(input));
+  if (const Result<HostTable> table = DecodeHostTable(input)) {
+    CheckInvariant(DecodeHostTable(EncodeHostTable(*table)).value() == *table,
+                   "a table round-trips");
+  }
+  if (const auto ranges = ParsePortRanges(AsText(input))) {
+    CheckInvariant(ParsePortRanges(FormatPortRanges(*ranges)).value() == *ranges,
+                   "ports round-trip");
+  }
+}
+
+}  // namespace vantage::fuzz

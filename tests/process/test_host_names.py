@@ -1,0 +1,311 @@
+"""Real host names and ports, through the proxy and the resolver, with the programs of artists."""
+
+import contextlib
+import http.server
+import json
+import os
+import random
+import re
+import socket
+import ssl
+import struct
+import subprocess
+import threading
+import uuid
+
+import pytest
+from cluster import REPOSITORY, TIMEOUT, VANTAGE, connect, format_address, run_vantage, wait_until
+from emulation import make_node, make_path, make_scenario, requires_emulator
+from servers import echo, exchange, receive_exactly, run_server_process
+
+from bench.mesh import Mesh
+from bench.network import EmulatedNetwork
+
+ASSET = random.Random(1).randbytes(300_000)
+PROXY = "127.0.0.1:1080"
+SAMBA_CONFIG = """[global]
+map to guest = bad user
+guest account = root
+smb ports = 445
+load printers = no
+{directories}
+[assets]
+path = {root}/www
+guest ok = yes
+"""
+
+
+class WebHandler(http.server.SimpleHTTPRequestHandler):
+    """Static files, a login on another host, and the batch endpoint of git-lfs."""
+
+    def do_GET(self):
+        if self.path != "/login":
+            super().do_GET()
+        elif self.headers["Host"] == "sso.studio.test":
+            self.send_body("text/html", "<p>signed in</p>")
+        else:
+            self.send_response(302)
+            self.send_header("Location", "https://sso.studio.test/login")
+            self.end_headers()
+
+    def do_POST(self):
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        action = {"actions": {"download": {"href": "https://sso.studio.test/asset"}}}
+        self.send_body("application/vnd.git-lfs+json",
+                       json.dumps({"objects": [item | action for item in request["objects"]]}))
+
+    def send_body(self, content_type, text):
+        self.send_response(200)
+        self.send_header("Content-Type", content_type)
+        self.send_header("Content-Length", str(len(text)))
+        self.end_headers()
+        self.wfile.write(text.encode())
+
+
+class Studio:
+    """An office with HTTPS and SMB servers, and a home whose namespace has no other route."""
+
+    def __init__(self, network, root):
+        self.network, self.root = network, root
+        self.mesh = Mesh(network)
+        self.environment = {"PATH": os.environ["PATH"], "HOME": root,
+                            "GIT_SSL_CAINFO": root / "certificate.pem"}
+
+    def create_files(self):
+        (self.root / "www").mkdir()
+        (self.root / "www/asset").write_bytes(ASSET)
+        (self.root / "etc-hosts").write_text("127.0.0.1 localhost\n")
+        (self.root / "resolv.conf").write_text("nameserver 127.0.0.55\n")
+        directories = "\n".join(f"{key} = {self.root}/samba" for key in (
+            "private dir", "lock directory", "state directory", "cache directory", "pid directory",
+            "ncalrpc dir"))
+        (self.root / "smb.conf").write_text(
+            SAMBA_CONFIG.format(directories=directories, root=self.root))
+        subprocess.run(["sh", "-ec", """
+            openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=studio \\
+              -addext subjectAltName=DNS:assets.studio.test,DNS:sso.studio.test \\
+              -addext basicConstraints=CA:FALSE -keyout key.pem -out certificate.pem
+            mkdir -p samba .pki/nssdb source
+            certutil -d sql:.pki/nssdb -A -t P,, -n studio -i certificate.pem
+            cd source && git init -q
+            echo 'asset filter=lfs' > .gitattributes
+            git lfs pointer --file ../www/asset > asset
+            git add . && git -c user.name=a -c user.email=a@a.test commit -qm assets
+            git clone -q --bare . ../www/game.git && git -C ../www/game.git update-server-info
+            git lfs install --skip-repo"""], cwd=self.root, env=self.environment, check=True)
+
+    @contextlib.contextmanager
+    def run_web_server(self):
+        server = http.server.ThreadingHTTPServer(
+            None, lambda *arguments: WebHandler(*arguments, directory=self.root / "www"), False)
+        server.socket.close()
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(self.root / "certificate.pem", self.root / "key.pem")
+        server.socket = context.wrap_socket(
+            self.network.create_socket("office", socket.SOCK_STREAM), server_side=True,
+            do_handshake_on_connect=False)
+        server.socket.bind(("127.0.0.1", 443))
+        server.socket.listen()
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with server:
+            yield
+            server.shutdown()
+
+    def start(self):
+        self.network.start_background("office", [
+            "smbd", "--foreground", "--no-process-group", "--debug-stdout",
+            f"--log-basename={self.root}/samba", "-s", self.root / "smb.conf"])
+        self.mesh.add_table("office", "[[service]]", name="web", target="127.0.0.1:443",
+                            allow=["*"], hostnames=["assets.studio.test", "sso.studio.test"])
+        self.mesh.add_table("office", "[[service]]", name="smb", target="127.0.0.1:445",
+                            allow=["*"], hostnames=["nas.studio.test"])
+        self.mesh.add_table("home", "[proxy]", listen=PROXY)
+        self.mesh.add_table("home", "[resolver]", domains=["studio.test"], listen="127.0.0.55:53")
+        self.mesh.start()
+        self.network.start_background("home", [
+            VANTAGE, "sync-hosts", "--source", self.mesh.get_state_directory("home") / "hosts",
+            "--output", self.root / "etc-hosts"])
+        wait_until(lambda: "nas.studio.test" in (self.root / "etc-hosts").read_text(),
+                   "the hosts file has the names")
+        wait_until(lambda: ":445 " in self.network.run_command("office", ["ss", "-ltn"]),
+                   "smbd listens")
+
+    def run_client(self, interface, *command):
+        """The client sees only that one way to the names."""
+        files = {"hosts": {"/etc/hosts": self.root / "etc-hosts"},
+                 "dns": {"/etc/resolv.conf": self.root / "resolv.conf"}}.get(interface, {})
+        mounts = "".join(f"mount --bind {source} {target}; "
+                         for target, source in ({"/etc/resolv.conf": "/dev/null"} | files).items())
+        is_proxy = interface in ("http", "socks5h")
+        proxy = {"https_proxy": f"{interface}://{PROXY}"} if is_proxy else {}
+        result = subprocess.run(
+            self.network.wrap_command(
+                "home", ["unshare", "--mount", "sh", "-ec", mounts + 'exec "$@"', "-", *command]),
+            env=self.environment | proxy, cwd=self.root, capture_output=True, timeout=2 * TIMEOUT)
+        assert result.returncode == 0, (interface, result.stdout[-2000:], result.stderr[-2000:])
+        return result.stdout
+
+
+@requires_emulator
+def test_browser_git_lfs_and_smb_reach_real_names_on_their_standard_ports(tmp_path):
+    scenario = make_scenario(tmp_path, make_node("home"), make_node("office", "office"),
+                             make_path("home", "office", 30, loss_percent=0.5))
+    with EmulatedNetwork(scenario, tmp_path) as network:
+        studio = Studio(network, tmp_path)
+        studio.create_files()
+        with studio.run_web_server():
+            studio.start()
+            for interface, options in {"pac": [f"--proxy-pac-url=http://{PROXY}/proxy.pac"],
+                                       "hosts": []}.items():
+                assert b"signed in" in studio.run_client(
+                    interface, "chromium", "--headless", "--no-sandbox", "--disable-gpu",
+                    "--disable-background-networking", "--no-first-run", *options, "--dump-dom",
+                    "https://assets.studio.test/login")
+            for interface in ("http", "socks5h", "dns", "hosts"):
+                studio.run_client(interface, "git", "clone",
+                                  "https://assets.studio.test/game.git", interface)
+                assert (tmp_path / interface / "asset").read_bytes() == ASSET
+            for interface in ("dns", "hosts"):
+                studio.run_client(interface, "smbclient", "-s", tmp_path / "smb.conf", "-N",
+                                  "//nas.studio.test/assets", "-c", f"get asset {interface}.smb")
+                assert (tmp_path / f"{interface}.smb").read_bytes() == ASSET
+
+
+@pytest.fixture
+def domain(home):
+    """Enables the home's resolver for a domain whose addresses concurrent tests do not share."""
+    name = f"studio-{uuid.uuid4().hex[:12]}.test"
+    home.config["resolver"] = {"domains": [name]}
+    return name
+
+
+def wait_for_host(node, name, key="address"):
+    return wait_until(lambda: next(
+        (host[key] for host in node.get_status()["hostnames"] if host["name"] == name), None),
+        f"{name} has its {key}")
+
+
+def send_port(connection):
+    connection.sendall(str(connection.getsockname()[1]).encode())
+
+
+def test_each_port_of_a_range_leads_to_the_same_port_of_the_server(cluster, office, home, domain,
+                                                                   start_server):
+    first, last = (start_server(send_port)[1] for _ in range(2))
+    outside = start_server(send_port)[1]
+    service = domain.removesuffix(".test")
+    office.config["service"] = [{"name": service, "target": cluster.host, "allow": ["*"],
+                                 "ports": f"{first}-{last}", "hostnames": [f"licence.{domain}"]}]
+    proxy, forward = home.add_listener("proxy"), home.add_forward(f"{service}.london:{last}")
+    cluster.start()
+
+    for name in (f"licence.{domain}", f"{service}.london.vantage", f"{service}.any.vantage"):
+        for port in (first, last):
+            reply, _ = exchange(proxy, f"CONNECT {name}:{port} HTTP/1.1\r\n\r\n".encode())
+            assert reply.endswith(f"\r\n\r\n{port}".encode())
+            assert exchange((wait_for_host(home, name), port), b"") == (str(port).encode(), "eof")
+    assert exchange(forward, b"") == (str(last).encode(), "eof")
+    for suffix, expected in ((f":{outside}", f"and not {outside}"), ("", "names none")):
+        assert expected in home.run("nc", f"{service}.london{suffix}", input="",
+                                    expected_code=1).stderr
+
+
+def test_datagrams_and_the_allow_list_apply_to_a_name(cluster, office, home, domain, start_server):
+    target = start_server(echo)
+    office.add_service("tcp", target, allow=["group:other"], hostnames=[domain])
+    office.add_service("udp", target, protocol="udp", hostnames=[domain])
+    cluster.start()
+    address = wait_for_host(home, domain), target[1]
+
+    assert exchange(address) == (b"", "reset")
+    home.wait_for_log(f"{domain}:{target[1]} failed: denied")
+    with (socket.socket(type=socket.SOCK_DGRAM) as server,
+          socket.socket(type=socket.SOCK_DGRAM) as client):
+        server.bind(target)
+        server.settimeout(TIMEOUT)
+        client.sendto(b"ping", address)
+        assert server.recv(100) == b"ping"
+
+
+def test_cached_address_never_reaches_the_service_of_another_name(cluster, office, home, domain,
+                                                                  start_server):
+    target = start_server(echo)
+    office.add_service("echo", target, hostnames=[f"old.{domain}"])
+    cluster.start()
+    cached = wait_for_host(home, f"old.{domain}")
+
+    office.config["service"][0]["hostnames"] = [f"new.{domain}"]
+    office.reload()
+    for _ in range(2):
+        assert exchange((wait_for_host(home, f"new.{domain}"), target[1])) == (b"ping", "eof")
+        with pytest.raises(ConnectionRefusedError):
+            connect((cached, target[1]))
+        home.stop()
+        home.start()
+
+
+def test_name_is_omitted_outside_the_domains_and_while_a_local_server_has_its_port(
+        cluster, office, home, domain, start_server):
+    with socket.create_server(("0.0.0.0", 0)) as local_server:
+        port = local_server.getsockname()[1]
+        office.add_service("echo", start_server(echo), ports=str(port),
+                           hostnames=[domain, f"other{domain}"])
+        cluster.start()
+        assert "Address already in use" in wait_for_host(home, domain, "problem")
+        assert "resolver.domains" in wait_for_host(home, f"other{domain}", "problem")
+        assert not any(host["address"] for host in home.get_status()["hostnames"])
+    home.reload()
+    assert exchange((wait_for_host(home, domain), port)) == (b"ping", "eof")
+
+
+def test_home_may_not_claim_a_name(cluster, home):
+    home.add_service("echo", cluster.allocate_address(), hostnames=["bank.example"])
+    home.write_config()
+    assert "only an office" in home.run("run", expected_code=2).stderr
+
+
+def test_proxy_protocol_names_the_member_to_the_server_and_to_haproxy(cluster, office, home,
+                                                                      start_server, tmp_path):
+    office.add_service("echo", start_server(echo), proxy_protocol=True)
+    haproxy = cluster.allocate_address()
+    office.add_service("web", haproxy, proxy_protocol=True)
+    (tmp_path / "haproxy.cfg").write_text(
+        f"frontend web\n mode http\n timeout client 1m\n bind {format_address(haproxy)} "
+        "accept-proxy\n http-request return content-type text/plain lf-string %[src]\n")
+    forwards = [home.add_forward(f"{name}.london") for name in ("echo", "web")]
+    cluster.start()
+
+    with connect(forwards[0]) as connection:
+        connection.sendall(b"ping")
+        body = receive_exactly(connection,
+                               struct.unpack("!14xH", receive_exactly(connection, 16))[0])
+        assert body[36:] == b"\xe0\0\x07home-17\xe1\0\x07artists"
+        assert receive_exactly(connection, 4) == b"ping"
+    with run_server_process(haproxy, ["haproxy", "-db", "-f", tmp_path / "haproxy.cfg"]):
+        reply, _ = exchange(forwards[1], b"GET / HTTP/1.0\r\n\r\n")
+    assert reply.endswith(socket.inet_ntop(socket.AF_INET6, body[:16]).encode())
+
+
+def test_sync_hosts_follows_its_source_and_restores_the_file(tmp_path):
+    source, output = tmp_path / "source", tmp_path / "hosts"
+    original, line = b"127.0.0.1 caf\xe9\r\n", b"127.128.0.1 a.example # managed by vantage\n"
+    output.write_bytes(original)
+    arguments = ["sync-hosts", "--source", source, "--output", output]
+    source.write_bytes(line)
+    with subprocess.Popen([VANTAGE, *arguments]) as process:
+        try:
+            wait_until(lambda: output.read_bytes() == original + line, "the name is added")
+        finally:
+            process.terminate()
+    assert (process.returncode, output.read_bytes()) == (0, original)
+
+    source.write_bytes(line + b"root:secret\n")
+    assert "secret" not in run_vantage(*arguments, expected_code=1).stderr
+    assert output.read_bytes() == original
+
+
+def test_unit_allows_standard_ports_and_starts_the_hosts_helper():
+    unit = (REPOSITORY / "packaging/vantage.service").read_text()
+    assert re.findall("^(.*)=CAP_NET_BIND_SERVICE$", unit, re.MULTILINE) == [
+        "AmbientCapabilities", "CapabilityBoundingSet"]
+    assert "Wants=vantage-hosts.path" in unit
