@@ -132,7 +132,20 @@ Forty real offices on three cores, started in random order, were all current 1.1
 
 The log has 2,800 lines. With it the sources grew by about 1,000 lines, although we had expected them to shrink: the estimate assumed one writer and a manual failover.
 
+## Joins that share an entry
+
+0.2.1 had a test that 20 concurrent joins cost a signer of 24 offices less than half as much each as a single one. With the log it failed, and was weakened to compare with another mesh.
+A second, model-run review measured the cause: in that mesh the voters share a city, so each join was committed before the next arrived, and had an entry of its own. That is a real cost, because
+every entry makes each voter write its whole file. With more than one voter, an office now starts a batch no sooner than 200 ms after its last one with an operation, and the original assertion is back.
+
+| Offices | Bytes for a single join | For each of 20, before | After |
+|---|---|---|---|
+| 8 | 8,491 | 4,113 | 2,248 |
+| 16 | 8,836 | 2,414 | 2,199 |
+| 24 | 3,979 | 7,745 | 1,243 |
+| 40 | 8,393 | 9,188 | 2,054 |
+
 ## Not built
 
 - Homes hold no signed head. One that did could expose a rollback of the only voter, but only while no later entry has hidden it.
-- An office that neither votes nor submits learns of an entry from its status messages, one every 4 s. Central policy will need a push.
+- An office that neither votes nor submits learns of an entry from its status messages, one every 4 s. A [policy](policy.md) is announced at once.

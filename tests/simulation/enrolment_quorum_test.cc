@@ -254,11 +254,7 @@ size_t MeasureSizePerJoin(size_t join_count, size_t token_count, int office_coun
 
 TEST(RolloutTest, JoinsWithOneTokenShareTheirCallsToTheOffices) {
   EXPECT_LT(MeasureSizePerJoin(20, 1), MeasureSizePerJoin(1, 1) / 2);
-}
-
-// Voters in one city commit each join before the next arrives, so nothing may be shared.
-TEST(RolloutTest, JoinsCostASignerNoMoreInALargerMesh) {
-  EXPECT_LT(MeasureSizePerJoin(20, 1, 24), MeasureSizePerJoin(1, 1) * 3 / 2);
+  EXPECT_LT(MeasureSizePerJoin(20, 1, 24), MeasureSizePerJoin(1, 1, 24) / 2);
 }
 
 TEST(RolloutTest, NinetySixJoinsWithOneTokenCanBePending) {

@@ -17,6 +17,9 @@ constexpr Duration kExpiryPeriod = 1s;
 // A second coordinator would slow down one that is merely slow, so this is generous.
 constexpr Duration kProgressTimeout = 4500ms;
 constexpr Duration kAvoidanceTime = 10s;
+// Operations that follow each other share an entry even if the voters are near, because each entry
+// costs three calls to every other voter, which writes its whole file.
+constexpr Duration kMinOperationInterval = 200ms;
 // Recorded facts wait for more. Every office records a new member, so the others let a voter go
 // first, and then have nothing left to submit.
 constexpr Duration kVoterOutboxDelay = 500ms;
@@ -184,7 +187,7 @@ void MemberLog::ScheduleBatch() {
     return;
   }
   if (NeedsBatch()) {
-    batch_timer_.ArmAfter(Duration::zero());
+    batch_timer_.ArmAt(std::max(context_.GetNow(), next_batch_time_));
   } else if (log_.MayHaveOutbox()) {
     batch_timer_.ArmNoLaterThan(context_.GetNow() +
                                 context_.runtime.GetRandom().DrawInterval(
@@ -213,6 +216,8 @@ void MemberLog::CreateBatch() {
     ++batched_count_;
     if (request.operation) {
       batch.operations.push_back(*request.operation);
+      next_batch_time_ =
+          GetState().voters.size() > 1 ? context_.GetNow() + kMinOperationInterval : kDistantPast;
     }
   }
   batch_ = std::move(batch);

@@ -109,6 +109,7 @@ class MemberLog {
   std::vector<std::pair<Callback, Result<>>> completions_;
   // At most one is in progress.
   std::optional<Batch> batch_;
+  Instant next_batch_time_ = kDistantPast;
   NodeId batch_coordinator_{};
   Duration retry_interval_{};
   Instant answer_deadline_;
