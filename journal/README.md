@@ -68,6 +68,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [True diagnoses, or "unknown"](status_diagnosis.md)
 - [One membership log with named voters](membership_log.md)
 - [Changing groups without touching the member](groups.md)
+- [Central policy and remote support](policy.md)
 - [One readiness rule and one lease](membership_readiness.md)
 - [One set of offices and one quorum rule](office_quorum.md) (0.2.1)
 - [Membership that fails closed](fail_closed_membership.md)

@@ -41,8 +41,7 @@ On real daemons, a running `get` resumed after the loss of an unrelated group, a
 
 ## For central policy
 
-A policy is too large for a datagram, but its version and hash are not. They can be a further kind of entry, committed by the same compare-and-swap and published in the same set. Every node then knows, before it is ready,
-which document it must have, and fetches it by hash from any office.
+We planned to put the policy's version and hash in the same set. [It got its own replica instead](policy.md).
 
 ## Limits
 

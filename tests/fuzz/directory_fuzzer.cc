@@ -22,6 +22,8 @@ std::vector<Bytes> ListSeedInputs() {
           EncodeControlMessage(LinkReport{.links = {{NodeId{1}, 20ms}}}),
           EncodeControlMessage(Introduction{}),
           EncodeControlMessage(Attestation{.status = Bytes(4), .signature = Bytes(64)}),
+          EncodeControlMessage(HealthReport{.loss = 0.5, .problem = "a"}),
+          EncodeHealthMessage(HealthList{{{.age_seconds = 1}}}),
           EncodeDirectoryMessage(items),
           EncodeDirectoryMessage(BucketDigests{.digests = {1, 2}}),
           EncodeDirectoryMessage(DifferenceRequest{.bucket_mask = {1, 0}, .fingerprints = {3}}),
@@ -35,6 +37,7 @@ std::vector<Bytes> ListSeedInputs() {
 void RunInput(ByteView input) {
   CheckCodec(input, DecodeControlMessage, EncodeControlMessage);
   CheckCodec(input, DecodeDirectoryMessage, EncodeDirectoryMessage);
+  CheckCodec(input, DecodeHealthMessage, EncodeHealthMessage);
 }
 
 }  // namespace vantage::fuzz

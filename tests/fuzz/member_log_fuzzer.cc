@@ -28,7 +28,9 @@ std::vector<Bytes> ListSeedInputs() {
       1,
       peer.certificate,
       {CertificateFact{claim.certificate}, InvitationFact{invitation, 1}, change},
-      {AddInvitation{invitation}, claim, FinishImport{"office-1"}, ChangeGroup{change}}};
+      {AddInvitation{invitation}, claim, FinishImport{"office-1"}, ChangeGroup{change},
+       ChangePolicy{{std::make_shared<const SignedPolicy>(
+           SignedPolicy::Sign(offices.GetSigner(), 1, {}, "rule = []").value())}}}};
   const Bytes entry =
       LogEntry::Sign(peer, {head, {}, {batch}, {Voter::FromCertificate(peer.certificate)}});
   const Bytes snapshot = EncodeSnapshot(offices.GetLog(0).GetState());

@@ -3,6 +3,7 @@
 #include "membership/access_rule.h"
 #include "membership/member_record.h"
 #include "membership/revocation.h"
+#include "membership/signed_policy.h"
 #include "membership/stored_items.h"
 #include "membership/test_authority.h"
 
@@ -53,6 +54,7 @@ std::vector<Bytes> ListSeedInputs() {
           Revocation::Sign(intermediate, {.name = "home-2", .group_change = {{"leads", 1, true}}})
               .value()
               .Encode(),
+          SignedPolicy::Sign(intermediate, 7, {}, "rule = []").value().Encode(),
           StoredItems{.revocations = {Bytes(3)}, .records = {Bytes(2)}}.Encode(),
           CopyBytes(AsBytes("assets.london.vantage")),
           CopyBytes(AsBytes("group:artists"))};
@@ -80,6 +82,10 @@ void RunInput(ByteView input) {
   if (const auto revocation = Revocation::Decode(input)) {
     CheckInvariant(Revocation::Decode(revocation->Encode()).value() == *revocation,
                    "a revocation or a change of a group survives a round trip");
+  }
+  if (const auto policy = SignedPolicy::Decode(input)) {
+    CheckInvariant(!policy->VerifyChain(ca_key, cache) || policy->version == 7,
+                   "only a signed policy verifies");
   }
   if (const auto items = StoredItems::Decode(input)) {
     CheckInvariant(StoredItems::Decode(items->Encode()).value() == *items,

@@ -25,5 +25,9 @@ void AddRevocationCommands(Command ca);
 void AddEnrolmentCommands(Command root, Command ca);
 // group add, group remove, group list
 void AddGroupCommands(Command root);
+// policy check, policy apply, policy show
+void AddPolicyCommands(Command root);
+// services, support-bundle
+void AddSupportCommands(Command root);
 
 }  // namespace vantage

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "cli/commands.h"
+#include "cli/doctor.h"
 #include "cli/report_format.h"
 #include "identity/state_directory.h"
 #include "io/mesh_socket.h"
@@ -42,15 +43,19 @@ class Doctor {
       ExplainMissingStatus(*config, status.error());
       return;
     }
-    if (const std::string_view problem = GetText(*status, "config_problem"); !problem.empty()) {
+    CheckStatus(*status);
+  }
+
+  void CheckStatus(const json::value& status) {
+    if (const std::string_view problem = GetText(status, "config_problem"); !problem.empty()) {
       AddCheck("configuration", Severity::kError, std::string(problem),
                "Remove the cause and run \"vantage reload\", or restart the daemon.");
     }
-    const std::string_view health = GetText(*status, "health");
+    const std::string_view health = GetText(status, "health");
     AddCheck("daemon", health == "ok" ? Severity::kOk : Severity::kWarning,
-             fmt::format("vantage {} is running: {}", GetText(*status, "version"), health),
+             fmt::format("vantage {} is running: {}", GetText(status, "version"), health),
              "See the checks below.");
-    for (const json::value& problem : status->at("membership_problems").as_array()) {
+    for (const json::value& problem : status.at("membership_problems").as_array()) {
       AddCheck(GetText(problem, "check"), Severity::kError, std::string(GetText(problem, "detail")),
                std::string(GetText(problem, "fix")));
       // Members refuse this node, so the network checks would report a wrong cause.
@@ -59,22 +64,25 @@ class Doctor {
       }
     }
     // A user who may command the daemon need not be able to read its key.
-    CheckCertificate(GetText(*status, "certificate_expiry"),
-                     GetNumber(*status, "certificate_remaining_s"));
-    const json::value& network = status->at("network");
-    CheckReachability(*status, network);
-    CheckNat(*status, network);
+    CheckCertificate(GetText(status, "certificate_expiry"),
+                     GetNumber(status, "certificate_remaining_s"));
+    CheckPolicy(status.at("policy"));
+    const json::value& network = status.at("network");
+    CheckReachability(status, network);
+    CheckNat(status, network);
     CheckClock(network.at("clock_offset_s"));
-    CheckResources(*status, network);
-    for (const json::value& finding : status->at("diagnosis").as_array()) {
+    CheckResources(status, network);
+    for (const json::value& finding : status.at("diagnosis").as_array()) {
       if (finding.at("cause") == "mtu") {
-        CheckMtu(*status, finding);
+        CheckMtu(status, finding);
         continue;
       }
       AddCheck("traffic", finding.at("cause") == "stalled" ? Severity::kWarning : Severity::kOk,
                std::string(GetText(finding, "detail")), "Run \"vantage doctor\" on that node too.");
     }
   }
+
+  const json::array& GetChecks() const { return checks_; }
 
   Result<> PrintReport(bool is_json) const {
     if (is_json) {
@@ -164,6 +172,18 @@ class Doctor {
     const bool expires_soon = remaining_seconds < ToSeconds(kExpiryWarningPeriod);
     AddCheck("certificate", expires_soon ? Severity::kWarning : Severity::kOk,
              fmt::format("valid until {}", expiry), fix);
+  }
+
+  void CheckPolicy(const json::value& policy) {
+    const json::array& problems = policy.at("problems").as_array();
+    for (const json::value& problem : problems) {
+      AddCheck("policy", Severity::kWarning, std::string(problem.as_string()),
+               "Remove the cause on this node, or apply a policy that avoids it.");
+    }
+    if (problems.empty() && policy.at("version") != 0) {
+      AddCheck("policy", Severity::kOk,
+               fmt::format("version {} is in effect", GetNumber(policy, "version")));
+    }
   }
 
   void CheckReachability(const json::value& status, const json::value& network) {
@@ -271,12 +291,30 @@ class Doctor {
 
 }  // namespace
 
+json::array ListStatusChecks(const json::value& status) {
+  Doctor doctor;
+  doctor.CheckStatus(status);
+  return doctor.GetChecks();
+}
+
 void AddDoctorCommand(Command root) {
   Command command = root.AddSubcommand("doctor", "Check this node's setup and say how to fix it");
-  command.SetAction([root, is_json = AddJsonFlag(command)] {
+  const auto node = std::make_shared<std::string>();
+  AddNodeOption(command, *node);
+  command.SetAction([root, node, is_json = AddJsonFlag(command)] {
     Doctor doctor;
-    doctor.RunChecks(root.GetConfigPath());
-    return doctor.PrintReport(*is_json);
+    if (node->empty()) {
+      doctor.RunChecks(root.GetConfigPath());
+      return doctor.PrintReport(*is_json);
+    }
+    return LoadConfig(root.GetConfigPath())
+        .and_then([&](const Config& config) {
+          return CallDaemon(config.socket_path, "inspect", {{"node", *node}});
+        })
+        .and_then([&](const json::object& status) {
+          doctor.CheckStatus(status);
+          return doctor.PrintReport(*is_json);
+        });
   });
 }
 

@@ -96,6 +96,7 @@ void AddInvitationCommands(Command ca) {
 struct JoinOptions {
   std::string token;
   std::string name;
+  std::string mirror_directory;
 };
 
 Result<std::string> ChooseName(const JoinOptions& options, const JoinToken& token) {
@@ -123,6 +124,15 @@ uint16_t ChooseMeshPort() {
   return kDefaultMeshPort;
 }
 
+std::string FormatPolicyTable(const JoinOptions& options) {
+  if (options.mirror_directory.empty()) {
+    return "";
+  }
+  return fmt::format(
+      "\n[policy]\nmirror_directory = {}\n",
+      boost::json::serialize(boost::json::string(fs::absolute(options.mirror_directory).native())));
+}
+
 std::string FormatConfig(const JoinToken& token, std::string_view state_directory) {
   // A JSON array of strings is valid TOML.
   return fmt::format(
@@ -145,13 +155,19 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
     return tl::unexpected(name.error());
   }
   const bool has_config = IsExistingPath(config_path);
+  if (has_config && !options.mirror_directory.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} exists; set policy.mirror_directory there instead of --mirror-directory",
+                     config_path);
+  }
   const bool is_system_node = config_path == kDefaultConfigPath;
   const std::string state_directory =
       is_system_node ? std::string(kSystemStateDirectory) : *name + "-state";
   // The configuration holds no secret, and the daemon and its users read it under other accounts.
   const Result<> written =
       has_config ? Result<>()
-                 : CreatePublicFile(config_path, AsBytes(FormatConfig(*token, state_directory)));
+                 : CreatePublicFile(config_path, AsBytes(FormatConfig(*token, state_directory) +
+                                                         FormatPolicyTable(options)));
   const Result<> joined =
       written.and_then([&] { return LoadConfig(config_path); }).and_then([&](const Config& config) {
         SystemRandom random;
@@ -210,6 +226,8 @@ void AddEnrolmentCommands(Command root, Command ca) {
       .AddOption("TOKEN", join_options->token, "From \"vantage ca invite\"",
                  Command::Presence::kRequired)
       .AddOption("--name", join_options->name, "The member's name; default: the host name")
+      .AddOption("--mirror-directory", join_options->mirror_directory,
+                 "The existing directory in which the mesh's policy may keep mirrors")
       .SetAction([root, join_options] { return RunJoin(*join_options, root.GetConfigPath()); });
 }
 

@@ -6,11 +6,13 @@ int main(int argument_count, char** arguments) {
     AddReportCommands(root);
     AddDoctorCommand(root);
     AddHostsCommand(root);
+    AddSupportCommands(root);
     AddStreamCommands(root);
     AddTransferCommands(root);
     const vantage::Command ca = root.AddSubcommand("ca", "Manage the mesh's membership");
     AddCaCommands(ca);
     AddEnrolmentCommands(root, ca);
     AddGroupCommands(root);
+    AddPolicyCommands(root);
   });
 }

@@ -90,6 +90,12 @@ void PrintStatus(const json::value& status) {
   fmt::print("CPU:       {}\n", FormatCpu(status.at("cpu")));
   fmt::print("Relayed:   {} circuits, {} this month\n", GetNumber(status, "relayed_circuit_count"),
              FormatByteCount(GetNumber(status, "relayed_bytes_this_month")));
+  if (const json::value& policy = status.at("policy");
+      policy.at("version") != 0 || !policy.at("problems").as_array().empty()) {
+    const std::string problems = JoinTexts(policy.at("problems"), "; ");
+    fmt::print("Policy:    version {}{}{}\n", GetNumber(policy, "version"),
+               problems.empty() ? "" : "; ", problems);
+  }
   const json::array& findings = status.at("diagnosis").as_array();
   if (findings.empty()) {
     fmt::print("Limit:     unknown; no hop that this node measures is full\n");
@@ -160,15 +166,49 @@ void PrintMembers(const json::value& list) {
   PrintTable(rows);
 }
 
-// Makes `command` print the daemon's response to the control command `name`.
-void SetReportAction(Command command, const std::string& name, void (*print)(const json::value&),
-                     const std::function<Result<json::object>()>& build_request = {}) {
+std::string FormatRate(const json::value& rate) {
+  return rate.is_null() ? "?" : fmt::format("{:.1f}", rate.to_number<double>());
+}
+
+void PrintMembersHealth(const json::value& list) {
+  const json::array& members = list.at("members").as_array();
+  fmt::print("{} members, worst first; the latest policy is {}{}\n", members.size(),
+             GetNumber(list, "policy_version"),
+             list.at("complete") == true ? "" : "; this office has not caught up yet");
+  Rows rows = {{"NAME", "VERSION", "MBIT/S UP/DOWN", "RTT", "LOSS", "NAT", "POLICY", "PROBLEM"}};
+  for (const json::value& member : members) {
+    std::vector<std::string>& row = rows.emplace_back(rows.front().size(), "-");
+    row[0] = GetText(member, "name");
+    row[1] = GetText(member, "version");
+    if (const json::value& health = member.at("health"); !health.is_null()) {
+      row[2] =
+          FormatRate(health.at("uplink_mbit")) + " / " + FormatRate(health.at("downlink_mbit"));
+      row[3] = FormatMilliseconds(health, "rtt_ms");
+      row[4] = fmt::format("{:.1f} %", 100 * GetNumber(health, "loss"));
+      row[5] = GetText(health, "nat");
+      row[6] = fmt::format("{}", GetNumber(health, "policy_version"));
+    }
+    row.back() = GetText(member, "problem");
+  }
+  PrintTable(rows);
+}
+
+struct Query {
+  // Of the control command.
+  std::string name;
+  void (*print)(const json::value& response);
+  json::object request;
+};
+
+// Makes `command` print the daemon's response to a control command.
+void SetReportAction(Command command, const std::function<Result<Query>()>& build_query) {
   command.SetConfigAction([=, is_json = AddJsonFlag(command)](const Config& config) {
-    return (build_request ? build_request() : json::object())
-        .and_then([&](const json::object& request) {
-          return CallDaemon(config.socket_path, name, request);
-        })
-        .map([&](const json::object& report) { *is_json ? PrintJson(report) : print(report); });
+    return build_query().and_then([&](const Query& query) {
+      return CallDaemon(config.socket_path, query.name, query.request)
+          .map([&](const json::object& report) {
+            *is_json ? PrintJson(report) : query.print(report);
+          });
+    });
   });
 }
 
@@ -177,28 +217,39 @@ struct PingOptions {
   bool with_load = false;
 };
 
-Result<json::object> BuildPingRequest(const PingOptions& options) {
+Result<Query> BuildPingQuery(const PingOptions& options) {
   return ParseNodeName(options.node).map([&](const std::string& node) {
-    return json::object{{"node", node}, {"load", options.with_load}};
+    return Query{"ping", PrintPing, {{"node", node}, {"load", options.with_load}}};
   });
 }
 
 }  // namespace
 
 void AddReportCommands(Command root) {
-  SetReportAction(
-      root.AddSubcommand("status", "Show this node's links, routes and what limits them"), "status",
-      PrintStatus);
+  const auto node = std::make_shared<std::string>();
+  Command status =
+      root.AddSubcommand("status", "Show this node's links, routes and what limits them");
+  AddNodeOption(status, *node);
+  SetReportAction(status, [node] {
+    return node->empty() ? Query{"status", PrintStatus}
+                         : Query{"inspect", PrintStatus, {{"node", *node}}};
+  });
 
   const auto options = std::make_shared<PingOptions>();
   SetReportAction(
       root.AddSubcommand("ping", "Measure the route to a node beside the direct path, hop by hop")
           .AddOption("NODE", options->node, "The node's name", Command::Presence::kRequired)
           .AddFlag("--load", options->with_load, "Also measure beside a bulk pull"),
-      "ping", PrintPing, [options] { return BuildPingRequest(*options); });
+      [options] { return BuildPingQuery(*options); });
 
-  SetReportAction(root.AddSubcommand("members", "List the members of the mesh"), "members",
-                  PrintMembers);
+  const auto shows_health = std::make_shared<bool>(false);
+  SetReportAction(
+      root.AddSubcommand("members", "List the members of the mesh")
+          .AddFlag("--health", *shows_health, "Show rates, loss and problems; on an office"),
+      [shows_health] {
+        return *shows_health ? Query{"members_health", PrintMembersHealth}
+                             : Query{"members", PrintMembers};
+      });
 }
 
 }  // namespace vantage

@@ -14,6 +14,10 @@ std::shared_ptr<const bool> AddJsonFlag(Command& command) {
   return is_json;
 }
 
+void AddNodeOption(Command& command, std::string& node) {
+  command.AddOption("--node", node, "Inspect that member instead; on a signing office");
+}
+
 void PrintJson(const boost::json::object& report) {
   fmt::print("{}\n", boost::json::serialize(report));
 }

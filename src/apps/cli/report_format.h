@@ -16,6 +16,8 @@ namespace vantage {
 
 // Returns the value of the command's --json flag.
 std::shared_ptr<const bool> AddJsonFlag(Command& command);
+// Adds the option --node, which selects another member.
+void AddNodeOption(Command& command, std::string& node);
 void PrintJson(const boost::json::object& report);
 
 std::string_view GetText(const boost::json::value& object, std::string_view key);

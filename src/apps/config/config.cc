@@ -28,14 +28,11 @@ constexpr size_t kMaxFileSize = size_t{4} << 20;
 constexpr uint16_t kDefaultProxyPort = 1080;
 constexpr uint16_t kDefaultMetricsPort = 9400;
 constexpr size_t kMaxSeedCount = 256;
-// Each has a thread.
-constexpr size_t kMaxMirrorCount = 64;
 // The socket is bound as /proc/self/fd/NN/NAME, and sockaddr_un holds 107 bytes.
 constexpr size_t kMaxSocketNameSize = 90;
 constexpr Duration kMinShareTimeout = 100ms;
 constexpr double kMaxRetentionDays = 36'500;
 constexpr std::string_view kDefaultSocketName = "vantage.sock";
-constexpr std::string_view kReservedServicePrefix = "vantage-";
 
 Result<SocketAddress> ParseListenAddress(std::string_view text) {
   return HostPort::Parse(text).and_then([](const HostPort& parsed) -> Result<SocketAddress> {
@@ -108,12 +105,6 @@ Result<> CheckShareContent(const ShareConfig& share, const std::filesystem::path
   return {};
 }
 
-// True if one of two lexically normal paths is at or below the other.
-bool AreNested(const std::filesystem::path& first, const std::filesystem::path& second) {
-  const auto [first_rest, second_rest] = std::ranges::mismatch(first, second);
-  return first_rest == first.end() || second_rest == second.end();
-}
-
 // Its checks have one deadline, because many shares can be on one stalled file server.
 class ShareChecker {
  public:
@@ -145,10 +136,20 @@ class ConfigParser {
                std::vector<std::string>& errors)
       : root_(document, "",
               {"state_dir", "socket", "listen", "seeds", "service", "share", "mirror", "forward",
-               "proxy", "resolver", "metrics", "relay", "limits", "tuning"},
+               "proxy", "resolver", "metrics", "relay", "limits", "policy", "tuning"},
               errors),
         path_(std::move(path)),
         share_check_(share_check) {}
+  explicit ConfigParser(TableReader rule) : root_(std::move(rule)), is_rule_(true) {}
+
+  Config ParseRule() && {
+    ReadMirrors();
+    ReadForwards();
+    ReadProxy();
+    ReadRelay();
+    ReadLimits();
+    return std::move(config_);
+  }
 
   Config Parse() && {
     root_.Require({"state_dir"});
@@ -188,6 +189,7 @@ class ConfigParser {
     ReadMetrics();
     ReadRelay();
     ReadLimits();
+    ReadPolicyTable();
     ReadTuning();
     return std::move(config_);
   }
@@ -198,7 +200,15 @@ class ConfigParser {
       if (text.empty() || text.find('\0') != std::string_view::npos) {
         return MakeError(ErrorCode::kInvalidArgument, "{} is not a path", QuoteText(text));
       }
-      return path_.parent_path() / text;
+      std::filesystem::path path = path_.parent_path() / text;
+      if (is_rule_ && (path.is_absolute() || std::ranges::count(path, "..") > 0 ||
+                       path.lexically_normal() == ".")) {
+        return MakeError(ErrorCode::kInvalidArgument,
+                         "{} must be relative and without \"..\": it is below each node's "
+                         "policy.mirror_directory",
+                         QuoteText(text));
+      }
+      return path;
     };
     return table.ReadString(key, parse);
   }
@@ -237,7 +247,12 @@ class ConfigParser {
   SocketAddress ReadGuardedListenAddress(TableReader& table, Protocol protocol,
                                          uint16_t default_port) {
     const SocketAddress address = ReadListenAddress(table, protocol, default_port);
-    if (!table.ReadBoolean("allow_remote").value_or(false) && !IsLoopback(address)) {
+    const bool allows_remote = table.ReadBoolean("allow_remote").value_or(false);
+    if (is_rule_ && (allows_remote || !IsLoopback(address))) {
+      table.AddError(allows_remote ? "allow_remote" : "listen",
+                     "a policy can listen on loopback only; only a node's own configuration can "
+                     "lend its identity to other hosts");
+    } else if (!allows_remote && !IsLoopback(address)) {
       table.AddError("listen",
                      fmt::format("{} is not a loopback address; listening there lends this node's "
                                  "identity to other hosts and needs allow_remote = true",
@@ -323,12 +338,9 @@ class ConfigParser {
         return;
       }
       MirrorConfig mirror = ReadMirror(table);
-      if (mirror.from.IsAnycast() &&
-          std::ranges::count(config_.shares, mirror.from.share, &ShareConfig::name) != 0) {
-        table.AddError("from", fmt::format("this node offers share {} too, so it could follow its "
-                                           "own copy; name the node that has the original",
-                                           QuoteText(mirror.from.share)));
-      }
+      CheckMirrorSource(mirror, config_).or_else([&](const Error& error) {
+        table.AddError("from", error.message);
+      });
       if (mirror.path.empty()) {
         continue;
       }
@@ -386,12 +398,18 @@ class ConfigParser {
     }
   }
 
+  void RecordLimitKeys(const TableReader& table) {
+    std::ranges::move(table.ListKeys(),
+                      std::inserter(config_.limit_keys, config_.limit_keys.end()));
+  }
+
   void ReadRelay() {
     std::optional<TableReader> table =
         root_.ReadTable("relay", {"enabled", "max_rate_mbit", "monthly_quota_gb"});
     if (!table) {
       return;
     }
+    RecordLimitKeys(*table);
     config_.relay.enabled = table->ReadBoolean("enabled").value_or(true);
     if (const auto rate = table->ReadNumber("max_rate_mbit", 0.01, 1e6)) {
       config_.relay.max_rate = Bandwidth::FromMbps(*rate);
@@ -407,6 +425,7 @@ class ConfigParser {
     if (!table) {
       return;
     }
+    RecordLimitKeys(*table);
     if (const auto count = table->ReadInteger("max_streams", 1, 16'777'216)) {
       config_.max_streams = *count;
     }
@@ -416,6 +435,15 @@ class ConfigParser {
     config_.stall_timeout = ReadStallTimeout(*table);
     if (const auto seconds = table->ReadInteger("max_isolation_s", 60, 365 * 86'400)) {
       config_.max_isolation = std::chrono::seconds(*seconds);
+    }
+  }
+
+  void ReadPolicyTable() {
+    if (std::optional<TableReader> table =
+            root_.ReadTable("policy", {"enabled", "mirror_directory"})) {
+      config_.policy_mirror_directory =
+          ReadPath(*table, "mirror_directory").value_or("").lexically_normal();
+      config_.accepts_policy = table->ReadBoolean("enabled").value_or(true);
     }
   }
 
@@ -430,18 +458,25 @@ class ConfigParser {
   TableReader root_;
   // Absolute.
   std::filesystem::path path_;
-  ShareCheck share_check_;
+  ShareCheck share_check_ = ShareCheck::kSkipped;
+  bool is_rule_ = false;
   Config config_;
   // Keyed by protocol and port.
   std::map<std::pair<Protocol, uint16_t>, std::vector<SocketAddress>> listen_addresses_;
 };
 
+std::string FormatJson(const toml::table& document) {
+  std::ostringstream text;
+  text << toml::json_formatter(document);
+  return std::move(text).str();
+}
+
 std::string ComputeSettingsDigest(toml::table document) {
   document.erase("state_dir");
   document.erase("socket");
-  std::ostringstream text;
-  text << toml::json_formatter(document);
-  return document.empty() ? "" : fmt::format("{:016x}", ComputeFingerprint(AsBytes(text.view())));
+  return document.empty()
+             ? ""
+             : fmt::format("{:016x}", ComputeFingerprint(AsBytes(FormatJson(document))));
 }
 
 }  // namespace
@@ -456,28 +491,22 @@ Result<Config> LoadConfig(const std::filesystem::path& path, ShareCheck share_ch
 
 Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path,
                            ShareCheck share_check) {
-  if (IsUtf16(text)) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}:1: the file is UTF-16; save it as UTF-8",
-                     path.string());
-  }
-  toml::table document;
-  try {
-    document = ParseToml(text, path);
-  } catch (const toml::parse_error& error) {
-    return MakeError(
-        ErrorCode::kInvalidArgument, "{}:{}: {} (column {}){}", path.string(),
-        error.source().begin.line, error.description(), error.source().begin.column,
-        IsQuotingError(error, text) ? R"(; a string needs ASCII quotes, as in "text")" : "");
+  Result<toml::table> document = ParseTomlDocument(text, path);
+  if (!document) {
+    return tl::unexpected(document.error());
   }
   std::vector<std::string> errors;
   Config config =
-      ConfigParser(document, std::filesystem::absolute(path), share_check, errors).Parse();
+      ConfigParser(*document, std::filesystem::absolute(path), share_check, errors).Parse();
   if (!errors.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", fmt::join(errors, "\n"));
   }
-  config.settings_digest = ComputeSettingsDigest(std::move(document));
+  config.settings_json = FormatJson(*document);
+  config.settings_digest = ComputeSettingsDigest(std::move(*document));
   return config;
 }
+
+Config ReadRuleTables(const TableReader& rule) { return ConfigParser(rule).ParseRule(); }
 
 std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path) {
   const Bytes content = ReadBoundedFile(path, kMaxFileSize).value_or(Bytes());
@@ -504,6 +533,22 @@ std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path&
   const Config config =
       ConfigParser(document, std::filesystem::absolute(path), ShareCheck::kSkipped, errors).Parse();
   return config.socket_path.is_absolute() ? std::optional(config.socket_path) : std::nullopt;
+}
+
+bool AreNested(const std::filesystem::path& first, const std::filesystem::path& second) {
+  const auto [first_rest, second_rest] = std::ranges::mismatch(first, second);
+  return first_rest == first.end() || second_rest == second.end();
+}
+
+Result<> CheckMirrorSource(const MirrorConfig& mirror, const Config& config) {
+  if (mirror.from.IsAnycast() &&
+      std::ranges::count(config.shares, mirror.from.share, &ShareConfig::name) != 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "this node offers share {} too, so it could follow its own copy; name the "
+                     "node that has the original",
+                     QuoteText(mirror.from.share));
+  }
+  return {};
 }
 
 Result<> CheckMirrorPath(const MirrorConfig& mirror, const Config& config) {

@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/address.h"
@@ -23,7 +25,14 @@
 
 namespace vantage {
 
+class TableReader;
+
 inline constexpr uint16_t kDefaultMeshPort = 7400;
+inline constexpr uint64_t kDefaultHomeQuotaBytes = 100'000'000'000;
+// Each has a thread.
+inline constexpr size_t kMaxMirrorCount = 64;
+// Of the services that Vantage itself offers.
+inline constexpr std::string_view kReservedServicePrefix = "vantage-";
 
 struct ServiceConfig {
   std::string name;
@@ -113,10 +122,19 @@ struct Config {
   Duration max_isolation = kDefaultMaxIsolation;
   uint64_t max_access_log_size = 200'000'000;
   Tuning tuning;
+  // The keys of [relay] and [limits] that are set, such as "relay.enabled".
+  std::set<std::string> limit_keys;
+  bool accepts_policy = true;
+  // Empty if the policy may not write.
+  std::filesystem::path policy_mirror_directory;
+  // The forwards and the proxy that the mesh's policy has added.
+  std::set<std::pair<Protocol, SocketAddress>> policy_listeners;
   // The file that holds this configuration.
   std::filesystem::path file_path;
   // Of all keys but `state_dir` and `socket`. Empty for a file that only locates a daemon.
   std::string settings_digest;
+  // The file's keys and values, without its comments.
+  std::string settings_json;
 };
 
 // How long a command or a reload waits for the file systems of the shares.
@@ -131,6 +149,9 @@ Result<Config> LoadConfig(const std::filesystem::path& path,
 // Parses `text` as if it were the content of the file at `path`.
 Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& path,
                            ShareCheck share_check = ShareCheck::kSkipped);
+// Reads the tables of one rule of a policy, whose listeners must be on loopback. The paths of its
+// mirrors stay relative.
+Config ReadRuleTables(const TableReader& rule);
 // Reads only the keys that locate the daemon's socket, so that the rest of the file may be invalid.
 std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path);
 // Fails if a share would let members read the state directory of `config`, or replace it, the
@@ -138,6 +159,10 @@ std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path&
 // few seconds, because each request repeats the check.
 Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,
                      const std::filesystem::path& config_path);
+// True if one of two lexically normal paths is at or below the other.
+bool AreNested(const std::filesystem::path& first, const std::filesystem::path& second);
+// Fails if `mirror` could take a share of `config` for its source.
+Result<> CheckMirrorSource(const MirrorConfig& mirror, const Config& config);
 // Fails if the source of `mirror` could replace the state directory, the socket or the file of
 // `config`. May block on the file system of the mirror.
 Result<> CheckMirrorPath(const MirrorConfig& mirror, const Config& config);

@@ -55,6 +55,14 @@ TableReader::TableReader(const toml::table& table, std::string prefix,
   }
 }
 
+std::vector<std::string> TableReader::ListKeys() const {
+  std::vector<std::string> keys;
+  for (const auto& [key, node] : table_) {
+    keys.push_back(prefix_ + std::string(key.str()));
+  }
+  return keys;
+}
+
 void TableReader::Require(const std::vector<std::string_view>& keys) {
   for (const std::string_view key : keys) {
     if (!table_.contains(key)) {

@@ -26,6 +26,9 @@ class TableReader {
   // Reports each of `keys` that is absent.
   void Require(const std::vector<std::string_view>& keys);
   void AddError(std::string_view key, std::string_view problem);
+  size_t GetLine() const { return table_.source().begin.line; }
+  // Each starts with the table's name and a dot.
+  std::vector<std::string> ListKeys() const;
 
   std::optional<bool> ReadBoolean(std::string_view key);
   std::optional<int64_t> ReadInteger(std::string_view key, int64_t minimum, int64_t maximum);

@@ -79,4 +79,19 @@ bool IsQuotingError(const toml::parse_error& error, std::string_view text) {
          });
 }
 
+Result<toml::table> ParseTomlDocument(std::string_view text, const std::filesystem::path& path) {
+  if (IsUtf16(text)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{}:1: the file is UTF-16; save it as UTF-8",
+                     path.string());
+  }
+  try {
+    return ParseToml(text, path);
+  } catch (const toml::parse_error& error) {
+    return MakeError(
+        ErrorCode::kInvalidArgument, "{}:{}: {} (column {}){}", path.string(),
+        error.source().begin.line, error.description(), error.source().begin.column,
+        IsQuotingError(error, text) ? R"(; a string needs ASCII quotes, as in "text")" : "");
+  }
+}
+
 }  // namespace vantage

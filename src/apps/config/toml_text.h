@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
+
 namespace vantage {
 
 bool IsUtf16(std::string_view text);
@@ -15,5 +17,7 @@ std::string NarrowUtf16(std::string_view text);
 toml::table ParseToml(std::string_view text, const std::filesystem::path& path);
 // True if `error` may be due to a string without quotes, or with those of a word processor.
 bool IsQuotingError(const toml::parse_error& error, std::string_view text);
+// An error names `path` and the line.
+Result<toml::table> ParseTomlDocument(std::string_view text, const std::filesystem::path& path);
 
 }  // namespace vantage

@@ -2,6 +2,7 @@
 
 #include <spdlog/async.h>
 #include <spdlog/sinks/base_sink.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -13,6 +14,8 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxQueuedMessageCount = 512;
+constexpr size_t kRecentMessageCount = 1000;
+constexpr size_t kMaxRecentMessageSize = 512;
 constexpr Duration kFlushTimeout = 1s;
 
 // spdlog's own sink would block while it holds the lock of stdio's stderr, which exit() takes too.
@@ -32,12 +35,18 @@ const std::shared_ptr<spdlog::details::thread_pool>& GetThreadPool() {
   return *kPool;
 }
 
+const std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt>& GetRecentSink() {
+  static const auto* const kSink =
+      new auto(std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(kRecentMessageCount));
+  return *kSink;
+}
+
 }  // namespace
 
 BackgroundLog::BackgroundLog() {
   spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
-      "vantage", std::make_shared<StderrSink>(), GetThreadPool(),
-      spdlog::async_overflow_policy::overrun_oldest));
+      "vantage", spdlog::sinks_init_list{GetRecentSink(), std::make_shared<StderrSink>()},
+      GetThreadPool(), spdlog::async_overflow_policy::overrun_oldest));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
 }
 
@@ -50,6 +59,14 @@ void BackgroundLog::FlushMessages() {
   while (GetThreadPool()->queue_size() != 0 && ReadMonotonicClock() < deadline) {
     std::this_thread::sleep_for(1ms);
   }
+}
+
+std::vector<std::string> BackgroundLog::ListRecentMessages() {
+  std::vector<std::string> lines = GetRecentSink()->last_formatted();
+  for (std::string& line : lines) {
+    line.resize(std::min(line.find_last_not_of('\n') + 1, kMaxRecentMessageSize));
+  }
+  return lines;
 }
 
 void BackgroundLog::ReportDroppedMessages() {

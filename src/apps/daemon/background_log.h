@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
+#include <vector>
 
 namespace vantage {
 
@@ -19,6 +21,8 @@ class BackgroundLog {
   void ReportDroppedMessages();
   // Waits as the destructor does. Any thread may call it.
   static void FlushMessages();
+  // The latest 1,000 lines, oldest first.
+  static std::vector<std::string> ListRecentMessages();
 
  private:
   size_t reported_drop_count_ = 0;

@@ -79,6 +79,9 @@ Result<> CheckListenAddresses(const Config& config) {
                                           config.proxy_listen.value_or(config.listen),
                                           config.metrics_listen.value_or(config.listen)};
   std::ranges::transform(config.forwards, std::back_inserter(addresses), &ForwardConfig::listen);
+  for (const auto& [protocol, address] : config.policy_listeners) {
+    std::erase(addresses, address);
+  }
   std::set<IpAddress> checked_ips;
   for (const SocketAddress& address : addresses) {
     if (checked_ips.insert(address.ip).second && IsUnassignedAddress(address)) {

@@ -21,13 +21,17 @@
 #include "daemon/event_logger.h"
 #include "daemon/file_state_store.h"
 #include "daemon/group_service.h"
+#include "daemon/health_commands.h"
 #include "daemon/membership_commands.h"
 #include "daemon/membership_problems.h"
 #include "daemon/node_sockets.h"
+#include "daemon/offer_service.h"
+#include "daemon/policy_service.h"
 #include "daemon/seed_list.h"
 #include "daemon/state_upgrade.h"
 #include "daemon/status_report.h"
 #include "daemon/stop_watchdog.h"
+#include "daemon/support_service.h"
 #include "daemon/systemd_notifier.h"
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
@@ -48,7 +52,6 @@
 namespace vantage {
 namespace {
 
-constexpr uint64_t kDefaultHomeQuotaBytes = 100'000'000'000;
 constexpr Duration kMaintenanceInterval = 2s;
 // How long SIGTERM waits for relayed circuits to move and for this node's streams to end.
 constexpr Duration kDrainTimeout = 5s;
@@ -74,6 +77,7 @@ class Daemon {
          StopWatchdog& stop_watchdog)
       : stop_watchdog_(stop_watchdog),
         config_path_(std::move(config_path)),
+        owner_config_(config),
         config_(std::move(config)),
         identity_(std::move(identity)),
         state_store_(config_.state_directory),
@@ -103,6 +107,7 @@ class Daemon {
     if (Result<> result = StartServers(); !result) {
       return result;
     }
+    StartAdministration();
     maintenance_timer_.ArmAfter(kMaintenanceInterval);
     spdlog::info("vantage {} runs as {} {} on UDP {}", VANTAGE_VERSION,
                  GetRoleName(identity_.certificate.role), identity_.certificate.name,
@@ -166,6 +171,15 @@ class Daemon {
         });
   }
 
+  void StartAdministration() {
+    policy_.emplace(GetView(), *local_api_, [this] { HandlePolicyChange(); });
+    support_.emplace(GetView(), *policy_, std::bind_front(&Daemon::RequestStatus, this),
+                     *local_api_);
+    offers_.emplace(GetView(), *services_, *local_api_);
+    AddHealthCommands(*local_api_, GetView(), *policy_);
+    HandlePolicyChange();
+  }
+
   void RecordAccess(const StreamAccess& access) {
     access_log_.Record(access);
     if (!access.is_accepted && access.error != nullptr &&
@@ -214,7 +228,7 @@ class Daemon {
   void RequestStatus(std::function<void(boost::json::object report)> callback) {
     traffic_scanner_->RequestSummary(
         [this, callback = std::move(callback)](const TrafficSummary& summary) {
-          callback(BuildStatusReport(GetView(), summary));
+          callback(BuildStatusReport(GetView(), *policy_, summary));
         });
   }
 
@@ -311,6 +325,10 @@ class Daemon {
         (diagnostics.linked_office_count == 0 && identity_.certificate.role == Role::kHome)) {
       seeds_.Refresh();
     }
+    if (phase_ == Phase::kRunning) {
+      gateway_->RetryPolicyListeners(config_);
+    }
+    policy_->ReportProblems();
     if (peak_stream_memory_ > (2 * GetStreamMemory()) + kMinTrimSize) {
       peak_stream_memory_ = 0;
       TrimHeap();
@@ -346,9 +364,18 @@ class Daemon {
     return MakeError(is_valid ? ErrorCode::kIo : ErrorCode::kInvalidArgument, "{}", reload_error_);
   }
 
+  // The policy's problems are not errors, and a reload has already reported the owner's.
+  void HandlePolicyChange() {
+    if (phase_ == Phase::kRunning && policy_->HasChanged()) {
+      std::ignore = ApplyConfig(owner_config_);
+    }
+  }
+
   // Applies as much as possible, so that a failed change never keeps removed access open.
   Result<> ApplyConfig(Config config) {
     const Result<> restart_status = KeepStartupKeys(config_, config);
+    owner_config_ = config;
+    config = policy_->MergeConfig(owner_config_);
     EndRemovedAccess(config_, config, node_->GetStreams());
     config_ = std::move(config);
     is_node_config_stale_ = true;
@@ -401,6 +428,8 @@ class Daemon {
 
   StopWatchdog& stop_watchdog_;
   std::filesystem::path config_path_;
+  // The file's content, and the result of adding the policy to it.
+  Config owner_config_;
   Config config_;
   std::string reload_error_;
   Identity identity_;
@@ -431,6 +460,9 @@ class Daemon {
   std::optional<Gateway> gateway_;
   std::optional<EnrolmentService> enrolment_;
   std::optional<GroupService> groups_;
+  std::optional<PolicyService> policy_;
+  std::optional<SupportService> support_;
+  std::optional<OfferService> offers_;
   std::optional<MembershipProblemLogger> membership_logger_;
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::unique_ptr<transfer::ShareServer> share_server_;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "daemon/json_values.h"
+#include "enrolment/signer_check.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -44,8 +45,8 @@ void GroupService::ChangeMembership(const json::object& request, const ControlRe
     return;
   }
   if (!editor_) {
-    reply(MakeError(ErrorCode::kDenied, "{} holds no intermediate key; use an office that does",
-                    daemon_.identity.certificate.name));
+    reply(tl::unexpected(
+        CheckSigner(daemon_.identity, daemon_.node.GetMembers().GetRevocations()).error()));
     return;
   }
   const bool is_addition = request.contains("add") && request.at("add") == true;

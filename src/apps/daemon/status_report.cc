@@ -6,6 +6,7 @@
 #include "daemon/diagnosis.h"
 #include "daemon/json_values.h"
 #include "daemon/membership_problems.h"
+#include "daemon/policy_service.h"
 #include "daemon/seed_list.h"
 #include "gateway/gateway.h"
 #include "gateway/local_resolver.h"
@@ -178,6 +179,8 @@ std::string DescribeConfigProblem(const DaemonView& daemon) {
   return status || !daemon.reload_error.empty() ? daemon.reload_error : status.error().message;
 }
 
+}  // namespace
+
 std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_count) {
   if (std::string problem = DescribeConfigProblem(daemon); !problem.empty()) {
     return problem;
@@ -191,9 +194,8 @@ std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_
   return is_ready ? "ok" : "starting";
 }
 
-}  // namespace
-
-json::object BuildStatusReport(const DaemonView& daemon, const TrafficSummary& summary) {
+json::object BuildStatusReport(const DaemonView& daemon, const PolicyService& policy,
+                               const TrafficSummary& summary) {
   Node& node = daemon.node;
   const Router& router = node.GetRouter();
   const NodeStatus status = node.GetStatus();
@@ -214,6 +216,7 @@ json::object BuildStatusReport(const DaemonView& daemon, const TrafficSummary& s
       {"ready", status.ready},
       {"config_problem", DescribeConfigProblem(daemon)},
       {"membership_problems", ToJsonArray(ListMembershipProblems(daemon), DescribeProblem)},
+      {"policy", policy.DescribeState()},
       {"member_count", status.member_count},
       {"link_count", summary.link_count},
       {"session_count", summary.session_count},

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "enrolment/signer_check.h"
+
 namespace vantage {
 namespace {
 
@@ -33,9 +35,8 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
   log_.Submit(std::nullopt, [this, member = std::move(member), group = std::move(group),
                              is_addition, callback = std::move(callback)](const Result<>& current) {
     const Result<Revocation> change =
-        current.and_then([this] { return CheckSigner(); }).and_then([&] {
-          return CreateChange(member, group, is_addition);
-        });
+        current.and_then([this] { return CheckSigner(identity_, members_.GetRevocations()); })
+            .and_then([&] { return CreateChange(member, group, is_addition); });
     if (!change) {
       callback(change);
       return;
@@ -44,17 +45,6 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
       callback(committed.map([&] { return *change; }));
     });
   });
-}
-
-Result<> GroupEditor::CheckSigner() const {
-  const RevocationSet& revocations = members_.GetRevocations();
-  const std::optional<IntermediateCertificate>& intermediate =
-      identity_.issuer.value().intermediate;
-  if (revocations.IsRetired(intermediate) || revocations.IsRevoked(intermediate)) {
-    return MakeError(ErrorCode::kDenied, "office {} is retired or revoked; use another",
-                     identity_.certificate.name);
-  }
-  return {};
 }
 
 Result<Revocation> GroupEditor::CreateChange(const std::string& member, const std::string& group,
@@ -109,7 +99,8 @@ Result<Revocation> GroupEditor::SignSuccessor(Revocation change) const {
 // latest version in the log is adopted, so the log refuses one that races a removal.
 void GroupEditor::AdoptRetiredAdditions() {
   adoption_timer_.ArmCoarselyAfter(kAdoptionInterval);
-  if (adoption_count_ > 0 || !directory_.IsLogCurrent() || !CheckSigner()) {
+  if (adoption_count_ > 0 || !directory_.IsLogCurrent() ||
+      !CheckSigner(identity_, members_.GetRevocations())) {
     return;
   }
   const Registry& registry = log_.GetRegistry();

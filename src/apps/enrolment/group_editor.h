@@ -27,7 +27,6 @@ class GroupEditor {
   void ChangeMembership(std::string member, std::string group, bool is_addition, Callback callback);
 
  private:
-  Result<> CheckSigner() const;
   Result<Revocation> CreateChange(const std::string& member, const std::string& group,
                                   bool is_addition) const;
   Result<Revocation> SignSuccessor(Revocation change) const;

@@ -34,6 +34,8 @@ Gateway::~Gateway() {
 
 Result<> Gateway::Configure(const Config& config) {
   std::vector<Result<>> errors;
+  policy_errors_.clear();
+  EndRemovedPolicyForwards(config);
   ConfigureServices(config, errors);
   ConfigureTcpListeners(config, errors);
   ConfigureDatagramForwards(config, errors);
@@ -42,6 +44,14 @@ Result<> Gateway::Configure(const Config& config) {
   }
   errors.push_back(resolver_->Configure(config));
   return CombineErrors(errors);
+}
+
+void Gateway::RetryPolicyListeners(const Config& config) {
+  if (!std::exchange(policy_errors_, {}).empty()) {
+    std::vector<Result<>> owner_errors;
+    ConfigureTcpListeners(config, owner_errors);
+    ConfigureDatagramForwards(config, owner_errors);
+  }
 }
 
 void Gateway::StopAccepting() {
@@ -53,6 +63,30 @@ void Gateway::ResetConnections() {
   datagram_forwards_.clear();
   resolver_->CloseSockets();
   context_.connections.Clear();
+}
+
+void Gateway::EndRemovedPolicyForwards(const Config& config) {
+  for (const ForwardConfig& forward : std::exchange(policy_forwards_, {})) {
+    if (const auto listener = tcp_listeners_.find(forward.listen);
+        listener != tcp_listeners_.end() && std::ranges::count(config.forwards, forward) == 0) {
+      listener->second->ResetConnections();
+    }
+  }
+  std::ranges::copy_if(config.forwards, std::back_inserter(policy_forwards_),
+                       [&](const ForwardConfig& forward) {
+                         return forward.protocol == Protocol::kTcp &&
+                                config.policy_listeners.contains({Protocol::kTcp, forward.listen});
+                       });
+}
+
+void Gateway::RecordListenError(const Config& config, Protocol protocol,
+                                const SocketAddress& address, const Error& error,
+                                std::vector<Result<>>& errors) {
+  if (config.policy_listeners.contains({protocol, address})) {
+    policy_errors_.push_back(error);
+  } else {
+    errors.emplace_back(tl::unexpect, error);
+  }
 }
 
 void Gateway::ConfigureServices(const Config& config, std::vector<Result<>>& errors) {
@@ -99,7 +133,7 @@ void Gateway::ConfigureTcpListeners(const Config& config, std::vector<Result<>>&
     if (!tcp_listeners_.contains(address)) {
       Result<Descriptor> socket = ListenTcp(address);
       if (!socket) {
-        errors.emplace_back(tl::unexpect, socket.error());
+        RecordListenError(config, Protocol::kTcp, address, socket.error(), errors);
         continue;
       }
       tcp_listeners_[address] = std::make_unique<TcpListener>(context_, std::move(*socket));
@@ -121,7 +155,7 @@ void Gateway::ConfigureDatagramForwards(const Config& config, std::vector<Result
       datagram_forwards_[forward.listen] =
           std::make_unique<DatagramForward>(context_, std::move(*socket), forward.to);
     } else {
-      errors.emplace_back(tl::unexpect, socket.error());
+      RecordListenError(config, Protocol::kUdp, forward.listen, socket.error(), errors);
     }
   }
 }

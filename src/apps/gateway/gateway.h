@@ -26,9 +26,13 @@ class Gateway {
   // Resets all connections.
   ~Gateway();
 
-  // Open TCP connections are unaffected. After an error, such as a port in use, everything else in
-  // `config` has been applied.
+  // Open TCP connections are unaffected, except those of a forward that the policy no longer has.
+  // After an error, such as a port in use, everything else in `config` has been applied.
   Result<> Configure(const Config& config);
+  // The errors of the policy's listeners in the latest Configure(), which does not return them.
+  const std::vector<Error>& GetPolicyErrors() const { return policy_errors_; }
+  // Tries those listeners again. `config` is that of the latest Configure().
+  void RetryPolicyListeners(const Config& config);
   // Closes the listening TCP sockets.
   void StopAccepting();
   // Resets all connections, and closes the UDP forwards.
@@ -40,6 +44,9 @@ class Gateway {
   const LocalResolver& GetResolver() const { return *resolver_; }
 
  private:
+  void EndRemovedPolicyForwards(const Config& config);
+  void RecordListenError(const Config& config, Protocol protocol, const SocketAddress& address,
+                         const Error& error, std::vector<Result<>>& errors);
   void ConfigureServices(const Config& config, std::vector<Result<>>& errors);
   void ConfigureTcpListeners(const Config& config, std::vector<Result<>>& errors);
   void ConfigureDatagramForwards(const Config& config, std::vector<Result<>>& errors);
@@ -50,6 +57,9 @@ class Gateway {
   std::map<SocketAddress, std::unique_ptr<TcpListener>> tcp_listeners_;
   std::map<SocketAddress, std::unique_ptr<DatagramForward>> datagram_forwards_;
   std::unique_ptr<LocalResolver> resolver_;
+  // The TCP forwards of the policy, as of the latest Configure().
+  std::vector<ForwardConfig> policy_forwards_;
+  std::vector<Error> policy_errors_;
 };
 
 }  // namespace vantage

@@ -15,6 +15,9 @@ class OwnedObject : public boost::intrusive::list_base_hook<
   OwnedObject& operator=(const OwnedObject&) = delete;
   virtual ~OwnedObject() = default;
 
+  // Identifies the listener that accepted the connection, if it is known.
+  virtual const void* GetOrigin() const { return nullptr; }
+
  protected:
   void Destroy() { delete this; }
 };
@@ -28,6 +31,12 @@ class OwningList {
   ~OwningList() { Clear(); }
 
   void Clear() { objects_.clear_and_dispose(std::default_delete<OwnedObject>()); }
+  // Destroys the objects with that GetOrigin().
+  void RemoveByOrigin(const void* origin) {
+    objects_.remove_and_dispose_if(
+        [origin](const OwnedObject& object) { return object.GetOrigin() == origin; },
+        std::default_delete<OwnedObject>());
+  }
 
   template <typename T, typename... Arguments>
   T& Emplace(Arguments&&... arguments) {

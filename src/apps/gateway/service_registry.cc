@@ -13,9 +13,11 @@ ServiceRegistry::~ServiceRegistry() {
   }
 }
 
-Result<> ServiceRegistry::AddService(const std::string& name, AccessList allow, Handler handler) {
+Result<> ServiceRegistry::AddService(const std::string& name, AccessList allow, Handler handler,
+                                     AccessCheck handler_check) {
   return streams_.Listen(name, *this).map([&] {
-    services_.emplace(name, Service{std::move(allow), std::move(handler)});
+    services_.emplace(name,
+                      Service{std::move(allow), std::move(handler), std::move(handler_check)});
     change_callback_();
   });
 }
@@ -38,6 +40,16 @@ std::vector<std::string> ServiceRegistry::ListPublishedNames() const {
       names.push_back(name);
     }
   }
+  return names;
+}
+
+std::vector<std::string> ServiceRegistry::ListAllowedNames(const CertificateClaims& member) const {
+  std::vector<std::string> names = ListPublishedNames();
+  std::erase_if(names, [&](const std::string& name) {
+    const Service& service = services_.at(name);
+    return !IsAllowed(service.allow, member) ||
+           (service.handler_check && !service.handler_check(member));
+  });
   return names;
 }
 

@@ -57,6 +57,8 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     GetStreams().Reset(stream_, "the local connection was aborted");
   }
 
+  const void* GetOrigin() const override { return label_.get(); }
+
   void Start() {
     GetStreams().SetHandler(stream_, this);
     if (GetStreams().IsIncomingHttpExchange(stream_)) {

@@ -15,6 +15,8 @@ class TcpListener {
   TcpListener(GatewayContext& context, Descriptor socket);
 
   void SetDestination(const std::optional<ServiceAddress>& destination);
+  // Resets the connections of a forward to its current destination.
+  void ResetConnections() { context_.connections.RemoveByOrigin(label_.get()); }
 
  private:
   Result<> StartConnection(Descriptor connection);

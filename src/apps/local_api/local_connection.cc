@@ -306,10 +306,14 @@ Result<> LocalConnection::AddListener(ChannelId channel, std::string_view servic
   const AccessList any_member = {{.kind = AccessRule::Kind::kAnyMember}};
   return CheckLimit("listeners", listeners_.size(), kMaxListenerCount)
       .and_then([&] {
-        return context_.services.AddService(*name, any_member,
-                                            [this, channel](const IncomingStream& stream) {
-                                              HandleIncomingStream(channel, stream);
-                                            });
+        return context_.services.AddService(
+            *name, any_member,
+            [this, channel](const IncomingStream& stream) {
+              HandleIncomingStream(channel, stream);
+            },
+            [this, channel](const CertificateClaims& peer) {
+              return IsPeerAllowed(listeners_.at(channel), peer);
+            });
       })
       .map([&] {
         if (rules->empty()) {
@@ -337,17 +341,20 @@ void LocalConnection::RemoveListener(ChannelId channel) {
   });
 }
 
+bool LocalConnection::IsPeerAllowed(const Listener& listener, const CertificateClaims& peer) const {
+  const ServiceConfig* configured = FindConfiguredService(listener.service);
+  return (listener.allow.empty() ? configured != nullptr : IsAllowed(listener.allow, peer)) &&
+         (configured == nullptr || IsAllowed(configured->allow, peer));
+}
+
 void LocalConnection::HandleIncomingStream(ChannelId listener_channel,
                                            const IncomingStream& stream) {
   Listener& listener = listeners_.at(listener_channel);
   const CertificateClaims& peer = *stream.peer_certificate;
-  const ServiceConfig* configured = FindConfiguredService(listener.service);
-  const bool is_allowed =
-      (listener.allow.empty() ? configured != nullptr : IsAllowed(listener.allow, peer)) &&
-      (configured == nullptr || IsAllowed(configured->allow, peer));
-  const Result<> status = is_allowed ? CheckLimit("backlog", listener.backlog_size, kMaxBacklogSize)
-                                     : MakeError(ErrorCode::kDenied, "service {} does not allow {}",
-                                                 QuoteText(listener.service), QuoteText(peer.name));
+  const Result<> status = IsPeerAllowed(listener, peer)
+                              ? CheckLimit("backlog", listener.backlog_size, kMaxBacklogSize)
+                              : MakeError(ErrorCode::kDenied, "service {} does not allow {}",
+                                          QuoteText(listener.service), QuoteText(peer.name));
   if (!status) {
     context_.streams.Refuse(stream.handle, status.error());
     return;

@@ -82,6 +82,7 @@ class LocalConnection final : public std::enable_shared_from_this<LocalConnectio
                        const std::vector<std::string>& allow, StreamClass stream_class);
 
   void RemoveListener(ChannelId channel);
+  bool IsPeerAllowed(const Listener& listener, const CertificateClaims& peer) const;
   void HandleIncomingStream(ChannelId listener_channel, const IncomingStream& stream);
   void AddStream(ChannelId channel, StreamHandle handle);
   const ServiceConfig* FindConfiguredService(std::string_view name) const;

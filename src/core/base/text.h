@@ -12,5 +12,7 @@ constexpr bool IsPrintableAscii(char character) { return character >= ' ' && cha
 std::string QuoteText(std::string_view text, size_t max_size = 160);
 // Returns an untrusted message with "?" in place of each byte that is not printable ASCII.
 std::string MaskUnprintable(std::string_view message);
+// For a document in UTF-8: replaces each control character but tabs and line ends with "?".
+std::string MaskControlCharacters(std::string_view document);
 
 }  // namespace vantage

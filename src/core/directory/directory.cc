@@ -29,7 +29,7 @@ constexpr size_t kMaxAnnouncedRecordCount = 48;
 // For this long after its start, an office may hold fewer records than the others. It reports their
 // count meanwhile.
 constexpr Duration kCatchUpTime = 1min;
-// The digest follows a new revocation this many times, for the neighbours that lost it.
+// The status follows a new revocation or policy this many times, for the neighbours that lost it.
 constexpr size_t kDigestAnnouncementCount = 3;
 // An office's announcements outlast any outage that leaves a home's link up, and so its lease
 // valid.
@@ -69,7 +69,7 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       contact_timer_(context.runtime, kMinContactInterval, kMaxContactInterval,
                      [this] { ContactMembers(); }),
       record_announcement_timer_(context.runtime, [this] { AnnouncePublicRecords(); }),
-      digest_announcement_timer_(context.runtime, [this] { AnnounceRevocationDigest(); }) {}
+      digest_announcement_timer_(context.runtime, [this] { AnnounceDigests(); }) {}
 
 void Directory::Start(std::function<void()> startup_callback) {
   replica_.Load();
@@ -90,11 +90,10 @@ void Directory::Start(std::function<void()> startup_callback) {
         }
       });
   context_.members.AddRevocationCallback([this](const Revocation&) {
-    pending_digest_announcement_count_ =
-        context_.is_office ? kOfficeDigestAnnouncementCount : kDigestAnnouncementCount;
-    digest_announcement_timer_.ArmNoLaterThan(context_.GetNow() +
-                                              context_.DrawInterval(kDigestAnnouncementInterval));
+    ScheduleDigestAnnouncements(context_.DrawInterval(kDigestAnnouncementInterval));
   });
+  policy_.Start();
+  policy_.AddChangeCallback([this] { ScheduleDigestAnnouncements(Duration::zero()); });
   status_timer_.Restart();
   contact_timer_.Restart();
   catch_up_.Start(std::move(startup_callback));
@@ -223,6 +222,7 @@ void Directory::HandleLinkUp(NodeId peer) {
   // The office may have restarted with an empty disk.
   if (Contains(rendezvous_offices_, peer)) {
     status_timer_.Restart();
+    health_exchange_.ReportChange();
   }
 }
 
@@ -242,6 +242,7 @@ void Directory::Handle(NodeId peer, const StatusMessage& status) {
   } else {
     CompareStatus(peer, status);
   }
+  policy_.HandlePeerRank(peer, {status.policy_version, status.policy_fingerprint});
   // A broadcast status has no fields that concern its receiver.
   const bool is_addressed = status.observed_address.port != 0;
   const bool is_follower = context_.is_office || Contains(rendezvous_offices_, peer);
@@ -298,7 +299,9 @@ StatusMessage Directory::CreateStatus() const {
           .public_digest = replica_.GetDigest(DirectoryScope::kPublicRecords),
           .full_digest = replica_.GetDigest(DirectoryScope::kAllRecords),
           .member_count = GetMemberCount(),
-          .wall_time = context_.runtime.GetWallTime()};
+          .wall_time = context_.runtime.GetWallTime(),
+          .policy_version = policy_.GetRank().version,
+          .policy_fingerprint = policy_.GetRank().fingerprint};
 }
 
 void Directory::SendStatus(NodeId peer, bool requests_reply) {
@@ -442,7 +445,13 @@ void Directory::AnnouncePublicRecords() {
   }
 }
 
-void Directory::AnnounceRevocationDigest() {
+void Directory::ScheduleDigestAnnouncements(Duration delay) {
+  pending_digest_announcement_count_ =
+      context_.is_office ? kOfficeDigestAnnouncementCount : kDigestAnnouncementCount;
+  digest_announcement_timer_.ArmNoLaterThan(context_.GetNow() + delay);
+}
+
+void Directory::AnnounceDigests() {
   broadcaster_.Send(context_.neighbors.ListNeighbors(), CreateStatus());
   if (--pending_digest_announcement_count_ > 0) {
     digest_announcement_timer_.ArmAfter(context_.DrawInterval(kDigestAnnouncementInterval));

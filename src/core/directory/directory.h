@@ -10,8 +10,10 @@
 #include "directory/broadcaster.h"
 #include "directory/clock_monitor.h"
 #include "directory/clone_prober.h"
+#include "directory/health_exchange.h"
 #include "directory/log_transport.h"
 #include "directory/own_record.h"
+#include "directory/policy_replica.h"
 #include "directory/replica.h"
 #include "directory/synchronizer.h"
 
@@ -52,6 +54,8 @@ class Directory {
   CloneProber& GetCloneProber() { return clone_prober_; }
   OwnRecord& GetOwnRecord() { return own_record_; }
   const OwnRecord& GetOwnRecord() const { return own_record_; }
+  PolicyReplica& GetPolicy() { return policy_; }
+  HealthExchange& GetHealthExchange() { return health_exchange_; }
   Replica& GetReplica() { return replica_; }
   const Replica& GetReplica() const { return replica_; }
   // Answers the synchronization requests of the "_directory" service.
@@ -71,6 +75,7 @@ class Directory {
   void Handle(NodeId peer, const StatusMessage& status);
   void Handle(NodeId peer, const RecordMessage& message);
   void Handle(NodeId peer, const RevocationMessage& message);
+  void Handle(NodeId peer, const HealthReport& report) { health_exchange_.Handle(peer, report); }
 
  private:
   StatusMessage CreateStatus() const;
@@ -82,7 +87,8 @@ class Directory {
   void AnnounceReadiness();
   void PublishOwnRecord();
   void AnnouncePublicRecords();
-  void AnnounceRevocationDigest();
+  void ScheduleDigestAnnouncements(Duration delay);
+  void AnnounceDigests();
 
   const ControlContext& context_;
   RpcLogTransport log_transport_;
@@ -99,6 +105,8 @@ class Directory {
   // Peers that asked for the status before this office was ready, and need it to be.
   std::set<NodeId> waiting_peers_;
   std::vector<NodeId> rendezvous_offices_;
+  PolicyReplica policy_{context_, replica_};
+  HealthExchange health_exchange_{context_, replica_, rendezvous_offices_};
   size_t reported_member_count_ = 0;
   // Of the log's group changes, at the latest PublishGroupChanges().
   size_t published_change_count_ = 0;

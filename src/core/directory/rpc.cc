@@ -43,9 +43,9 @@ class Rpc::Exchange final : public StreamHandler {
     StartOutput(std::move(request));
   }
 
-  void StartServing(const IncomingStream& stream, const Handler& handler) {
+  void StartServing(const IncomingStream& stream, const DeferredHandler& handler) {
     stream_ = stream.handle;
-    peer_ = stream.peer;
+    incoming_ = stream;
     handler_ = &handler;
     streams_.Accept(stream_, {.handler = this});
   }
@@ -66,19 +66,35 @@ class Rpc::Exchange final : public StreamHandler {
       return tl::unexpected(result.error());
     }
     if (is_input_complete_ && handler_ != nullptr) {
-      Result<Bytes> response = (*std::exchange(handler_, nullptr))(peer_, input_);
-      receipt_ = std::exchange(rpc_.response_receipt_, nullptr);
-      if (!response) {
-        return tl::unexpected(response.error());
+      RunHandler();
+    }
+    if (std::optional<Result<Bytes>> response = std::exchange(response_, std::nullopt)) {
+      receipt_timer_.Cancel();
+      is_awaiting_response_ = false;
+      if (!*response) {
+        return tl::unexpected(response->error());
       }
-      StartOutput(std::move(*response));
+      StartOutput(std::move(**response));
     }
     WriteOutput();
-    const bool is_done = is_input_complete_ && written_size_ == output_.size();
+    const bool is_done =
+        is_input_complete_ && !is_awaiting_response_ && written_size_ == output_.size();
     if (const std::optional<Error> error = streams_.GetError(stream_); error && !is_done) {
       return tl::unexpected(*error);
     }
     return is_done;
+  }
+
+  void RunHandler() {
+    is_awaiting_response_ = true;
+    const DeferredHandler& handler = *std::exchange(handler_, nullptr);
+    handler(incoming_, input_, [&exchanges = rpc_.exchanges_, id = id_](Result<Bytes> response) {
+      if (const auto exchange = exchanges.find(id); exchange != exchanges.end()) {
+        exchange->second->response_ = std::move(response);
+        exchange->second->receipt_timer_.ArmAfter(Duration::zero());
+      }
+    });
+    receipt_ = std::exchange(rpc_.response_receipt_, nullptr);
   }
 
   Result<> ReadInput() {
@@ -149,9 +165,12 @@ class Rpc::Exchange final : public StreamHandler {
   // If set, the output waits until it is true.
   SaveReceipt receipt_;
   Timer receipt_timer_{rpc_.context_.runtime, [this] { HandleStreamEvents(stream_, {}); }};
-  NodeId peer_{};
-  // Set at the server until it has responded.
-  const Handler* handler_ = nullptr;
+  IncomingStream incoming_;
+  // Set at the server until the request is complete.
+  const DeferredHandler* handler_ = nullptr;
+  bool is_awaiting_response_ = false;
+  // From the handler, until its output starts.
+  std::optional<Result<Bytes>> response_;
   // Set at the client.
   ResponseCallback callback_;
   Bytes input_;
@@ -165,6 +184,14 @@ Rpc::Rpc(const ControlContext& context) : context_(context) {}
 Rpc::~Rpc() = default;
 
 void Rpc::Serve(const std::string& service, Handler handler) {
+  ServeDeferred(service,
+                [handler = std::move(handler)](const IncomingStream& stream, ByteView request,
+                                               const ResponseCallback& respond) {
+                  respond(handler(stream.peer, request));
+                });
+}
+
+void Rpc::ServeDeferred(const std::string& service, DeferredHandler handler) {
   handlers_[service] = std::move(handler);
   CheckInvariant(context_.streams.Listen(service, *this).has_value(),
                  "an internal service has one listener");

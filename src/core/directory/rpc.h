@@ -18,12 +18,17 @@ class Rpc final : private StreamListener {
  public:
   using Handler = std::function<Result<Bytes>(NodeId peer, ByteView request)>;
   using ResponseCallback = std::function<void(Result<Bytes> response)>;
+  // Calls `respond` once, at any time while the Rpc exists. The other arguments are valid only
+  // during the call.
+  using DeferredHandler =
+      std::function<void(const IncomingStream& stream, ByteView request, ResponseCallback respond)>;
 
   explicit Rpc(const ControlContext& context);
   ~Rpc() override;
 
   // `service` starts with "_". A handler's error resets the stream.
   void Serve(const std::string& service, Handler handler);
+  void ServeDeferred(const std::string& service, DeferredHandler handler);
   // For a handler: delays its response until `receipt` is true.
   void HoldResponse(SaveReceipt receipt) { response_receipt_ = std::move(receipt); }
   // `callback` runs exactly once, after this call has returned.
@@ -39,7 +44,7 @@ class Rpc final : private StreamListener {
   Exchange& CreateExchange(size_t max_input_size, Duration timeout);
 
   const ControlContext& context_;
-  std::map<std::string, Handler> handlers_;
+  std::map<std::string, DeferredHandler> handlers_;
   // Null outside a handler.
   SaveReceipt response_receipt_;
   std::multiset<NodeId> called_peers_;

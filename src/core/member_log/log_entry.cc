@@ -38,6 +38,9 @@ Result<> VerifyOperation(const Operation& operation, const MemberStore& members)
   if (const auto* change = std::get_if<ChangeGroup>(&operation)) {
     return VerifyFact(change->fact, members);
   }
+  if (const auto* change = std::get_if<ChangePolicy>(&operation)) {
+    return VerifyFact(change->fact, members);
+  }
   const auto* claim = std::get_if<ClaimName>(&operation);
   return claim != nullptr ? VerifyFact(CertificateFact{claim->certificate}, members) : Result<>();
 }

@@ -35,10 +35,15 @@ struct ChangeGroup {
   GroupFact fact;
 };
 
+// Adds `fact` unless another policy has the same or a higher version.
+struct ChangePolicy {
+  PolicyFact fact;
+};
+
 // A change that can be refused. Each is idempotent, because it may be applied twice. The index of
 // an alternative is stored: append only. An office neither votes for nor applies an entry with an
 // operation that it does not know.
-using Operation = std::variant<AddInvitation, ClaimName, FinishImport, ChangeGroup>;
+using Operation = std::variant<AddInvitation, ClaimName, FinishImport, ChangeGroup, ChangePolicy>;
 
 // What one office submits at once. The facts are applied before the operations.
 struct Batch {

@@ -36,6 +36,18 @@ void VisitEncoded(FieldDecoder& codec, T& value) {
   value = std::move(*decoded);
 }
 
+template <typename T>
+void VisitEncoded(FieldEncoder& codec, const std::shared_ptr<const T>& value) {
+  VisitEncoded(codec, *value);
+}
+
+template <typename T>
+void VisitEncoded(FieldDecoder& codec, std::shared_ptr<const T>& value) {
+  T decoded;
+  VisitEncoded(codec, decoded);
+  value = std::make_shared<const T>(std::move(decoded));
+}
+
 template <size_t Size>
 void VisitArray(FieldEncoder& codec, const std::array<uint8_t, Size>& array) {
   codec(CopyBytes(array));
@@ -84,6 +96,16 @@ struct FieldList<ChangeGroup> {
   static void Visit(auto& codec, auto& operation) {
     FieldList<GroupFact>::Visit(codec, operation.fact);
   }
+};
+
+template <>
+struct FieldList<PolicyFact> {
+  static void Visit(auto& codec, auto& fact) { VisitEncoded(codec, fact.policy); }
+};
+
+template <>
+struct FieldList<ChangePolicy> {
+  static void Visit(auto& codec, auto& operation) { VisitEncoded(codec, operation.fact.policy); }
 };
 
 template <>

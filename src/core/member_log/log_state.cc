@@ -79,6 +79,18 @@ class EntryApplier {
     return AddFact(operation.fact);
   }
 
+  Result<> operator()(const ChangePolicy& operation) {
+    const SignedPolicy& policy = *operation.fact.policy;
+    if (const SignedPolicy* held = registry_.FindPolicy();
+        held != nullptr && policy.version <= held->version && policy != *held) {
+      return MakeError(ErrorCode::kDenied,
+                       "office {} has applied policy {} meanwhile; check it with \"vantage policy "
+                       "show\"",
+                       held->signer.name, held->version);
+    }
+    return AddFact(operation.fact);
+  }
+
  private:
   Result<> CheckInvitation(const std::optional<Invitation>& invitation,
                            const Certificate& certificate) const {

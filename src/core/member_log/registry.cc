@@ -54,6 +54,9 @@ Result<> VerifyFact(const Fact& fact, const MemberStore& members) {
     return Revocation::Verify(group->change.Encode(), members.GetCaKey(), members.GetCache())
         .map([](const Revocation&) {});
   }
+  if (const auto* policy = std::get_if<PolicyFact>(&fact)) {
+    return policy->policy->VerifyChain(members.GetCaKey(), members.GetCache());
+  }
   const auto* certified = std::get_if<CertificateFact>(&fact);
   return certified != nullptr
              ? certified->certificate.VerifyChain(members.GetCaKey(), members.GetCache())
@@ -94,6 +97,10 @@ bool Registry::IsNewFact(const InvitationFact& fact) const {
 bool Registry::IsNewFact(const GroupFact& fact) const {
   return group_changes_.size() < RevocationSet::kMaxGroupChangeCount &&
          !group_changes_.contains(GetKey(fact));
+}
+
+bool Registry::IsNewFact(const PolicyFact& fact) const {
+  return !policy_ || fact.policy->GetRank() > policy_->GetRank();
 }
 
 void Registry::InsertFact(const GroupFact& fact) { group_changes_.emplace(GetKey(fact), fact); }
@@ -154,6 +161,9 @@ std::vector<Fact> Registry::ListFacts(const Registry& other) const {
         !other.group_changes_.contains(key)) {
       facts.emplace_back(fact);
     }
+  }
+  if (policy_ && other.IsNewFact(PolicyFact{policy_})) {
+    facts.emplace_back(PolicyFact{policy_});
   }
   return facts;
 }

@@ -13,6 +13,7 @@
 
 #include "membership/invitation.h"
 #include "membership/member_store.h"
+#include "membership/signed_policy.h"
 
 namespace vantage {
 
@@ -42,16 +43,24 @@ struct GroupFact {
   bool operator==(const GroupFact&) const = default;
 };
 
+// A policy has been committed. It replaces each one with a lesser rank.
+struct PolicyFact {
+  // Is not null. Copies of a registry share it.
+  std::shared_ptr<const SignedPolicy> policy = std::make_shared<SignedPolicy>();
+
+  bool operator==(const PolicyFact& other) const { return *policy == *other.policy; }
+};
+
 // A statement that no later one contradicts, so it needs no position in the log. The index of an
 // alternative is stored: append only.
-using Fact = std::variant<CertificateFact, InvitationFact, GroupFact>;
+using Fact = std::variant<CertificateFact, InvitationFact, GroupFact, PolicyFact>;
 
 // Fails with kDenied unless the signatures of `fact` lead to the CA of `members`.
 Result<> VerifyFact(const Fact& fact, const MemberStore& members);
 
-// The invitations, the changes of groups, and each signer's latest certificate for every enrolment.
-// Within its limits, the content does not depend on the order of insertion, so any two registries
-// can be merged.
+// The invitations, the changes of groups, the latest policy, and each signer's latest certificate
+// for every enrolment. Within its limits, the content does not depend on the order of insertion, so
+// any two registries can be merged.
 class Registry {
  public:
   static constexpr size_t kMaxCertificateCount = 65'536;
@@ -92,6 +101,9 @@ class Registry {
       std::map<std::tuple<std::string, std::string, uint32_t, uint64_t>, GroupFact>;
   const GroupChangeMap& GetGroupChanges() const { return group_changes_; }
 
+  // Returns null without a policy.
+  const SignedPolicy* FindPolicy() const { return policy_.get(); }
+
   // Counts the machines that have enrolled with the invitation.
   uint32_t GetUseCount(uint64_t invitation_id) const;
   // True if the name and key of `certificate` have enrolled with the invitation.
@@ -114,6 +126,8 @@ class Registry {
   bool IsNewFact(const CertificateFact& fact) const;
   bool IsNewFact(const InvitationFact& fact) const;
   bool IsNewFact(const GroupFact& fact) const;
+  bool IsNewFact(const PolicyFact& fact) const;
+  void InsertFact(const PolicyFact& fact) { policy_ = fact.policy; }
   void InsertFact(const GroupFact& fact);
   void InsertFact(const CertificateFact& fact);
   void InsertFact(const InvitationFact& fact);
@@ -126,6 +140,7 @@ class Registry {
   // Keyed by the invitation.
   std::map<uint64_t, std::set<Machine>> users_;
   GroupChangeMap group_changes_;
+  std::shared_ptr<const SignedPolicy> policy_;
 };
 
 }  // namespace vantage

@@ -14,7 +14,7 @@ struct FieldList<StatusMessage> {
   static void Visit(auto& codec, auto& status) {
     codec(status.requests_reply, status.health, status.revocation_digest, status.public_digest,
           status.full_digest, status.member_count, status.held_fingerprint, status.observed_address,
-          status.wall_time, status.log_digest);
+          status.wall_time, status.log_digest, status.policy_version, status.policy_fingerprint);
   }
 };
 
@@ -148,6 +148,37 @@ template <>
 struct FieldList<StateAcknowledgment> {
   static void Visit(auto& codec, auto& acknowledgment) { codec(acknowledgment.member); }
 };
+
+template <>
+struct FieldList<HealthReport> {
+  static void Visit(auto& codec, auto& report) {
+    codec.Quantize(report.uplink_rate, kRateStep, 3);
+    codec.Quantize(report.downlink_rate, kRateStep, 3);
+    codec.Quantize(report.send_rate, kRateStep, 3);
+    codec.Quantize(report.receive_rate, kRateStep, 3);
+    codec.Quantize(report.rtt, Duration(100us), 3);
+    codec.Quantize(report.loss, 1.0 / 1024, 2);
+    codec(report.nat_kind, report.policy_version, report.problem);
+  }
+};
+
+template <>
+struct FieldList<ListedHealth> {
+  static void Visit(auto& codec, auto& entry) {
+    codec(entry.member, entry.report, entry.age_seconds, entry.is_relayed);
+  }
+};
+
+template <>
+struct FieldList<HealthList> {
+  static void Visit(auto& codec, auto& list) { codec(list.members); }
+};
+
+Bytes EncodeHealthMessage(const HealthMessage& message) { return EncodeFields(message); }
+
+std::optional<HealthMessage> DecodeHealthMessage(ByteView encoded) {
+  return DecodeFields<HealthMessage>(encoded);
+}
 
 Bytes EncodeControlMessage(const ControlMessage& message) { return EncodeFields(message); }
 

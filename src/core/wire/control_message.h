@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/node_id.h"
 #include "base/units.h"
+#include "wire/health_report.h"
 #include "wire/replica_health.h"
 
 namespace vantage {
@@ -30,6 +31,9 @@ struct StatusMessage {
   WallTime wall_time;
   // From an office, for another: the fingerprint of the membership log's head.
   uint64_t log_digest = 0;
+  // The PolicyRank of the sender's policy.
+  uint64_t policy_version = 0;
+  uint64_t policy_fingerprint = 0;
 
   bool operator==(const StatusMessage&) const = default;
 };
@@ -219,10 +223,13 @@ using ControlMessage =
     std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
                  UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction,
                  StallNotice, AttestationRequest, Attestation, Heartbeat, HeartbeatRequest,
-                 StateNotice, StateAcknowledgment, TrainRequest, TrainPacket>;
+                 StateNotice, StateAcknowledgment, TrainRequest, TrainPacket, HealthReport>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
 // Returns std::nullopt for a malformed message or one of an unknown type.
 std::optional<ControlMessage> DecodeControlMessage(ByteView encoded);
+
+Bytes EncodeHealthMessage(const HealthMessage& message);
+std::optional<HealthMessage> DecodeHealthMessage(ByteView encoded);
 
 }  // namespace vantage

@@ -16,8 +16,18 @@ constexpr Bandwidth kRate = Bandwidth::FromMbps(80);
 std::vector<ControlMessage> ListControlMessages() {
   const SocketAddress address = SocketAddress::FromIpv4(0xc0000201, 7400);
   return {
-      StatusMessage{
-          true, {true, true, true, 40}, 1, 2, 3, 6040, 5, address, WallTime(1'800'000'000s), 6},
+      StatusMessage{true,
+                    {true, true, true, 40},
+                    1,
+                    2,
+                    3,
+                    6040,
+                    5,
+                    address,
+                    WallTime(1'800'000'000s),
+                    6,
+                    7,
+                    8},
       RecordMessage{{1, 2, 3}},
       RevocationMessage{{4, 5}},
       LookupMessage{kMember},
@@ -32,6 +42,7 @@ std::vector<ControlMessage> ListControlMessages() {
       StateNotice{kMember, ServingState::kStopping, true},
       StateAcknowledgment{kMember},
       TrainRequest{3},
+      HealthReport{kRate, kRate / 2, kRate / 5, kRate, 45100us, 0.25, 3, 9, "problem"},
       TrainPacket{{0, 0}},
       AttestationRequest{kMember, 8},
       Attestation{kMember, NodeId{7}, {1}, {2}}};

@@ -1,0 +1,53 @@
+# Central policy and remote support
+
+## The problem
+
+A model-run trial of 0.2.1 as a studio's administrator counted the machines that ordinary tasks touch. A new forward or a relay cap meant editing every home. A bad connection could be found only by
+reading each office's 64 busiest links, and a support request needed the artist to collect files by hand.
+
+## The policy
+
+- **The log orders.** `ChangePolicy` is a compare-and-swap on the version. The registry has one slot for it, so the log needs no compaction: after eight documents of 60 KB its file is under 130 KB.
+- **The status message announces.** It carries the version and a fingerprint, and a node that sees a greater pair fetches the document from that neighbour. Status messages already follow each new link and repeat after
+  a change. That one rule therefore serves homes that were off, homes that reach only other homes, and an office with an old disk.
+- **The daemon merges.** `ApplyPolicy` is a pure function of the owner's `Config`, the rules and the member's groups. Its result goes through the code of a reload.
+
+| Option | Verdict |
+|---|---|
+| The version and hash in the revocation set, as [planned](groups.md) | That set only grows, each change resets the leases' confirmations, and readiness would wait for something that gives nobody access |
+| Flood the document | It does not fit a datagram, and each home would get it from every neighbour |
+| Homes fetch from any neighbour that announces it first | Uses the owners' uplinks. A home does so only while it has no link to an office |
+| The core saves the policy | It cannot know which document the daemon can parse. The daemon saves the latest valid one, so a key of a later release does not cost a home its forwards at a restart |
+| Offices evaluate the rules, and send each home its part | Smaller, but a home could not verify it, and a change of groups would need a second path |
+| The stricter of the owner's and the policy's limit | "Stricter" has no meaning for a timeout or a proxy's address. One rule is easier to state: a key in the owner's file wins. Defaults that protect the owner can only be lowered |
+| A default `mirror_directory` inside `state_dir` | The artist could not read it, and the owner would not have agreed to the disk space |
+| `[rule.resolver]` | An office could then redirect any name on a home's machine, and root would write it to `/etc/hosts` |
+| A policy stays when its signer is revoked | A thief's forwards and mirrors would outlast the revocation. It is suspended instead, and a retired signer's policy is adopted first, as its additions to groups are |
+| Fall back to the previous policy after that revocation | An older document would replace a newer one, and every node would need the history |
+
+Two hazards were not obvious:
+
+- A thief could sign the highest version, and so block every later policy. An intermediate's versions are bounded by its `issued_at`, which the root signs. That needs no clock, so the log stays deterministic.
+- A forward on loopback can still lend a home's identity. If it takes the port of one of the owner's services while that server is down, the service's users reach the forward. Such a rule does not apply.
+
+## Health
+
+| Option | Cost with 6,000 homes, estimated | Verdict |
+|---|---|---|
+| Ask every home for each listing | 6,000 sessions from one office, and a timeout for each home that is off | Too slow |
+| Put the figures in the signed record | Each change is verified by 40 offices | Too costly |
+| **One datagram to the home's office every 20 s** | About 100 bytes each: 0.12% of 200 Mbit/s even with one office | A listing is one call for each office |
+
+A home without a link to an office sends its report on a stream. Reports are not signed, because the link authenticates the home and offices are trusted.
+
+## Remote support
+
+The requester shows its intermediate certificate, which names it, and the session authenticates that name. The record's feature bit would not do, because any office can set it.
+A bundle is built from the daemon's memory, and reads no file. The settings come from the parsed document, since a comment may hold a token. The requesting daemon masks every string of a response once, so no command can forget it.
+
+`vantage services` asks each node that offers something. Putting allow lists in the records would show them to every member, and records must fit a datagram.
+
+## Limits
+
+- A home that got a higher version from a thief, which no office had before the revocation, keeps it suspended and reports that. Deleting its `policy.state` repairs it.
+- Changes of groups are still not compacted. They are bounded at 16,384, and a policy adds none.

@@ -1,0 +1,220 @@
+#include "config/policy.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <set>
+
+#include "base/text.h"
+#include "config/table_reader.h"
+#include "config/toml_text.h"
+#include "io/socket_address.h"
+#include "membership/signed_policy.h"
+
+namespace vantage {
+namespace {
+
+template <auto Field>
+void CopyLimit(const Config& rule, Role /*role*/, Config& config) {
+  config.*Field = rule.*Field;
+}
+
+// For a default that protects the owner.
+template <auto Field>
+void LowerLimit(const Config& rule, Role /*role*/, Config& config) {
+  config.*Field = std::min(config.*Field, rule.*Field);
+}
+
+template <auto Field>
+void CopyRelayLimit(const Config& rule, Role /*role*/, Config& config) {
+  config.relay.*Field = rule.relay.*Field;
+}
+
+void LowerQuota(const Config& rule, Role role, Config& config) {
+  config.relay.monthly_quota_bytes =
+      std::min(rule.relay.monthly_quota_bytes.value_or(UINT64_MAX),
+               role == Role::kHome ? kDefaultHomeQuotaBytes : UINT64_MAX);
+}
+
+struct Limit {
+  std::string_view key;
+  void (*apply)(const Config& rule, Role role, Config& config);
+};
+
+constexpr std::array<Limit, 7> kLimits = {{
+    {"relay.enabled", CopyRelayLimit<&RelayConfig::enabled>},
+    {"relay.max_rate_mbit", CopyRelayLimit<&RelayConfig::max_rate>},
+    {"relay.monthly_quota_gb", LowerQuota},
+    {"limits.max_streams", LowerLimit<&Config::max_streams>},
+    {"limits.access_log_mb", LowerLimit<&Config::max_access_log_size>},
+    {"limits.stall_timeout_s", CopyLimit<&Config::stall_timeout>},
+    {"limits.max_isolation_s", CopyLimit<&Config::max_isolation>},
+}};
+
+bool IsOverlapping(const SocketAddress& own, const SocketAddress& added) {
+  return own.port == added.port && (own == added || IsUnspecified(own));
+}
+
+bool HasListener(const Config& config, Protocol protocol, const SocketAddress& address) {
+  const auto is_overlapping = [&](const std::optional<SocketAddress>& own) {
+    return own && IsOverlapping(*own, address);
+  };
+  return (protocol == Protocol::kUdp
+              ? is_overlapping(config.listen) ||
+                    is_overlapping(config.resolver.value_or(ResolverConfig()).listen)
+              : is_overlapping(config.listen_tcp) || is_overlapping(config.proxy_listen) ||
+                    is_overlapping(config.metrics_listen)) ||
+         std::ranges::any_of(config.forwards, [&](const ForwardConfig& forward) {
+           return forward.protocol == protocol && is_overlapping(forward.listen);
+         });
+}
+
+// A listener there would take the port of the owner's server while that is down, and the service's
+// users would then act as this node. A name may resolve to a loopback address.
+bool MayBeTarget(const ServiceConfig& service, Protocol protocol, const SocketAddress& address) {
+  if (!service.target || service.protocol != protocol) {
+    return false;
+  }
+  const bool has_port = service.target->port != 0
+                            ? service.target->port == address.port
+                            : std::ranges::any_of(service.ports, [&](const PortRange& range) {
+                                return range.Contains(address.port);
+                              });
+  const std::optional<SocketAddress> target = service.target->GetAddress();
+  return has_port && (!target || target->ip == address.ip || IsUnspecified(*target));
+}
+
+// Takes the rules from the last to the first, and adds what no earlier call has set.
+class RuleMerger {
+ public:
+  RuleMerger(const Config& owner, const CertificateClaims& member)
+      : owner_(owner), member_(member), outcome_{owner} {}
+
+  void AddRule(const PolicyRule& rule) {
+    Config& config = outcome_.config;
+    for (const ForwardConfig& forward : rule.tables.forwards) {
+      if (std::ranges::count(owner_.forwards, forward) == 0 &&
+          ClaimAddress(rule, "forward", forward.protocol, forward.listen)) {
+        config.forwards.push_back(forward);
+      }
+    }
+    if (const std::optional<SocketAddress>& address = rule.tables.proxy_listen) {
+      if (owner_.proxy_listen) {
+        owner_keys_.insert("proxy.listen");
+      } else if (!config.proxy_listen && ClaimAddress(rule, "proxy", Protocol::kTcp, *address)) {
+        config.proxy_listen = address;
+      }
+    }
+    for (const MirrorConfig& mirror : rule.tables.mirrors) {
+      AddMirror(mirror).or_else([&](const Error& error) {
+        AddProblem(rule, fmt::format("no mirror at {}: {}", QuoteText(mirror.path.native()),
+                                     error.message));
+      });
+    }
+    for (const Limit& limit : kLimits) {
+      const std::string key(limit.key);
+      if (!rule.tables.limit_keys.contains(key)) {
+        continue;
+      }
+      if (owner_.limit_keys.contains(key)) {
+        owner_keys_.insert(key);
+      } else if (config.limit_keys.insert(key).second) {
+        limit.apply(rule.tables, member_.role, config);
+      }
+    }
+  }
+
+  PolicyOutcome Finish() && {
+    outcome_.owner_keys.assign(owner_keys_.begin(), owner_keys_.end());
+    return std::move(outcome_);
+  }
+
+ private:
+  void AddProblem(const PolicyRule& rule, std::string_view problem) {
+    outcome_.problems.push_back(fmt::format("rule at line {}: {}", rule.line, problem));
+  }
+
+  Result<> AddMirror(MirrorConfig mirror) {
+    // A rule for all members also names the source. It makes no copy, which another of its shares
+    // could offer to further members.
+    if (mirror.from.node == member_.name) {
+      return {};
+    }
+    if (owner_.policy_mirror_directory.empty()) {
+      return MakeError(ErrorCode::kDenied, "this node has no policy.mirror_directory");
+    }
+    mirror.confinement_directory = owner_.policy_mirror_directory;
+    mirror.path = mirror.confinement_directory / mirror.path;
+    std::vector<MirrorConfig>& mirrors = outcome_.config.mirrors;
+    for (const MirrorConfig& other : mirrors) {
+      if (other.path == mirror.path && !other.confinement_directory.empty()) {
+        return {};
+      }
+      if (AreNested(other.path, mirror.path)) {
+        return MakeError(ErrorCode::kDenied, "it overlaps the mirror at {}",
+                         QuoteText(other.path.native()));
+      }
+    }
+    if (mirrors.size() >= kMaxMirrorCount) {
+      return MakeError(ErrorCode::kOverloaded, "max_mirror_count={}", kMaxMirrorCount);
+    }
+    return CheckMirrorSource(mirror, owner_).map([&] { mirrors.push_back(std::move(mirror)); });
+  }
+
+  bool ClaimAddress(const PolicyRule& rule, std::string_view table, Protocol protocol,
+                    const SocketAddress& address) {
+    if (HasListener(owner_, protocol, address) ||
+        std::ranges::any_of(owner_.services, [&](const ServiceConfig& service) {
+          return MayBeTarget(service, protocol, address);
+        })) {
+      AddProblem(rule, fmt::format("no {} at {}, because this node's own configuration uses it",
+                                   table, address.ToString()));
+      return false;
+    }
+    return outcome_.config.policy_listeners.emplace(protocol, address).second;
+  }
+
+  const Config& owner_;
+  const CertificateClaims& member_;
+  PolicyOutcome outcome_;
+  std::set<std::string> owner_keys_;
+};
+
+}  // namespace
+
+Result<Policy> ParsePolicy(std::string_view text, const std::filesystem::path& path) {
+  if (text.size() > SignedPolicy::kMaxDocumentSize) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is too large: size={}, max_size={}",
+                     path.string(), text.size(), SignedPolicy::kMaxDocumentSize);
+  }
+  return ParseTomlDocument(text, path).and_then([](const toml::table& document) -> Result<Policy> {
+    std::vector<std::string> errors;
+    Policy policy;
+    TableReader root(document, "", {"rule"}, errors);
+    for (TableReader& table : root.ReadTableArray(
+             "rule", {"members", "forward", "proxy", "mirror", "relay", "limits"})) {
+      table.Require({"members"});
+      policy.rules.push_back({table.GetLine(), table.ReadStringArray("members", AccessRule::Parse),
+                              ReadRuleTables(table)});
+    }
+    if (!errors.empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "{}", fmt::join(errors, "\n"));
+    }
+    return policy;
+  });
+}
+
+PolicyOutcome ApplyPolicy(const Config& owner, const Policy& policy,
+                          const CertificateClaims& member) {
+  RuleMerger merger(owner, member);
+  for (const PolicyRule& rule : std::views::reverse(policy.rules)) {
+    if (owner.accepts_policy && IsAllowed(rule.members, member)) {
+      merger.AddRule(rule);
+    }
+  }
+  return std::move(merger).Finish();
+}
+
+}  // namespace vantage

@@ -1,0 +1,122 @@
+#include "config/policy.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace vantage {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::string_view kEveryone = "[[rule]]\nmembers = ['*']\n";
+
+PolicyOutcome Merge(std::string_view owner, std::string_view rules, Role role = Role::kHome) {
+  return ApplyPolicy(ParseConfig("state_dir = 's'\n" + std::string(owner), "/etc/a.toml").value(),
+                     ParsePolicy(std::string(kEveryone) + std::string(rules), "p.toml").value(),
+                     {.name = "home-1", .role = role, .groups = {"artists"}});
+}
+
+std::string GetError(std::string_view rules) {
+  const Result<Policy> policy = ParsePolicy(std::string(kEveryone) + std::string(rules), "p.toml");
+  return policy ? "valid" : policy.error().message;
+}
+
+TEST(PolicyTest, RefusesWhatWouldOfferAHomesIdentityFilesOrLan) {
+  for (const std::string_view rules :
+       {"forward = [{listen = '0.0.0.0:9000', to = 'a.b'}]",
+        "forward = [{listen = '[::]:9000', to = 'a.b', protocol = 'udp'}]",
+        "forward = [{listen = '192.0.2.1:9000', to = 'a.b', allow_remote = true}]",
+        "proxy = {listen = '0.0.0.0:1080', allow_remote = true}",
+        "proxy = {allow_remote = true}"}) {
+    EXPECT_THAT(GetError(rules), testing::ContainsRegex("^p.toml:3: .*loopback only")) << rules;
+  }
+  for (const std::string key :
+       {"service", "share", "metrics", "seeds", "state_dir", "policy", "resolver"}) {
+    EXPECT_THAT(GetError(key + " = 1"), HasSubstr("p.toml:3: rule." + key + ": unknown key"));
+  }
+}
+
+TEST(PolicyTest, MirrorsStayInTheDirectoryThatTheOwnerAllows) {
+  for (const std::string path : {"/etc", "../a", "a/../../b", "a/..", ".", "./"}) {
+    EXPECT_THAT(GetError("mirror = [{from = 'a:b', path = '" + path + "'}]"),
+                testing::ContainsRegex("^p.toml:3: mirror.path: .*must be relative"));
+  }
+  constexpr std::string_view kRule = "mirror = [{from = 'london:builds', path = 'game/latest/'}]";
+  const std::string owner = "policy = {mirror_directory = '/srv/'}\n";
+  const MirrorConfig mirror = Merge(owner, kRule).config.mirrors.at(0);
+  EXPECT_EQ(mirror.path, "/srv/game/latest");
+  EXPECT_EQ(mirror.confinement_directory, "/srv/");
+  EXPECT_THAT(Merge("", kRule).problems, ElementsAre(HasSubstr("no policy.mirror_directory")));
+  const PolicyOutcome nested =
+      Merge(owner + "mirror = [{from = 'a:b', path = '/srv/game'}]", kRule);
+  EXPECT_THAT(nested.problems, ElementsAre(HasSubstr("overlaps")));
+  EXPECT_EQ(nested.config.mirrors.size(), 1);
+  EXPECT_THAT(Merge(owner, "mirror = [{from = 'home-1:private', path = 'a'}]").config.mirrors,
+              IsEmpty());
+}
+
+TEST(PolicyTest, ErrorsNameEveryLine) {
+  EXPECT_THAT(GetError("[rule.relay]\nmax_rate_mbit = 0\n[[rule]]\n"),
+              testing::AllOf(HasSubstr("p.toml:4: relay.max_rate_mbit"),
+                             HasSubstr("p.toml:5: rule.members")));
+  EXPECT_THAT(GetError("\n\nrelay = {"), HasSubstr("p.toml:5:"));
+  EXPECT_THAT(GetError(std::string(65'536, '#')), HasSubstr("max_size=65536"));
+  EXPECT_EQ(ParsePolicy("\xef\xbb\xbf[[rule]]\r\nmembers = []\r\n", "p")->rules.size(), 1);
+}
+
+TEST(PolicyTest, ALaterRulePrecedesAnEarlierOneKeyByKey) {
+  const PolicyOutcome outcome = Merge("", R"(
+relay = {max_rate_mbit = 5, enabled = false}
+proxy = {listen = '127.0.0.1:1'}
+forward = [{listen = '127.0.0.1:2', to = 'a.b'}, {listen = '127.0.0.1:3', to = 'a.b'}]
+[[rule]]
+members = ['group:artists']
+relay = {max_rate_mbit = 20}
+proxy = {listen = '127.0.0.1:3'}
+forward = [{listen = '127.0.0.1:2', to = 'c.d'}]
+[[rule]]
+members = ['group:leads', 'node:home-2']
+relay = {max_rate_mbit = 50})");
+  EXPECT_EQ(outcome.config.relay.max_rate, Bandwidth::FromMbps(20));
+  EXPECT_FALSE(outcome.config.relay.enabled);
+  EXPECT_EQ(outcome.config.proxy_listen.value().port, 3);
+  ASSERT_EQ(outcome.config.forwards.size(), 1);
+  EXPECT_EQ(outcome.config.forwards[0].to.service, "c");
+  EXPECT_THAT(outcome.problems, IsEmpty());
+}
+
+TEST(PolicyTest, KeepsTheOwnersKeysAndOnlyLowersTheDefaultsThatProtectTheOwner) {
+  constexpr std::string_view kRules =
+      "relay = {enabled = true, max_rate_mbit = 50, monthly_quota_gb = 500}\n"
+      "limits = {max_streams = 1000000, access_log_mb = 9000, stall_timeout_s = 30}";
+  const PolicyOutcome outcome = Merge("relay = {enabled = false, max_rate_mbit = 5}", kRules);
+  EXPECT_FALSE(outcome.config.relay.enabled);
+  EXPECT_EQ(outcome.config.relay.max_rate, Bandwidth::FromMbps(5));
+  EXPECT_THAT(outcome.owner_keys, ElementsAre("relay.enabled", "relay.max_rate_mbit"));
+  EXPECT_EQ(outcome.config.relay.monthly_quota_bytes, kDefaultHomeQuotaBytes);
+  EXPECT_EQ(outcome.config.max_streams, Config().max_streams);
+  EXPECT_EQ(outcome.config.max_access_log_size, Config().max_access_log_size);
+  EXPECT_EQ(outcome.config.stall_timeout, 30s);
+  EXPECT_EQ(Merge("", kRules, Role::kOffice).config.relay.monthly_quota_bytes, 500e9);
+  EXPECT_EQ(Merge("", "relay = {monthly_quota_gb = 1}").config.relay.monthly_quota_bytes, 1e9);
+  EXPECT_FALSE(Merge("policy = {enabled = false}", kRules).config.relay.max_rate);
+}
+
+TEST(PolicyTest, TakesNoAddressOfTheOwnersListenersOrServers) {
+  for (const std::string_view owner :
+       {"forward = [{listen = '127.0.0.1:9000', to = 'c.d'}]",
+        "proxy = {listen = '0.0.0.0:9000', allow_remote = true}",
+        "metrics = {listen = '127.0.0.1:9000'}",
+        "service = [{name = 'a', target = '127.0.0.1', ports = '8999-9001', allow = ['*']}]",
+        "service = [{name = 'a', target = 'localhost:9000', allow = ['*']}]"}) {
+    const PolicyOutcome outcome =
+        Merge(owner, "forward = [{listen = '127.0.0.1:9000', to = 'a.b'}]");
+    EXPECT_THAT(outcome.config.policy_listeners, IsEmpty()) << owner;
+    EXPECT_THAT(outcome.problems, ElementsAre(HasSubstr("rule at line 1: no forward at")));
+  }
+}
+
+}  // namespace
+}  // namespace vantage
