@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "fuzz/fuzz_target.h"
+#include "mirror/source_state.h"
 #include "transfer/delta.h"
 #include "transfer/exclude_list.h"
 #include "transfer/manifest_reader.h"
@@ -118,6 +119,7 @@ std::vector<Bytes> ListSeedInputs() {
       transfer::Accept{"1f", "a/b"}.Encode(),
       transfer::ListedEntry::FromEntry(entries.back()).Encode(),
       transfer::Header{}.Encode(),
+      transfer::SourceState{transfer::SourceIdentity{}}.Encode(),
       segment.Encode(),
       EncodeManifest(entries, segment),
       transfer::EncodeHistoryEntry({.id = "1f", .member = "home"}),
@@ -136,6 +138,7 @@ void RunInput(ByteView input) {
   CheckCodec<transfer::Need>(input);
   CheckCodec<transfer::Summary>(input);
   CheckCodec<transfer::FileNode>(input);
+  CheckCodec<transfer::SourceState>(input);
   std::ignore = transfer::DecodeHistoryEntry(input);
   CheckManifest(input);
   CheckDelta(input);

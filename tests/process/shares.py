@@ -244,7 +244,7 @@ class ThrottledCommand:
         self.passed_byte_count = 0
         self._allowance = 0
         self._drops_replies = False
-        self._client = None
+        self._clients = []
         self._changed = threading.Condition()
         name = f"throttled-{next(self._indexes)}"
         socket_path = node.state_directory / f"{name}.sock"
@@ -263,7 +263,7 @@ class ThrottledCommand:
         wait_until(lambda: self._allowance <= 0, f"{byte_count} bytes have passed")
 
     def wait_for_connection(self):
-        wait_until(lambda: self._client, "the command has connected")
+        wait_until(lambda: self._clients, "the command has connected")
 
     def remove_limit(self):
         self.set_allowance(math.inf)
@@ -275,7 +275,10 @@ class ThrottledCommand:
 
     def disconnect(self):
         with self._changed:
-            self._client.shutdown(socket.SHUT_RDWR)
+            # The command also has short connections, which report its progress.
+            for client in self._clients:
+                with contextlib.suppress(OSError):
+                    client.shutdown(socket.SHUT_RDWR)
             self._drops_replies = False
 
     def finish(self, expected_code=0):
@@ -313,7 +316,7 @@ class ThrottledCommand:
                                  daemon=True).start()
 
     def _relay(self, client):
-        self._client = client
+        self._clients.append(client)
         with client, socket.socket(socket.AF_UNIX) as daemon, contextlib.suppress(OSError):
             daemon.connect(self._get_address("vantage.sock"))
             while True:

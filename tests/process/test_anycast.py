@@ -175,4 +175,4 @@ def test_name_is_refused_for_members_and_transfers(cluster, office):
             run_vantage("join", token, "--name", "any", "--config",
                         cluster.directory / "joined.toml", expected_code=2)):
         assert "the name any is reserved" in result.stderr
-    assert "one node" in office.run("ls", "any:builds/", expected_code=2).stderr
+    assert "one node" in office.run("history", "any:builds/", expected_code=2).stderr

@@ -21,13 +21,9 @@ constexpr size_t kDefaultColumnCount = 80;
 constexpr size_t kTextColumnCount = 72;
 
 std::string FormatRemainingTime(double remaining_byte_count, double bytes_per_second) {
-  if (remaining_byte_count >= bytes_per_second * ToSeconds(1000h)) {
-    return "-:--";
-  }
-  const int64_t seconds = std::llround(remaining_byte_count / bytes_per_second);
-  return seconds < 3600
-             ? fmt::format("{}:{:02}", seconds / 60, seconds % 60)
-             : fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+  return remaining_byte_count >= bytes_per_second * ToSeconds(1000h)
+             ? "-:--"
+             : FormatSeconds(remaining_byte_count / bytes_per_second);
 }
 
 size_t GetColumnCount() {
@@ -37,6 +33,13 @@ size_t GetColumnCount() {
 }
 
 }  // namespace
+
+std::string FormatSeconds(double duration_s) {
+  const int64_t seconds = std::llround(duration_s);
+  return seconds < 3600
+             ? fmt::format("{}:{:02}", seconds / 60, seconds % 60)
+             : fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
+}
 
 std::string FormatProgress(const ProgressSnapshot& snapshot, size_t bar_width) {
   const auto finished = static_cast<double>(snapshot.finished_byte_count);

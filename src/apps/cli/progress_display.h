@@ -23,6 +23,9 @@ struct ProgressSnapshot {
   std::string detail;
 };
 
+// Returns "M:SS" or "H:MM:SS".
+std::string FormatSeconds(double duration_s);
+
 // Returns a line such as "[##--]  50% 1.0 GB of 2.0 GB  10.0 MB/s  1:40 left  via paris". There is
 // no bar if `bar_width` is zero.
 std::string FormatProgress(const ProgressSnapshot& snapshot, size_t bar_width);

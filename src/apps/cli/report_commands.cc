@@ -96,6 +96,11 @@ void PrintStatus(const json::value& status) {
     fmt::print("Policy:    version {}{}{}\n", GetNumber(policy, "version"),
                problems.empty() ? "" : "; ", problems);
   }
+  for (const json::value& mirror : status.at("mirrors").as_array()) {
+    const std::string_view problem = GetText(mirror, "problem");
+    fmt::print("Mirror:    {} from {}: {}{}{}\n", GetText(mirror, "path"), GetText(mirror, "from"),
+               GetText(mirror, "state"), problem.empty() ? "" : "; ", problem);
+  }
   const json::array& findings = status.at("diagnosis").as_array();
   if (findings.empty()) {
     fmt::print("Limit:     unknown; no hop that this node measures is full\n");

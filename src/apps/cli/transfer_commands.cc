@@ -7,12 +7,14 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <charconv>
+#include <cmath>
 #include <memory>
 
 #include "base/text.h"
 #include "cli/commands.h"
 #include "cli/progress_display.h"
 #include "cli/report_format.h"
+#include "cli/transfer_list.h"
 #include "local_api/control.h"
 #include "transfer/transfer_client.h"
 
@@ -37,20 +39,22 @@ struct TransferArguments {
   // Lists, because an empty value must not count as an absent option.
   std::vector<std::string> expected_versions;
   std::vector<std::string> commit_ids;
+  std::vector<std::string> reuse_directories;
+  std::vector<std::string> max_rates_mbit;
   uint32_t retry_timeout_s = 3600;
   bool is_quiet = false;
   std::shared_ptr<const bool> is_json;
 };
 
 // Returns the routes of bulk traffic to the peer, or an empty string if the daemon lists none.
-std::string DescribeBulkRoutes(const transfer::TransferOptions& options) {
-  const Result<json::object> status = CallDaemon(options.socket_path, "status", {}, kStatusTimeout);
+std::string DescribeBulkRoutes(const std::filesystem::path& socket_path, const std::string& peer) {
+  const Result<json::object> status = CallDaemon(socket_path, "status", {}, kStatusTimeout);
   if (!status) {
     return "";
   }
   std::vector<std::string> descriptions;
   for (const json::value& session : status->at("sessions").as_array()) {
-    if (GetText(session, "peer") != options.remote.node || !session.at("opener").as_bool()) {
+    if (GetText(session, "peer") != peer || !session.at("opener").as_bool()) {
       continue;
     }
     if (session.at("stalled").as_bool()) {
@@ -190,6 +194,28 @@ Result<> ParseVersionArguments(const TransferArguments& arguments,
   return {};
 }
 
+// Sets the fields of `options` that reduce the traffic.
+Result<> ParseTrafficArguments(const TransferArguments& arguments,
+                               transfer::TransferOptions& options) {
+  for (const std::string& text : arguments.max_rates_mbit) {
+    double rate = 0;
+    const char* end = text.data() + text.size();
+    if (std::from_chars(text.data(), end, rate).ptr != end || std::isnan(rate) ||
+        rate < kMinTransferRateMbit || rate > kMaxTransferRateMbit) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "--max-rate-mbit: {} is not a number from {} to {}", QuoteText(text),
+                       kMinTransferRateMbit, kMaxTransferRateMbit);
+    }
+    options.max_rate = Bandwidth::FromMbps(rate);
+  }
+  for (const std::string& directory : arguments.reuse_directories) {
+    if (directory.empty() || !std::exchange(options.reuse_directory, directory).empty()) {
+      return MakeError(ErrorCode::kInvalidArgument, "--reuse takes one directory");
+    }
+  }
+  return {};
+}
+
 Result<> RunTransferCommand(const TransferArguments& arguments, const Config& config) {
   const Result<RemotePath> remote = RemotePath::Parse(arguments.remote_path);
   if (!remote) {
@@ -205,9 +231,17 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
                                     .deletes_extra_entries = arguments.deletes_extra_entries,
                                     .is_dry_run = arguments.is_dry_run,
                                     .retry_timeout = arguments.retry_timeout_s * 1s};
-  if (Result<> status = ParseVersionArguments(arguments, options); !status) {
+  if (Result<> status = ParseVersionArguments(arguments, options).and_then([&] {
+        return ParseTrafficArguments(arguments, options);
+      });
+      !status) {
     return status;
   }
+  TransferReporter reporter(config.socket_path,
+                            {"command", arguments.operation == Operation::kGet ? "get" : "put",
+                             remote->node, transfer::JoinPath(remote->share, remote->path)},
+                            progress);
+  options.office_callback = [&](const std::string& office) { reporter.SetMember(office); };
   std::optional<ProgressDisplay> display;
   options.retry_callback = [&](const Error& error) {
     if (display) {
@@ -215,14 +249,18 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
     }
   };
   if (!arguments.is_quiet) {
-    display.emplace(progress, [&] { return DescribeBulkRoutes(options); });
+    display.emplace(progress,
+                    [&] { return DescribeBulkRoutes(config.socket_path, reporter.GetMember()); });
   }
   const auto start_time = std::chrono::steady_clock::now();
   const Result<transfer::TransferResult> outcome = RunTransfer(options, progress);
+  const Duration elapsed = std::chrono::steady_clock::now() - start_time;
   display.reset();
+  reporter.Finish(
+      outcome.and_then([](const auto& result) { return CheckFailures(result.summary); }));
   return outcome.and_then([&](const transfer::TransferResult& result) {
     if (*arguments.is_json || !arguments.is_quiet) {
-      PrintSummary(arguments, result, progress, std::chrono::steady_clock::now() - start_time);
+      PrintSummary(arguments, result, progress, elapsed);
     }
     for (const std::string& path : result.summary.unfinished_paths.items) {
       const std::string warning = fmt::format(
@@ -328,9 +366,13 @@ void AddTransferCommand(Command command, Operation operation) {
   constexpr auto kRequired = Command::Presence::kRequired;
   const auto arguments = std::make_shared<TransferArguments>(operation);
   if (operation == Operation::kGet) {
-    command.AddOption("SOURCE", arguments->remote_path, "NODE:SHARE/PATH", kRequired)
+    command
+        .AddOption("SOURCE", arguments->remote_path,
+                   "NODE:SHARE/PATH, or any:SHARE/PATH for the best office", kRequired)
         .AddOption("DEST", arguments->local_path,
                    "The copy's path, or with a final / the directory for it", kRequired)
+        .AddRepeatedOption("--reuse", arguments->reuse_directories,
+                           "Also take data from this local directory, such as the previous build")
         .AddRepeatedOption("--before", arguments->commit_ids,
                            "Pull what the commit with this ID replaced or deleted at SOURCE");
   } else {
@@ -352,6 +394,8 @@ void AddTransferCommand(Command command, Operation operation) {
       .AddFlag("--dry-run", arguments->is_dry_run, "Compare, and write nothing")
       .AddRepeatedOption("--exclude", arguments->exclude_patterns,
                          "Neither copy nor delete the entries that match this rsync pattern")
+      .AddRepeatedOption("--max-rate-mbit", arguments->max_rates_mbit,
+                         "Limit the data on the network to this many Mbit/s")
       .AddOption("--retry-timeout", arguments->retry_timeout_s,
                  "Seconds without progress after which the transfer fails")
       .AddFlag("-q,--quiet", arguments->is_quiet, "Print only errors")
@@ -370,6 +414,7 @@ void AddTransferCommands(Command root) {
                  transfer::ListRemotePath, PrintListedEntry, EncodeListedEntry);
   AddListCommand(root.AddSubcommand("history", "List the retained commits to a path of a share"),
                  "commits", transfer::ListRemoteHistory, PrintCommit, EncodeCommit);
+  AddTransferListCommand(root);
 }
 
 }  // namespace vantage

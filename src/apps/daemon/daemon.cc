@@ -33,6 +33,7 @@
 #include "daemon/stop_watchdog.h"
 #include "daemon/support_service.h"
 #include "daemon/systemd_notifier.h"
+#include "daemon/transfer_commands.h"
 #include "gateway/gateway.h"
 #include "identity/state_directory.h"
 #include "io/dns_lookup.h"
@@ -44,10 +45,13 @@
 #include "io/socket_address.h"
 #include "io/worker_pool.h"
 #include "local_api/local_api_server.h"
+#include "mirror/mirror_service.h"
 #include "monitoring/monitoring_server.h"
 #include "node/node.h"
 #include "routing/router.h"
+#include "transfer/office_selection.h"
 #include "transfer/share_server.h"
+#include "transfer/transfer_log.h"
 
 namespace vantage {
 namespace {
@@ -122,7 +126,8 @@ class Daemon {
     RequestShortTimeSlices();
     loop_.Run([this] { return RunTurn(); });
     node_->PrepareExit();
-    if (!share_server_->Stop(kTransferStopTimeout)) {
+    const bool have_mirrors_stopped = mirrors_.Stop(kTransferStopTimeout);
+    if (!share_server_->Stop(kTransferStopTimeout) || !have_mirrors_stopped) {
       spdlog::warn("not waiting for transfers that are blocked in a file system");
       // Its threads may still use it.
       std::ignore = share_server_.release();
@@ -167,7 +172,9 @@ class Daemon {
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           groups_.emplace(GetView(), *local_api_);
           membership_logger_.emplace(GetView());
-          share_server_ = std::make_unique<transfer::ShareServer>(config_);
+          share_server_ = std::make_unique<transfer::ShareServer>(config_, transfer_log_);
+          mirrors_.Reconfigure(config_);
+          AddTransferControlCommands(*local_api_, *node_, *transfer_log_);
         });
   }
 
@@ -241,7 +248,8 @@ class Daemon {
             .socket = sockets_.GetListenSocket(),
             .gateway = *gateway_,
             .seeds = seeds_,
-            .state_store = state_store_};
+            .state_store = state_store_,
+            .mirrors = mirrors_};
   }
 
   NodeConfig BuildNodeConfig() const {
@@ -271,8 +279,15 @@ class Daemon {
       for (const ServiceConfig& service : config_.services) {
         result.service_names.push_back(service.name);
       }
-      std::ranges::sort(result.service_names);
     }
+    if (identity_.certificate.role == Role::kOffice) {
+      for (const ShareConfig& share : config_.shares) {
+        result.service_names.push_back(transfer::GetShareServiceName(share.name));
+      }
+    }
+    std::ranges::sort(result.service_names);
+    result.service_names.erase(std::ranges::unique(result.service_names).begin(),
+                               result.service_names.end());
     return result;
   }
 
@@ -311,6 +326,7 @@ class Daemon {
   void RunMaintenance() {
     stop_watchdog_.ReportProgress();
     log_.ReportDroppedMessages();
+    transfer_log_->UpdateRates();
     const RoutingDiagnostics diagnostics = node_->GetRouter().GetDiagnostics();
     event_logger_.LogEvictions(node_->GetStreams().GetStatistics());
     event_logger_.LogChanges(node_->GetStatus(), diagnostics, loop_.GetRuntime().GetNow());
@@ -384,6 +400,7 @@ class Daemon {
     local_api_->Reconfigure(config_);
     return CombineErrors({restart_status, ConfigureListeners(), CatchThreadFailure([this] {
                             share_server_->Reconfigure(config_);
+                            mirrors_.Reconfigure(config_);
                             return Result<>();
                           })});
   }
@@ -406,6 +423,7 @@ class Daemon {
       spdlog::info("draining");
       SystemdNotifier::NotifyStopping();
       phase_ = Phase::kDraining;
+      mirrors_.Stop(0s);
       gateway_->StopAccepting();
       monitoring_server_.reset();
       node_->StartDrain();
@@ -464,6 +482,9 @@ class Daemon {
   std::optional<SupportService> support_;
   std::optional<OfferService> offers_;
   std::optional<MembershipProblemLogger> membership_logger_;
+  const std::shared_ptr<transfer::TransferLog> transfer_log_ =
+      std::make_shared<transfer::TransferLog>();
+  transfer::MirrorService mirrors_{config_, transfer_log_};
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::unique_ptr<transfer::ShareServer> share_server_;
   std::unique_ptr<LocalApiServer> local_api_;

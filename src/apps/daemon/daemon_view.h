@@ -13,6 +13,9 @@ struct Identity;
 class MeshSocket;
 class Node;
 class SeedList;
+namespace transfer {
+class MirrorService;
+}  // namespace transfer
 
 // The parts of a running daemon. They outlive everything that holds a view.
 struct DaemonView {
@@ -26,6 +29,7 @@ struct DaemonView {
   const Gateway& gateway;
   const SeedList& seeds;
   FileStateStore& state_store;
+  const transfer::MirrorService& mirrors;
 };
 
 }  // namespace vantage

@@ -12,6 +12,7 @@
 #include "gateway/local_resolver.h"
 #include "io/mesh_socket.h"
 #include "membership/identity.h"
+#include "mirror/mirror_service.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -191,7 +192,11 @@ std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_
   if (daemon.identity.certificate.role == Role::kHome && link_count == 0) {
     return "no member is reachable";
   }
-  return is_ready ? "ok" : "starting";
+  if (!is_ready) {
+    return "starting";
+  }
+  const std::string problem = daemon.mirrors.DescribeProblem();
+  return problem.empty() ? "ok" : problem;
 }
 
 json::object BuildStatusReport(const DaemonView& daemon, const PolicyService& policy,
@@ -217,6 +222,7 @@ json::object BuildStatusReport(const DaemonView& daemon, const PolicyService& po
       {"config_problem", DescribeConfigProblem(daemon)},
       {"membership_problems", ToJsonArray(ListMembershipProblems(daemon), DescribeProblem)},
       {"policy", policy.DescribeState()},
+      {"mirrors", daemon.mirrors.DescribeMirrors()},
       {"member_count", status.member_count},
       {"link_count", summary.link_count},
       {"session_count", summary.session_count},

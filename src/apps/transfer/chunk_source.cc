@@ -57,6 +57,11 @@ Result<bool> IncomingFile::KeepPartialChunk(uint64_t offset, const Chunk& chunk)
   return true;
 }
 
+// Finish() notices if `old_file` has changed since its chunks were verified.
+Result<bool> IncomingFile::CloneFrom(const File& old_file) {
+  return Open().map([&] { return is_clone_ = file_->CloneFrom(old_file); });
+}
+
 Result<> IncomingFile::Fail(std::string_view message) {
   if (std::exchange(has_failed_, true)) {
     return {};

@@ -33,6 +33,14 @@ class IncomingFile {
   // missing chunk completes the file.
   Result<bool> WriteChunk(uint64_t offset, const Chunk& chunk, ByteView content);
   Result<bool> KeepPartialChunk(uint64_t offset, const Chunk& chunk);
+  // True until the staged copy has any data.
+  bool IsEmpty() const { return partial_size_ == 0 && missing_size_ == entry_.size; }
+  // Requires IsEmpty(). Returns false if the file system cannot share the blocks of `old_file`.
+  Result<bool> CloneFrom(const File& old_file);
+  // `content` has been verified, and is at `offset` in the file that CloneFrom() got, if any.
+  Result<> AddReusedChunk(uint64_t offset, ByteView content) {
+    return has_failed_ ? Result<>() : AddChunk(offset, content, /*needs_write=*/!is_clone_);
+  }
   // Omits the file from the transaction, and ignores its further chunks.
   Result<> Fail(std::string_view message);
   // A later call opens the staged copy again.
@@ -51,6 +59,7 @@ class IncomingFile {
   // What an interrupted transfer has left.
   uint64_t partial_size_ = 0;
   bool rewrites_kept_chunks_ = false;
+  bool is_clone_ = false;
   bool has_failed_ = false;
   uint64_t missing_size_;
   uint64_t size_since_writeback_ = 0;

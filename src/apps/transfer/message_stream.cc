@@ -162,14 +162,27 @@ void MessageStream::EndBatch() {
   }
 }
 
-bool MessageStream::WriteOutput(client::Timeout timeout) {
+bool MessageStream::WriteBurst(ByteView bytes, client::Timeout timeout) {
+  if (rate_limiter_) {
+    bytes = bytes.first(std::min(bytes.size(), rate_limiter_->GetMaxBurstSize()));
+  }
   const uint64_t start_offset = stream_.GetWriteOffset();
-  const bool is_written =
-      stream_.Write(ByteView(output_).subspan(written_size_), timeout).has_value();
+  const bool is_written = stream_.Write(bytes, timeout).has_value();
   if (const uint64_t size = stream_.GetWriteOffset() - start_offset; size != 0) {
     written_size_ += size;
     stalled_time_ = {};
+    if (rate_limiter_) {
+      rate_limiter_->Consume(size);
+    }
   }
+  return is_written;
+}
+
+bool MessageStream::WriteOutput(client::Timeout timeout) {
+  bool is_written = false;
+  do {
+    is_written = WriteBurst(ByteView(output_).subspan(written_size_), timeout);
+  } while (is_written && written_size_ < output_.size());
   if (is_written) {
     output_ = Bytes();
     written_size_ = 0;
@@ -212,7 +225,13 @@ Result<> MessageStream::WaitForInput(client::Timeout timeout) {
 
 Result<> MessageStream::ReadInput(client::Timeout timeout) {
   std::array<uint8_t, local_protocol::kWindowSize> buffer;
-  ASSIGN_OR_RETURN(const size_t size, stream_.Read(buffer, timeout));
+  const size_t max_size =
+      std::min(buffer.size(), rate_limiter_ ? rate_limiter_->GetMaxBurstSize() : SIZE_MAX);
+  ASSIGN_OR_RETURN(const size_t size,
+                   stream_.Read(MutableByteView(buffer).first(max_size), timeout));
+  if (rate_limiter_) {
+    rate_limiter_->Consume(size);
+  }
   if (size == 0) {
     return MakeProtocolError("the stream ended before the transfer");
   }

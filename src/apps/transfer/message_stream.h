@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "transfer/message_codec.h"
+#include "transfer/rate_limiter.h"
 
 namespace vantage::transfer {
 
@@ -47,6 +48,10 @@ class MessageStream {
   // `callback` runs whenever bytes have arrived, also those of kWorking.
   void SetInputCallback(std::function<void()> callback) { input_callback_ = std::move(callback); }
 
+  // Every later read and write then sleeps for its bytes, also in the methods that "never block".
+  void SetMaxRate(Bandwidth rate) { rate_limiter_.emplace(rate); }
+  const std::optional<RateLimiter>& GetRateLimiter() const { return rate_limiter_; }
+
   client::Stream& GetStream() { return stream_; }
   // True once the peer has sent a message.
   bool HasReceivedMessage() const { return has_received_message_; }
@@ -58,6 +63,8 @@ class MessageStream {
   void EndBatch();
   // Returns true if no output remains.
   bool WriteOutput(client::Timeout timeout);
+  // Writes a prefix of `bytes` if the rate is limited. Returns true if it has written that.
+  bool WriteBurst(ByteView bytes, client::Timeout timeout);
   void ReadAhead();
   // Fails once the stall timeout has expired. Intervals are added up, unlike clock readings, so
   // that a pause of this process does not count.
@@ -72,6 +79,7 @@ class MessageStream {
   const client::Timeout stall_timeout_;
   client::Timeout stalled_time_{};
   std::function<void()> input_callback_;
+  std::optional<RateLimiter> rate_limiter_;
   MessageDecoder decoder_;
   MessageEncoder encoder_;
   // Ended batches, of which the stream has taken `written_size_` bytes.

@@ -44,6 +44,8 @@ enum class MessageType : uint8_t {
   kDone = 14,
   // From either side.
   kCompressed = 15,
+  // To a mirror.
+  kSourceState = 41,
   kWorking = 128,
 };
 // A message of this type or a higher one is optional: a peer that does not know it skips it.

@@ -1,5 +1,8 @@
 #include "transfer/origin_source.h"
 
+#include <algorithm>
+#include <bit>
+
 #include "base/text.h"
 #include "transfer/result_macros.h"
 
@@ -8,6 +11,9 @@ namespace {
 
 // 500 ms at 1 Gbit/s. Deltas can make the requested chunks much smaller on the wire.
 constexpr uint64_t kMaxWindowSize = uint64_t{64} << 20;
+
+// The sender answers at the link's rate, so under a rate limit the window bounds its bursts.
+constexpr Duration kLimitedWindowTime = 500ms;
 
 }  // namespace
 
@@ -21,10 +27,25 @@ Result<> OriginSource::FetchChunks(ChunkRequest& request) {
   if (request.chunk_mask == 0) {
     return {};
   }
-  RETURN_IF_ERROR(request.SupplyChunks([&](uint64_t, const Chunk& chunk) {
-    pending.byte_count += chunk.size;
-    return true;
-  }));
+  // A signature serves a whole segment, and its deltas are small.
+  if (!messages_.GetRateLimiter() || pending.delta_basis || is_pushed_) {
+    request.chunk_mask = 0;
+    return SendNeed(std::move(need), std::move(pending));
+  }
+  for (; request.chunk_mask != 0; request.chunk_mask &= request.chunk_mask - 1) {
+    need.chunk_mask = pending.request.chunk_mask = uint64_t{1}
+                                                   << std::countr_zero(request.chunk_mask);
+    RETURN_IF_ERROR(SendNeed(need, {pending.request}));
+  }
+  return {};
+}
+
+Result<> OriginSource::SendNeed(Need need, PendingRequest pending) {
+  RETURN_IF_ERROR(VisitChunks(pending.request.located, need.chunk_mask,
+                              [&](size_t, uint64_t, const Chunk& chunk) {
+                                pending.byte_count += chunk.size;
+                                return Result<>();
+                              }));
   need.reused_byte_count = progress_.finished_byte_count - reported_byte_count_;
   reported_byte_count_ += need.reused_byte_count;
   RETURN_IF_ERROR(std::exchange(is_pushed_, false)
@@ -33,7 +54,13 @@ Result<> OriginSource::FetchChunks(ChunkRequest& request) {
   window_size_ += pending.byte_count;
   window_piece_count_ += need.signature.piece_hashes.size();
   window_.push_back(std::move(pending));
-  while (window_.size() >= kMaxWindowSegmentCount || window_size_ >= kMaxWindowSize ||
+  uint64_t max_window_size = kMaxWindowSize;
+  if (const std::optional<RateLimiter>& limiter = messages_.GetRateLimiter()) {
+    max_window_size =
+        std::clamp(static_cast<uint64_t>(limiter->GetRate().GetBytesIn(kLimitedWindowTime)),
+                   uint64_t{kMinChunkSize}, kMaxWindowSize);
+  }
+  while (window_.size() >= kMaxWindowSegmentCount || window_size_ >= max_window_size ||
          window_piece_count_ >= kMaxWindowPieceCount) {
     RETURN_IF_ERROR(ReceiveOldestRequest());
   }

@@ -31,6 +31,7 @@ class OriginSource final : public ChunkSource {
 
   // Adds the old data that may resemble the chunks of `request` to `signature`.
   std::optional<DeltaBasis> OfferDeltaBasis(const ChunkRequest& request, Signature& signature);
+  Result<> SendNeed(Need need, PendingRequest pending);
   Result<> ReceiveOldestRequest();
   Result<> ReceiveChunk(const PendingRequest& pending, uint64_t offset, const Chunk& chunk);
 

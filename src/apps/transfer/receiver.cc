@@ -5,6 +5,7 @@
 #include "transfer/manifest_reader.h"
 #include "transfer/origin_source.h"
 #include "transfer/result_macros.h"
+#include "transfer/reuse_source.h"
 
 namespace vantage::transfer {
 namespace {
@@ -144,12 +145,19 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
   const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
   PartialDataSource partial_data;
   DuplicateSource duplicates(*transaction_);
-  OriginSource origin(messages,
-                      options_.may_disclose_content && !is_pushed ? &*old_files_ : nullptr,
+  std::optional<ReuseSource> reuse;
+  if (options_.reuse_root && !is_pushed) {
+    reuse.emplace(options_.transaction, options_.reuse_root, hasher_);
+  }
+  OldFileSource* delta_files = reuse ? &reuse->GetOldFiles() : &*old_files_;
+  OriginSource origin(messages, options_.may_disclose_content && !is_pushed ? delta_files : nullptr,
                       is_pushed, options_.progress);
-  const std::vector<ChunkSource*> sources =
+  std::vector<ChunkSource*> sources =
       is_pushed ? std::vector<ChunkSource*>{&origin}
                 : std::vector<ChunkSource*>{&partial_data, &*old_files_, &duplicates, &origin};
+  if (reuse) {
+    reuse->InsertInto(sources);
+  }
   for (Database::Cursor row = missing_files_.RunQuery("SELECT path, entry FROM files");
        row.ReadRow();) {
     ASSIGN_OR_RETURN(Entry entry, Entry::Decode(row.GetText(0), row.GetBlob(1)));

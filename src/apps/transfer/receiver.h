@@ -21,6 +21,8 @@ class Receiver {
     // Signatures reveal the destination's content.
     bool may_disclose_content = true;
     bool is_dry_run = false;
+    // A further tree that can have chunks, or null.
+    DirectoryPointer reuse_root;
   };
 
   explicit Receiver(Options options);

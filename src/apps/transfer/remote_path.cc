@@ -1,6 +1,7 @@
 #include "transfer/remote_path.h"
 
 #include "base/text.h"
+#include "transfer/office_selection.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -13,7 +14,6 @@ template <typename Item>
 Result<std::vector<Item>> ReceiveListing(const std::filesystem::path& socket_path,
                                          const RemotePath& remote, Operation operation,
                                          MessageType type, Result<Item> (*decode)(ByteView)) {
-  RETURN_IF_ERROR(CheckNamedNode(remote));
   std::vector<Item> items;
   const auto receive_items = [&](MessageStream& messages) -> Result<> {
     for (size_t listing_size = 0; listing_size <= kMaxListingSize;) {
@@ -29,9 +29,19 @@ Result<std::vector<Item>> ReceiveListing(const std::filesystem::path& socket_pat
     return MakeError(ErrorCode::kIo, "the listing exceeds max_size={}", kMaxListingSize);
   };
   ASSIGN_OR_RETURN(client::Client client, client::Client::Open(socket_path));
-  RETURN_IF_ERROR(RunRequest(client, remote.node, {operation, remote.share, remote.path},
-                             kMinStallTimeout, receive_items));
-  return items;
+  ASSIGN_OR_RETURN(const std::vector<std::string> nodes, ListSourceNodes(client, remote));
+  std::optional<Error> first_error;
+  for (const std::string& node : nodes) {
+    items.clear();
+    const Result<> status =
+        RunRequest(client, node, {operation, remote.share, remote.path},
+                   nodes.size() > 1 ? kFailoverTimeout : kMinStallTimeout, receive_items);
+    if (status) {
+      return items;
+    }
+    first_error = first_error.value_or(status.error());
+  }
+  return tl::unexpected(*first_error);
 }
 
 }  // namespace
@@ -46,8 +56,9 @@ Result<> CheckNamedNode(const RemotePath& remote) {
 
 Result<> RunRequest(client::Client& client, const std::string& node, const Request& request,
                     client::Timeout stall_timeout,
-                    const std::function<Result<>(MessageStream& messages)>& exchange_messages) {
-  ASSIGN_OR_RETURN(client::Stream stream, client.Connect(fmt::format("{}.{}", kServiceName, node)));
+                    const std::function<Result<>(MessageStream& messages)>& exchange_messages,
+                    std::string_view service) {
+  ASSIGN_OR_RETURN(client::Stream stream, client.Connect(fmt::format("{}.{}", service, node)));
   MessageStream messages(stream, stall_timeout);
   // Flushing now overlaps the rest of the setup with the first round trip.
   Result<> status = messages.Send(MessageType::kRequest, request.Encode())
@@ -72,6 +83,7 @@ Result<std::vector<Entry>> ListRemotePath(const std::filesystem::path& socket_pa
 
 Result<std::vector<HistoryEntry>> ListRemoteHistory(const std::filesystem::path& socket_path,
                                                     const RemotePath& remote) {
+  RETURN_IF_ERROR(CheckNamedNode(remote));
   return ReceiveListing(socket_path, remote, Operation::kHistory, MessageType::kCommit,
                         DecodeHistoryEntry);
 }

@@ -22,7 +22,8 @@ Result<> CheckNamedNode(const RemotePath& remote);
 // Sends `request` to `node` on a new stream, on which `exchange_messages` then continues.
 Result<> RunRequest(client::Client& client, const std::string& node, const Request& request,
                     client::Timeout stall_timeout,
-                    const std::function<Result<>(MessageStream& messages)>& exchange_messages);
+                    const std::function<Result<>(MessageStream& messages)>& exchange_messages,
+                    std::string_view service = kServiceName);
 
 // Returns the children of a remote directory sorted by name, or the entry of a remote file. Each
 // Entry::path is a name.

@@ -180,6 +180,12 @@ Result<> SendHistory(MessageStream& messages, const Request& request, const Open
 
 }  // namespace
 
+Result<Source> OpenCurrentSource(const Request& request, const OpenShare& share) {
+  Accept accept;
+  RETURN_IF_ERROR(CheckNoReservedName(request.path, request.path));
+  return OpenSource(request, share, accept);
+}
+
 Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& request,
                                         const OpenShare& share, Progress& progress) {
   RETURN_IF_ERROR(CheckNoReservedName(request.path, request.path));

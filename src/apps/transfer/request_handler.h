@@ -25,6 +25,8 @@ struct OpenShare {
   TransferCache& cache;
 };
 
+// Opens what a `get` of `request` would send.
+Result<Source> OpenCurrentSource(const Request& request, const OpenShare& share);
 // Opens the source of a `get`, and accepts it.
 Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& request,
                                         const OpenShare& share, Progress& progress);

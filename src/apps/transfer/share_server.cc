@@ -66,8 +66,8 @@ void RefuseStream(client::Stream& stream, const Error& error) {
 
 }  // namespace
 
-ShareServer::ShareServer(const Config& config)
-    : socket_path_(config.socket_path), cache_(config.state_directory) {
+ShareServer::ShareServer(const Config& config, std::shared_ptr<TransferLog> log)
+    : socket_path_(config.socket_path), log_(std::move(log)), cache_(config.state_directory) {
   Reconfigure(config);
 }
 
@@ -88,7 +88,8 @@ void ShareServer::Reconfigure(const Config& config) {
   StartMaintenance();
   for (Worker& worker : workers_) {
     if (worker.request && !worker.IsFinished() &&
-        AuthorizeRequest(worker.request->request, worker.stream.GetPeer()) != *worker.request) {
+        AuthorizeRequest(*config_, worker.request->request, worker.stream.GetPeer()) !=
+            *worker.request) {
       worker.stream.Reset("the share's configuration changed");
     }
   }
@@ -193,7 +194,7 @@ void ShareServer::StartWorker(Worker& worker) {
 Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(AuthorizedRequest authorized,
-                   AuthorizeRequest(request, worker.stream.GetPeer()));
+                   AuthorizeRequest(*config_, request, worker.stream.GetPeer()));
   const size_t abandoned_count = std::ranges::count_if(workers_, [&](const Worker& other) {
     return other.IsAbandoned() && other.request->share_path == authorized.share_path;
   });
@@ -233,6 +234,13 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
   return {};
 }
 
+void ShareServer::Worker::RecordResult(const Result<>& result) const {
+  if (log_entry) {
+    log_entry->Finish(result);
+  }
+  LogAttempt(stream, description, progress, result);
+}
+
 void ShareServer::ServeStream(Worker& worker) {
   worker.description = kUnknownRequest;
   std::optional<Summary> summary;
@@ -245,16 +253,22 @@ void ShareServer::ServeStream(Worker& worker) {
     return {};
   });
   if (!status) {
-    LogAttempt(worker.stream, worker.description, worker.progress, status);
+    worker.RecordResult(status);
     worker.messages.CloseWithError(status.error());
   } else if (summary) {
-    LogAttempt(worker.stream, worker.description, worker.progress, CheckFailures(*summary));
+    worker.RecordResult(CheckFailures(*summary));
     worker.stream.Close();
   }
 }
 
 Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const Request& request) {
   RETURN_IF_ERROR(AuthorizeWorker(worker, request));
+  if (request.operation == Operation::kGet || request.operation == Operation::kPut) {
+    worker.log_entry =
+        log_->Begin({"share", request.operation == Operation::kGet ? "get" : "put",
+                     worker.stream.GetPeer().name, JoinPath(request.share, request.path)},
+                    worker.progress);
+  }
   const Config& config = *worker.config;
   const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
   ASSIGN_OR_RETURN(const ShareRoot root,
@@ -267,7 +281,7 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   ASSIGN_OR_RETURN(AcceptedDownload download,
                    AcceptDownload(worker.messages, request, open_share, worker.progress));
   download.on_end = [&worker](const Result<Summary>& result) {
-    LogAttempt(worker.stream, worker.description, worker.progress, result.and_then(CheckFailures));
+    worker.RecordResult(result.and_then(CheckFailures));
     worker.stream.Close();
     worker.is_downloading = false;
   };
@@ -276,10 +290,10 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   return std::nullopt;
 }
 
-Result<AuthorizedRequest> ShareServer::AuthorizeRequest(const Request& request,
-                                                        const client::Peer& peer) const {
-  const auto share = std::ranges::find(config_->shares, request.share, &ShareConfig::name);
-  if (share == config_->shares.end()) {
+Result<AuthorizedRequest> AuthorizeRequest(const Config& config, const Request& request,
+                                           const client::Peer& peer) {
+  const auto share = std::ranges::find(config.shares, request.share, &ShareConfig::name);
+  if (share == config.shares.end()) {
     return MakeError(ErrorCode::kIo, "share {} does not exist", QuoteText(request.share));
   }
   const bool is_read = request.operation != Operation::kPut;

@@ -15,8 +15,13 @@
 #include "transfer/message_stream.h"
 #include "transfer/path_inspector.h"
 #include "transfer/request_handler.h"
+#include "transfer/transfer_log.h"
 
 namespace vantage::transfer {
+
+// Applies the access lists of the share that `request` names.
+Result<AuthorizedRequest> AuthorizeRequest(const Config& config, const Request& request,
+                                           const client::Peer& peer);
 
 // Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
 // daemon's local API, so disk I/O and hashing never run on the event loop. A request has a thread
@@ -25,7 +30,7 @@ namespace vantage::transfer {
 class ShareServer {
  public:
   // The LocalApiServer must already listen.
-  explicit ShareServer(const Config& config);
+  ShareServer(const Config& config, std::shared_ptr<TransferLog> log);
   // Resets the running transfers and waits for their threads. Destroy the LocalApiServer first.
   ~ShareServer();
 
@@ -45,8 +50,12 @@ class ShareServer {
     std::optional<AuthorizedRequest> request;
     std::shared_ptr<const Config> config;
     Progress progress;
+    // Set for an authorized `get` or `put`.
+    std::unique_ptr<TransferLog::Handle> log_entry;
     std::jthread thread;
 
+    // Logs the attempt.
+    void RecordResult(const Result<>& result) const;
     bool IsFinished() const { return !has_thread && !is_downloading; }
     // True if it outlives its stream, as when it is blocked in a stalled file system.
     bool IsAbandoned() const { return has_thread && request && stream.GetError(); }
@@ -71,11 +80,9 @@ class ShareServer {
   // Returns nothing if the DownloadServer has taken the request.
   Result<std::optional<Summary>> ServeRequest(Worker& worker, const Request& request);
   Result<> AuthorizeWorker(Worker& worker, const Request& request);
-  // Requires `mutex_`.
-  Result<AuthorizedRequest> AuthorizeRequest(const Request& request,
-                                             const client::Peer& peer) const;
 
   const std::filesystem::path socket_path_;
+  const std::shared_ptr<TransferLog> log_;
   TransferCache cache_;
   const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
   // Guards `config_`, Worker::request and changes to `workers_`.

@@ -328,6 +328,12 @@ Result<Sha256Digest> Source::ComputeStampDigest(
       .map(&TreeWalk::Digests::Combine);
 }
 
+Result<> Source::VisitMetadata(const ExcludeList& excludes, const Manifest::Visitor& visit) const {
+  return WalkSource(*file_system_, GetRoot(), tree_, excludes,
+                    [&](const InspectedEntry& item) { return visit(item.entry); })
+      .map([](const TreeWalk::Digests&) {});
+}
+
 Result<> Source::VisitListing(const Manifest::Visitor& visit) const {
   if (!IsTree()) {
     ASSIGN_OR_RETURN(const FileStatus status, file_->GetStatus());

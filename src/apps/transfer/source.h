@@ -40,6 +40,8 @@ class Source {
   // Walks the metadata once, and opens no file.
   Result<Sha256Digest> ComputeStampDigest(
       const ExcludeList& excludes, const std::function<Result<>()>& check_cancellation) const;
+  // As that, but visits the entries, which have no digests.
+  Result<> VisitMetadata(const ExcludeList& excludes, const Manifest::Visitor& visit) const;
   // Visits the children of a tree, or a lone file, with names as paths and without digests.
   Result<> VisitListing(const Manifest::Visitor& visit) const;
 

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <random>
-#include <thread>
 
 #include "base/text.h"
 #include "file_system/activity.h"
 #include "file_system/posix_file_system.h"
 #include "io/system.h"
+#include "transfer/interruptible_sleep.h"
+#include "transfer/office_selection.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
 #include "transfer/sender.h"
@@ -94,13 +95,20 @@ struct Command {
   // That of the next attempt.
   Request request{options.operation, options.remote.share, options.remote.path,
                   options.exclude_patterns, options.commit_id};
+  // The node of the current attempt. It is never kAnycastName.
+  std::string node = options.remote.node;
+  // Present with any:.
+  std::optional<OfficeRotation> rotation;
+  DirectoryPointer reuse_root;
   TransferResult result;
   ObservationDeadline observation_deadline;
   std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
 
-  // Fails with `error` if the retry timeout has expired.
+  Duration GetIdleTime() const { return std::chrono::steady_clock::now() - progress_time; }
+
+  // Fails with `error` if the retry timeout has expired, or after a stop.
   Result<> AnnounceRetry(const Error& error) const {
-    if (std::chrono::steady_clock::now() - progress_time >= options.retry_timeout) {
+    if (GetIdleTime() >= options.retry_timeout || options.stop_token.stop_requested()) {
       return tl::unexpected(error);
     }
     options.retry_callback(error);
@@ -141,9 +149,13 @@ class RetryLoop {
         command_.progress_time = std::chrono::steady_clock::now();
         retry_delay = kInitialRetryDelay;
       }
+      if (std::exchange(has_next_office_, false)) {
+        continue;
+      }
       RETURN_IF_ERROR(command_.AnnounceRetry(status.error()));
       // Jitter keeps the clients of a restarted office from returning together.
-      std::this_thread::sleep_for(Scale(retry_delay, std::uniform_real_distribution(0.5)(random)));
+      SleepUnlessStopped(command_.options.stop_token,
+                         Scale(retry_delay, std::uniform_real_distribution(0.5)(random)));
       retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
     }
   }
@@ -157,9 +169,44 @@ class RetryLoop {
       return tl::unexpected(client.error());
     }
     has_reached_daemon_ = true;
+    return command_.rotation
+               ? RunAtNextOffice(*client)
+               : RunAtNode(*client, std::max(options.retry_timeout, kMinStallTimeout));
+  }
+
+  Result<> RunAtNextOffice(client::Client& client) {
+    OfficeRotation& rotation = *command_.rotation;
+    const Result<RemotePath> source = rotation.SelectSource(client);
+    if (!source) {
+      // An office that only restarts keeps the transfer at its version.
+      has_next_office_ =
+          (!rotation.HadTransientFailure() || command_.GetIdleTime() >= kFailoverTimeout) &&
+          rotation.ReleaseVersion();
+      may_retry_ = has_next_office_ || rotation.HadTransientFailure();
+      return tl::unexpected(source.error());
+    }
+    command_.node = source->node;
+    command_.request.path = source->path;
+    command_.options.office_callback(source->node);
+    Result<> status =
+        RunAtNode(client, rotation.HasOtherOffice() ? kFailoverTimeout : kMinStallTimeout);
+    if (!status && IsSourceError(status.error()) && !command_.options.stop_token.stop_requested()) {
+      rotation.RecordFailure(status.error(), IsTransient(status.error()));
+      may_retry_ = has_next_office_ = true;
+    }
+    return status;
+  }
+
+  Result<> RunAtNode(client::Client& client, Duration stall_timeout) {
+    const TransferOptions& options = command_.options;
     bool is_final = false;
     const auto exchange_messages = [&](MessageStream& messages) {
       const ActivityObserver observer([&] { messages.ReportWork(); });
+      const std::stop_callback reset_stream(
+          options.stop_token, [&] { messages.GetStream().Reset("the transfer was cancelled"); });
+      if (options.max_rate) {
+        messages.SetMaxRate(*options.max_rate);
+      }
       Result<> status = exchange_messages_(messages);
       has_peer_answered_ |= messages.HasReceivedMessage();
       // A stream's unknown outcome does not matter, unlike that of a transaction.
@@ -169,8 +216,7 @@ class RetryLoop {
       return status;
     };
     Result<> status =
-        RunRequest(*client, options.remote.node, command_.request,
-                   std::max(options.retry_timeout, kMinStallTimeout), exchange_messages);
+        RunRequest(client, command_.node, command_.request, stall_timeout, exchange_messages);
     may_retry_ = !status && !is_final && IsTransient(status.error());
     return status;
   }
@@ -185,6 +231,8 @@ class RetryLoop {
   Command& command_;
   const Exchange exchange_messages_;
   bool may_retry_ = false;
+  // The next attempt goes to another office, and needs no delay.
+  bool has_next_office_ = false;
   bool has_reached_daemon_ = false;
   bool has_peer_answered_ = false;
 };
@@ -224,7 +272,9 @@ class Download {
     Receiver& receiver = *receivers_[accept.is_tree ? 1 : 0];
     RETURN_IF_ERROR(WaitForTurn(receiver));
     ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
-    if (std::exchange(has_version_, true) && header.version != command_.result.version) {
+    if (command_.rotation
+            ? !command_.rotation->AcceptVersion(header.version, accept.resolved_path)
+            : std::exchange(has_version_, true) && header.version != command_.result.version) {
       return MakeChangedFileError(DescribeSourcePath(command_.options));
     }
     command_.result.version = header.version;
@@ -280,7 +330,8 @@ class Download {
                               },
                           .cache = command_.cache,
                           .progress = command_.progress,
-                          .is_dry_run = options.is_dry_run});
+                          .is_dry_run = options.is_dry_run,
+                          .reuse_root = command_.reuse_root});
     const ActivityObserver observer([this] { command_.observation_deadline.Postpone(); });
     return receiver->OpenTransaction()
         .map([this] { is_late_ |= command_.observation_deadline.HasExpired(); })
@@ -410,11 +461,24 @@ Result<> CheckOptions(const TransferOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is not the ID of a commit",
                      QuoteText(options.commit_id));
   }
-  RETURN_IF_ERROR(CheckNamedNode(options.remote));
+  if (options.operation == Operation::kPut || !options.commit_id.empty()) {
+    RETURN_IF_ERROR(CheckNamedNode(options.remote));
+  }
   return CheckUserExcludePatterns(options.exclude_patterns);
 }
 
 }  // namespace
+
+Result<DirectoryPointer> OpenLocalBase(const std::string& local_path,
+                                       const std::filesystem::path& confinement_directory) {
+  FileSystem& file_system = GetPosixFileSystem();
+  if (!confinement_directory.empty()) {
+    return file_system.OpenRoot(confinement_directory, confinement_directory,
+                                Confinement::kBeneathWithoutSymlinks);
+  }
+  // Under `sudo -u`, the working directory may be inaccessible.
+  return file_system.OpenRoot(local_path.starts_with('/') ? "/" : ".", "", Confinement::kNone);
+}
 
 Result<TransferResult> RunTransfer(const TransferOptions& options, Progress& progress) {
   RETURN_IF_ERROR(CheckOptions(options));
@@ -423,11 +487,16 @@ Result<TransferResult> RunTransfer(const TransferOptions& options, Progress& pro
     return MakeError(ErrorCode::kDenied, "the source path leaves the share or has no name");
   }
   FileSystem& file_system = GetPosixFileSystem();
-  // Under `sudo -u`, the working directory may be inaccessible.
   ASSIGN_OR_RETURN(const DirectoryPointer directory,
-                   file_system.OpenRoot(options.local_path.starts_with('/') ? "/" : ".", "",
-                                        Confinement::kNone));
+                   OpenLocalBase(options.local_path, options.confinement_directory));
   Command command{options, file_system, directory, source_name, progress};
+  if (options.remote.IsAnycast()) {
+    command.rotation.emplace(options.remote);
+  }
+  if (const std::string& path = options.reuse_directory; !path.empty()) {
+    ASSIGN_OR_RETURN(command.reuse_root,
+                     file_system.OpenRoot(path, path, Confinement::kBeneathWithoutSymlinks));
+  }
   if (options.operation == Operation::kGet) {
     RETURN_IF_ERROR(Download(command).Run());
   } else {

@@ -18,6 +18,10 @@ struct TransferOptions {
   Operation operation = Operation::kGet;
   RemotePath remote;
   std::string local_path;
+  // Unless this is empty, `local_path` is relative to it, stays below it and follows no symlink.
+  std::filesystem::path confinement_directory;
+  // kGet: unless it is empty, a further tree that can have chunks.
+  std::string reuse_directory;
   std::vector<std::string> exclude_patterns;
   bool deletes_extra_entries = false;
   bool is_dry_run = false;
@@ -33,6 +37,8 @@ struct TransferOptions {
   std::stop_token stop_token;
   // Runs before each retry, and while the transfer waits for another.
   std::function<void(const Error& error)> retry_callback;
+  // With any:, runs before each attempt.
+  std::function<void(const std::string& office)> office_callback = [](const std::string&) {};
 };
 
 struct TransferResult {
@@ -42,9 +48,14 @@ struct TransferResult {
   std::string commit_id;
 };
 
+// Opens the directory from which `local_path` is resolved.
+Result<DirectoryPointer> OpenLocalBase(const std::string& local_path,
+                                       const std::filesystem::path& confinement_directory = {});
+
 // Blocks until the destination is synced and matches one version of the source, except for the
 // entries in Summary::failures. Once the peer has answered, resumes that version after each failure
-// of the network or of either daemon.
+// of the network or of either daemon. With any:, another office may continue it, and if none can,
+// the transfer starts again with a version that one has.
 Result<TransferResult> RunTransfer(const TransferOptions& options, Progress& progress);
 
 }  // namespace vantage::transfer

@@ -178,6 +178,22 @@ bool OfficeSelector::HasRefused(NodeId office, const DispatchRequest& request) c
   });
 }
 
+std::vector<NodeId> OfficeSelector::RankOffices(const std::string& service) {
+  std::vector<NodeId> offices;
+  for (const Candidate& candidate : ListCandidates({}, service)) {
+    offices.push_back(candidate.office);
+    if (candidate.rank < Rank::kUnverified) {
+      catalog_.RequestList(candidate.office);
+    } else {
+      health_.RequestCheck(candidate.office, /*is_urgent=*/false);
+    }
+  }
+  if (offices.empty()) {
+    directory_.RequestRecordComparison();
+  }
+  return offices;
+}
+
 std::vector<OfficeSelector::Candidate> OfficeSelector::ListCandidates(
     const DispatchRequest& request, const std::string& service) {
   std::vector<Candidate> candidates;

@@ -35,6 +35,10 @@ class OfficeSelector final : public DestinationPolicy {
                  std::function<OfficeEstimate(NodeId office)> estimate_office,
                  std::function<Duration(NodeId office)> get_silence);
 
+  // For a caller that fails over by itself: the offices that may offer `service`, best first. Those
+  // that are down come last. Starts to refresh what is in doubt.
+  std::vector<NodeId> RankOffices(const std::string& service);
+
   bool NeedsSelection(NodeId destination) const override;
   Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                            const std::string& service) override;

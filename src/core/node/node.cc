@@ -241,6 +241,10 @@ size_t Node::CountAborts() const { return components_->sessions.CountAborts(); }
 StreamHost& Node::GetStreams() { return components_->streams; }
 Router& Node::GetRouter() { return components_->router; }
 HostDirectory& Node::GetHosts() { return components_->GetHosts(); }
+
+std::vector<NodeId> Node::RankOffices(const std::string& service) {
+  return components_->office_selector.RankOffices(service);
+}
 const MemberStore& Node::GetMembers() const { return components_->members; }
 const NodeCounters& Node::GetCounters() const { return components_->counters; }
 const Neighbors& Node::GetNeighbors() const { return components_->links; }

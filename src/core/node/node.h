@@ -111,6 +111,8 @@ class Node {
   StreamHost& GetStreams();
   Router& GetRouter();
   HostDirectory& GetHosts();
+  // See OfficeSelector::RankOffices().
+  std::vector<NodeId> RankOffices(const std::string& service);
   const MemberStore& GetMembers() const;
   const Neighbors& GetNeighbors() const;
   PeerAvailability GetPeerAvailability(NodeId peer) const;

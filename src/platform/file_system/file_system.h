@@ -100,6 +100,9 @@ class File : public FileHandle {
   // Returns the number of bytes read, which is less than the size of `buffer` only at the end.
   virtual Result<size_t> Read(uint64_t offset, MutableByteView buffer) const = 0;
   virtual Result<> Write(uint64_t offset, ByteView bytes) const = 0;
+  // Makes this file share the blocks of `source` until either is written. Returns false if the file
+  // system cannot.
+  virtual bool CloneFrom(const File& /*source*/) const { return false; }
   virtual Result<> Truncate(uint64_t size) const = 0;
   // Does not wait. A later Sync() reports any error.
   virtual void StartWriteback() const = 0;

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/btrfs.h>
 #include <linux/capability.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <linux/openat2.h>
 #include <sched.h>
@@ -286,6 +287,11 @@ class PosixFile final : public PosixHandle<File> {
 
   // The kernel grants a read lease only without writers, and only to the file's owner or to root. A
   // writer that arrives during the lease raises a signal. SIGURG, unlike SIGIO, is ignored.
+  bool CloneFrom(const File& source) const override {
+    return ioctl(GetDescriptor(), FICLONE,
+                 dynamic_cast<const PosixFile&>(source).GetDescriptor()) == 0;
+  }
+
   WriterPresence DetectWriters() const override {
     if (fcntl(GetDescriptor(), F_SETSIG, SIGURG) == 0 &&
         fcntl(GetDescriptor(), F_SETLEASE, F_RDLCK) == 0 &&

@@ -1,0 +1,26 @@
+#include "daemon/transfer_commands.h"
+
+#include "daemon/json_values.h"
+#include "node/node.h"
+#include "routing/router.h"
+
+namespace vantage {
+
+void AddTransferControlCommands(LocalApiServer& server, Node& node, transfer::TransferLog& log) {
+  namespace json = boost::json;
+  server.AddCommand("offices", [&node](const json::object& request, const ControlReply& reply) {
+    const auto get_name = [&](NodeId office) { return node.GetRouter().GetMemberName(office); };
+    reply(NormalizeName(GetString(request, "service")).map([&](const std::string& service) {
+      return json::object{{"offices", ToJsonArray(node.RankOffices(service), get_name)}};
+    }));
+  });
+  server.AddCommand("transfers", [&log](const json::object&, const ControlReply& reply) {
+    reply(log.ListTransfers());
+  });
+  server.AddCommand("report_transfer",
+                    [&log](const json::object& request, const ControlReply& reply) {
+                      reply(log.HandleCommandReport(request).map([] { return json::object(); }));
+                    });
+}
+
+}  // namespace vantage

@@ -1,0 +1,1 @@
+vantage_add_library(mirror DEPENDS vantage_transfer)

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "config/config.h"
+#include "mirror/source_state.h"
+#include "transfer/source.h"
+
+namespace vantage::transfer {
+
+// The file or tree that a mirror writes, and the record of which source it matches. That record is
+// one digest of the mirror's table, the source's identity and the copy's metadata, so it stops
+// matching when any of them changes. Losing it costs one comparison of the content.
+class LocalCopy {
+ public:
+  LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory);
+
+  // The path for TransferOptions::local_path.
+  std::string GetTransferPath() const;
+  // Reads the metadata of the copy, but no content.
+  bool Matches(const SourceIdentity& identity) const;
+  // Call it after a transfer of `identity` without failures.
+  Result<> RecordMatch(const SourceIdentity& identity) const;
+  // Marks an empty directory that no transfer has filled yet as incomplete. Otherwise a share would
+  // offer it as a version, and a reader's --delete would remove everything.
+  Result<> MarkIfUnfilled() const;
+
+ private:
+  Result<DirectoryPointer> OpenBase() const;
+  Result<Sha256Digest> ComputeRecord(const SourceIdentity& identity) const;
+
+  const MirrorConfig mirror_;
+  const std::filesystem::path record_path_;
+};
+
+}  // namespace vantage::transfer

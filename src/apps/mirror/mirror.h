@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <stop_token>
+
+#include "mirror/local_copy.h"
+#include "transfer/message_stream.h"
+#include "transfer/transfer_log.h"
+
+namespace vantage::transfer {
+
+enum class MirrorState : uint8_t { kConnecting, kOutsideHours, kUpdating, kCurrent, kFailed };
+
+struct MirrorStatus {
+  MirrorState state = MirrorState::kConnecting;
+  // The node that it follows.
+  std::string node;
+  // That of the copy, once this process has confirmed it.
+  std::optional<Version> version;
+  std::string problem;
+  // Consecutive ones. A single failure is normal, as when the source changes during a transfer.
+  int failure_count = 0;
+
+  bool IsHealthy() const { return failure_count < 2; }
+};
+
+// Keeps the copy of one [[mirror]] table up to date. It holds a stream to its source's WatchServer,
+// and runs a `get` whenever the LocalCopy does not match the state that arrives there.
+class Mirror {
+ public:
+  Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<TransferLog> log);
+
+  // Blocks until Stop().
+  void Run();
+
+  // These may run on any thread.
+  const MirrorConfig& GetConfig() const { return mirror_; }
+  MirrorStatus GetStatus() const;
+  void Stop() { stop_.request_stop(); }
+
+ private:
+  // Tries each node of the source, and returns the first one's error.
+  Error FollowAnyNode();
+  // Returns when the stream fails, or when another node should be tried.
+  Result<> FollowNode(MessageStream& messages, const std::string& node, bool has_other_node);
+  // Updates the copy if necessary. Sets `check_time_` and the status.
+  Result<> CheckCopy(const std::string& node, const SourceIdentity& identity);
+  Result<> UpdateCopy(const std::string& node, const SourceIdentity& identity);
+  bool IsWithinHours() const;
+  // Clears the problem.
+  void SetState(MirrorState state, const std::string& node);
+  void RecordSuccess(const std::string& node, const Version& version);
+  // A failure that `is_certain` makes the mirror unhealthy at once.
+  void RecordFailure(const std::string& problem, bool is_certain = false);
+
+  const MirrorConfig mirror_;
+  const Config config_;
+  const std::shared_ptr<TransferLog> log_;
+  const LocalCopy copy_{mirror_, config_.state_directory};
+  std::stop_source stop_;
+  // The copy is compared with the source then, or as soon as that has another identity.
+  Instant check_time_ = kDistantPast;
+  std::optional<SourceIdentity> checked_identity_;
+  // Since the last success.
+  int update_failure_count_ = 0;
+  mutable std::mutex mutex_;
+  MirrorStatus status_;
+};
+
+}  // namespace vantage::transfer

@@ -1,0 +1,74 @@
+#include "mirror/mirror_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/text.h"
+#include "mirror/mirror.h"
+#include "mirror/watch_server.h"
+
+namespace vantage::transfer {
+
+MirrorService::MirrorService(const Config& config, std::shared_ptr<TransferLog> log)
+    : log_(std::move(log)), watch_server_(std::make_unique<WatchServer>(config, threads_)) {}
+
+MirrorService::~MirrorService() { Stop(0s); }
+
+void MirrorService::Reconfigure(const Config& config) {
+  watch_server_->Reconfigure(config);
+  std::erase_if(mirrors_, [&](const std::shared_ptr<Mirror>& mirror) {
+    const bool is_removed = std::ranges::count(config.mirrors, mirror->GetConfig()) == 0;
+    if (is_removed) {
+      mirror->Stop();
+    }
+    return is_removed;
+  });
+  for (const MirrorConfig& table : config.mirrors) {
+    if (std::ranges::count(mirrors_, table, &Mirror::GetConfig) != 0) {
+      continue;
+    }
+    const auto mirror = std::make_shared<Mirror>(table, config, log_);
+    if (threads_.StartThread([mirror] { mirror->Run(); })) {
+      mirrors_.push_back(mirror);
+    } else {
+      spdlog::error("cannot run mirror {} until a reload: the process is at its thread limit",
+                    QuoteText(table.path.native()));
+    }
+  }
+}
+
+bool MirrorService::Stop(Duration timeout) {
+  std::ranges::for_each(mirrors_, &Mirror::Stop);
+  watch_server_->Stop();
+  return threads_.WaitForThreads(timeout);
+}
+
+boost::json::array MirrorService::DescribeMirrors() const {
+  constexpr std::array kStateNames = {"connecting", "outside_hours", "updating", "current",
+                                      "failed"};
+  boost::json::array mirrors;
+  for (const std::shared_ptr<Mirror>& mirror : mirrors_) {
+    const MirrorStatus status = mirror->GetStatus();
+    mirrors.push_back({{"from", MaskUnprintable(mirror->GetConfig().from.ToString())},
+                       {"path", MaskUnprintable(mirror->GetConfig().path.native())},
+                       {"state", kStateNames.at(static_cast<size_t>(status.state))},
+                       {"node", status.node},
+                       {"version", status.version ? EncodeHex(*status.version) : ""},
+                       {"problem", status.problem}});
+  }
+  return mirrors;
+}
+
+std::string MirrorService::DescribeProblem() const {
+  for (const std::shared_ptr<Mirror>& mirror : mirrors_) {
+    if (const MirrorStatus status = mirror->GetStatus(); !status.IsHealthy()) {
+      return fmt::format("mirror {}: {}", QuoteText(mirror->GetConfig().path.native()),
+                         status.problem);
+    }
+  }
+  return "";
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/json/array.hpp>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "mirror/thread_group.h"
+
+namespace vantage::transfer {
+
+class Mirror;
+class TransferLog;
+class WatchServer;
+
+// A daemon's mirrors, and its side of other nodes' mirrors. No method waits for a file system.
+class MirrorService {
+ public:
+  // Starts nothing.
+  MirrorService(const Config& config, std::shared_ptr<TransferLog> log);
+  // Destroy the LocalApiServer first.
+  ~MirrorService();
+
+  // Leaves the mirrors alone whose tables are unchanged. A removed one keeps its files. The
+  // LocalApiServer must already listen.
+  void Reconfigure(const Config& config);
+  // Returns false if a thread is still blocked after `timeout`.
+  bool Stop(Duration timeout);
+
+  // For the status report.
+  boost::json::array DescribeMirrors() const;
+  // Empty if every mirror is healthy.
+  std::string DescribeProblem() const;
+
+ private:
+  const std::shared_ptr<TransferLog> log_;
+  const ThreadGroup threads_;
+  const std::unique_ptr<WatchServer> watch_server_;
+  std::vector<std::shared_ptr<Mirror>> mirrors_;
+};
+
+}  // namespace vantage::transfer

@@ -1,0 +1,38 @@
+#pragma once
+
+// What a node tells the mirrors of one of its paths. docs/transfer-protocol.md specifies it.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "transfer/messages.h"
+
+namespace vantage::transfer {
+
+inline constexpr std::string_view kWatchServiceName = "vantage-watch";
+
+// Equal on every node that has the same content.
+struct SourceIdentity {
+  Version version{};
+  // Covers the modes of the files and the entries that cannot be transferred, unlike the version.
+  Sha256Digest attribute_digest{};
+
+  static Result<SourceIdentity> FromManifest(const Version& version, const Manifest& manifest);
+
+  bool operator==(const SourceIdentity&) const = default;
+};
+
+// The payload of kSourceState. It has neither field during the first scan.
+struct SourceState {
+  std::optional<SourceIdentity> identity;
+  // Why the source cannot be read.
+  std::string problem;
+
+  static Result<SourceState> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const SourceState&) const = default;
+};
+
+}  // namespace vantage::transfer

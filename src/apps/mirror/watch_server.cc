@@ -1,0 +1,178 @@
+#include "mirror/watch_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "transfer/result_macros.h"
+#include "transfer/share_server.h"
+
+namespace vantage::transfer {
+namespace {
+
+// Each watch has a thread.
+constexpr size_t kMaxWatchCount = 1024;
+constexpr size_t kMaxStreamCount = 65'536;
+// Twice a node's mirrors, because the streams of its previous process can remain for a while.
+constexpr size_t kMaxMemberStreamCount = 128;
+constexpr Duration kRequestTimeout = 30s;
+// Finds the streams that have ended, and reads their keepalives.
+constexpr Duration kSweepInterval = 5s;
+
+void RefuseStream(MessageStream& messages, const Error& error) {
+  messages.QueueError(error);
+  if (messages.TryFlush(/*is_complete=*/true)) {
+    messages.GetStream().Close();
+  }
+}
+
+}  // namespace
+
+void WatchServer::Mailbox::Post(const std::function<void()>& change) {
+  const std::lock_guard lock(mutex);
+  change();
+  has_event = true;
+  changed.notify_one();
+}
+
+WatchServer::WatchServer(const Config& config, ThreadGroup scanner_threads)
+    : socket_path_(config.socket_path),
+      scanner_threads_(std::move(scanner_threads)),
+      context_(new SourceScanner::Context{TransferCache(config.state_directory)}) {}
+
+void WatchServer::Reconfigure(const Config& config) {
+  mailbox_->Post([&] {
+    mailbox_->config = std::make_shared<const Config>(config);
+    mailbox_->needs_sweep = true;
+  });
+  if (!config.shares.empty() && !thread_.joinable()) {
+    thread_ = TryStartThread([this](const std::stop_token& stop) { Run(stop); });
+    if (!thread_.joinable()) {
+      spdlog::error("cannot serve mirrors until a reload: the process is at its thread limit");
+    }
+  }
+}
+
+void WatchServer::Run(const std::stop_token& stop) {
+  Result<client::Listener> listener =
+      client::Client::Open(socket_path_).and_then([](client::Client client) {
+        return client.Listen(kWatchServiceName, {"*"});
+      });
+  if (!listener) {
+    spdlog::error("cannot serve mirrors: {}", listener.error().ToString());
+    return;
+  }
+  listener->SetEventCallback([mailbox = mailbox_] { mailbox->Post([] {}); });
+  for (Instant sweep_time = kDistantPast; !stop.stop_requested();) {
+    std::unique_lock lock(mailbox_->mutex);
+    mailbox_->has_event = false;
+    const bool needs_sweep = std::exchange(mailbox_->needs_sweep, false);
+    if (config_ && config_->shares != mailbox_->config->shares) {
+      // A scanner keeps the configuration that it began with, so each stream gets a new one.
+      watches_.clear();
+      std::ranges::for_each(subscribers_, [](Subscriber& subscriber) { subscriber.watch.reset(); });
+    }
+    config_ = mailbox_->config;
+    lock.unlock();
+    if (const Instant now = ReadMonotonicClock(); needs_sweep || now >= sweep_time) {
+      sweep_time = now + kSweepInterval;
+      UpdateSubscribers(subscribers_);
+      std::erase_if(watches_, [](const auto& item) { return item.second.expired(); });
+    }
+    AcceptStreams(*listener);
+    UpdateSubscribers(new_subscribers_);
+    lock.lock();
+    mailbox_->changed.wait_for(lock, stop, kSweepInterval, [&] { return mailbox_->has_event; });
+  }
+  new_subscribers_.clear();
+  subscribers_.clear();
+}
+
+void WatchServer::AcceptStreams(client::Listener& listener) {
+  while (Result<client::Stream> stream = listener.Accept(0s)) {
+    const std::string member = stream->GetPeer().name;
+    if (new_subscribers_.size() + subscribers_.size() >= kMaxStreamCount ||
+        (member_stream_counts_.contains(member) &&
+         member_stream_counts_[member] >= kMaxMemberStreamCount)) {
+      MessageStream messages(*stream);
+      RefuseStream(messages, {ErrorCode::kOverloaded,
+                              fmt::format("too many mirrors: max_count={}, max_count_per_member={}",
+                                          kMaxStreamCount, kMaxMemberStreamCount)});
+      continue;
+    }
+    ++member_stream_counts_[member];
+    stream->SetEventCallback([mailbox = mailbox_] { mailbox->Post([] {}); });
+    new_subscribers_.emplace_back(std::move(*stream), ReadMonotonicClock() + kRequestTimeout);
+  }
+}
+
+void WatchServer::UpdateSubscribers(std::list<Subscriber>& subscribers) {
+  for (auto next = subscribers.begin(); next != subscribers.end();) {
+    const auto subscriber = next++;
+    const std::string member = subscriber->stream.GetPeer().name;
+    if (const Result<> status = UpdateSubscriber(*subscriber); !status) {
+      RefuseStream(subscriber->messages, status.error());
+      subscribers.erase(subscriber);
+      if (--member_stream_counts_[member] == 0) {
+        member_stream_counts_.erase(member);
+      }
+    } else if (subscriber->watch && &subscribers == &new_subscribers_) {
+      subscriber->stream.SetEventCallback([] {});
+      subscribers_.splice(subscribers_.end(), subscribers, subscriber);
+    }
+  }
+}
+
+Result<> WatchServer::UpdateSubscriber(Subscriber& subscriber) {
+  MessageStream& messages = subscriber.messages;
+  ASSIGN_OR_RETURN(const std::optional<Message> message, messages.TryReceive());
+  if (message && (subscriber.sent_state || message->type != MessageType::kRequest)) {
+    return MakeProtocolError("unexpected message from a mirror");
+  }
+  if (message) {
+    ASSIGN_OR_RETURN(const Request request, Request::Decode(message->payload));
+    subscriber.request = {Operation::kGet, request.share, request.path, request.exclude_patterns};
+  } else if (!subscriber.sent_state) {
+    return ReadMonotonicClock() < subscriber.request_deadline
+               ? Result<>()
+               : MakeError(ErrorCode::kTimeout, "no request has arrived");
+  }
+  RETURN_IF_ERROR(subscriber.watch ? Result<>() : Subscribe(subscriber));
+  std::unique_lock lock(mailbox_->mutex);
+  const SourceState state = *subscriber.watch->state;
+  lock.unlock();
+  // A mirror that does not read has at most one state queued here.
+  if (messages.TryFlush(/*is_complete=*/true) &&
+      std::exchange(subscriber.sent_state, state) != state) {
+    messages.QueueMessage(MessageType::kSourceState, state.Encode());
+    messages.TryFlush(/*is_complete=*/true);
+  }
+  return {};
+}
+
+Result<> WatchServer::Subscribe(Subscriber& subscriber) {
+  RETURN_IF_ERROR(AuthorizeRequest(*config_, subscriber.request, subscriber.stream.GetPeer()));
+  const Bytes key = subscriber.request.Encode();
+  if (const auto found = watches_.find(key); found != watches_.end() && !found->second.expired()) {
+    subscriber.watch = found->second.lock();
+    return {};
+  }
+  const auto watch = std::make_shared<Watch>();
+  const auto scan = [scanner = SourceScanner(context_, config_, subscriber.request),
+                     stop = watch->stop.get_token(), state = watch->state,
+                     mailbox = mailbox_]() mutable {
+    scanner.Run(stop, [&](const SourceState& next_state) {
+      mailbox->Post(
+          [&] { mailbox->needs_sweep |= std::exchange(*state, next_state) != next_state; });
+    });
+  };
+  if (watches_.size() >= kMaxWatchCount || !scanner_threads_.StartThread(scan)) {
+    return MakeError(ErrorCode::kOverloaded, "too many mirrored paths: max_count={}",
+                     kMaxWatchCount);
+  }
+  watches_[key] = subscriber.watch = watch;
+  return {};
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <condition_variable>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "mirror/source_scanner.h"
+#include "mirror/thread_group.h"
+#include "transfer/message_stream.h"
+
+namespace vantage::transfer {
+
+// Tells other nodes' mirrors when a path of a share changes. A mirror costs one idle stream, and
+// each distinct path one SourceScanner. Like the ShareServer, it is a client of its own daemon.
+class WatchServer {
+ public:
+  // Destroy the LocalApiServer first, which ends the calls that the thread can be blocked in.
+  WatchServer(const Config& config, ThreadGroup scanner_threads);
+
+  // Ends the streams that `config` does not allow. The LocalApiServer must already listen.
+  void Reconfigure(const Config& config);
+  // Makes all streams and scanners end. Does not wait.
+  void Stop() { thread_.request_stop(); }
+
+ private:
+  // What other threads pass to `thread_`.
+  struct Mailbox {
+    std::mutex mutex;
+    std::condition_variable_any changed;
+    bool has_event = false;
+    // True if an event concerns the streams that have a watch.
+    bool needs_sweep = false;
+    std::shared_ptr<const Config> config;
+
+    void Post(const std::function<void()>& change);
+  };
+
+  struct Watch {
+    // Guarded by Mailbox::mutex, and written by the scanner.
+    std::shared_ptr<SourceState> state = std::make_shared<SourceState>();
+    std::stop_source stop;
+
+    ~Watch() { stop.request_stop(); }
+  };
+
+  struct Subscriber {
+    client::Stream stream;
+    Instant request_deadline;
+    MessageStream messages{stream};
+    Request request;
+    std::shared_ptr<Watch> watch;
+    std::optional<SourceState> sent_state;
+  };
+
+  // These run on `thread_`.
+  void Run(const std::stop_token& stop);
+  void AcceptStreams(client::Listener& listener);
+  // Updates `subscribers`, and removes those that have failed.
+  void UpdateSubscribers(std::list<Subscriber>& subscribers);
+  Result<> UpdateSubscriber(Subscriber& subscriber);
+  Result<> Subscribe(Subscriber& subscriber);
+
+  const std::filesystem::path socket_path_;
+  const ThreadGroup scanner_threads_;
+  const std::shared_ptr<SourceScanner::Context> context_;
+  const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  // These belong to `thread_`.
+  std::shared_ptr<const Config> config_;
+  // By the encoded request.
+  std::map<Bytes, std::weak_ptr<Watch>> watches_;
+  // Those that have not sent their request, and the others.
+  std::list<Subscriber> new_subscribers_;
+  std::list<Subscriber> subscribers_;
+  std::map<std::string, size_t> member_stream_counts_;
+  std::jthread thread_;
+};
+
+}  // namespace vantage::transfer

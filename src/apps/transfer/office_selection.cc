@@ -1,0 +1,122 @@
+#include "transfer/office_selection.h"
+
+#include <algorithm>
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+#include <thread>
+
+#include "base/text.h"
+#include "membership/name.h"
+#include "transfer/messages.h"
+#include "transfer/result_macros.h"
+
+namespace vantage::transfer {
+namespace {
+
+namespace json = boost::json;
+
+// The record of an office that has just begun to offer a share may be on its way.
+constexpr Duration kRecordTimeout = 3s;
+constexpr Duration kRecordPollInterval = 100ms;
+constexpr Duration kCallTimeout = 30s;
+// Offices that each fail with their own version would otherwise take turns for ever.
+constexpr int kMaxReleaseCount = 3;
+
+}  // namespace
+
+bool IsSourceError(const Error& error) {
+  // A peer's error has no `file_error`, and a changed source has kNotFound.
+  return error.code != ErrorCode::kConflict && error.code != ErrorCode::kInvalidArgument &&
+         (error.file_error == FileError::kOther || error.file_error == FileError::kNotFound);
+}
+
+std::string GetShareServiceName(std::string_view share) {
+  std::string name = fmt::format("{}-{}", kServiceName, share).substr(0, vantage::kMaxNameSize);
+  return name.erase(name.find_last_not_of('-') + 1);
+}
+
+Result<std::vector<std::string>> ListSourceNodes(client::Client& client, const RemotePath& remote) {
+  if (!remote.IsAnycast()) {
+    return std::vector{remote.node};
+  }
+  const json::object request{{"service", GetShareServiceName(remote.share)}};
+  for (Duration elapsed{}; elapsed < kRecordTimeout; elapsed += kRecordPollInterval) {
+    ASSIGN_OR_RETURN(const std::string response,
+                     client.Call("offices", json::serialize(request), kCallTimeout));
+    if (auto offices =
+            json::value_to<std::vector<std::string>>(json::parse(response).at("offices"));
+        !offices.empty()) {
+      return offices;
+    }
+    std::this_thread::sleep_for(kRecordPollInterval);
+  }
+  return MakeError(ErrorCode::kUnknownService, "no known office offers share {}",
+                   QuoteText(remote.share));
+}
+
+Result<RemotePath> OfficeRotation::SelectSource(client::Client& client) {
+  if (failed_sources_.empty()) {
+    had_transient_failure_ = had_other_version_ = false;
+  }
+  Result<std::vector<std::string>> listed = ListSourceNodes(client, remote_);
+  RETURN_IF_ERROR(listed || pinned_ ? Result<>() : tl::unexpected(listed.error()));
+  std::vector<std::string> offices = std::move(listed).value_or(std::vector<std::string>());
+  std::vector<std::string> paths = {remote_.path};
+  if (pinned_) {
+    // Another office has the version under the resolved path if it mirrors the whole share, and
+    // under the original one if it mirrors only that.
+    paths.insert(paths.begin(), pinned_->source.path);
+    if (std::ranges::count(offices, pinned_->source.node) == 0) {
+      offices.push_back(pinned_->source.node);
+    }
+  }
+  office_count_ = offices.size();
+  for (const std::string& office : offices) {
+    for (const std::string& path : paths) {
+      if (!failed_sources_.contains({office, path})) {
+        return selected_ = {office, remote_.share, path};
+      }
+    }
+  }
+  failed_sources_.clear();
+  return tl::unexpected(error_);
+}
+
+bool OfficeRotation::AcceptVersion(const Version& version, const std::string& resolved_path) {
+  if (pinned_ && pinned_->version != version) {
+    had_other_version_ = true;
+    return false;
+  }
+  pinned_ = {version, {selected_.node, remote_.share, resolved_path}};
+  return true;
+}
+
+bool OfficeRotation::ReleaseVersion() {
+  if (!had_other_version_ || release_count_ == kMaxReleaseCount) {
+    return false;
+  }
+  ++release_count_;
+  had_other_version_ = false;
+  failed_sources_ = {{pinned_->source.node, remote_.path}};
+  pinned_.reset();
+  return true;
+}
+
+void OfficeRotation::RecordFailure(const Error& error, bool is_transient) {
+  // Until a version is known, an office that is down is no reason to wait.
+  const bool permits_retry = is_transient && (pinned_ || error.code == ErrorCode::kOverloaded ||
+                                              error.code == ErrorCode::kPeerRestarted);
+  if (failed_sources_.empty() || (permits_retry && !had_transient_failure_)) {
+    error_ = error;
+    error_.message = fmt::format("{}: {}", selected_.node, error.message);
+  }
+  had_transient_failure_ |= permits_retry;
+  failed_sources_.emplace(selected_.node, selected_.path);
+  if (pinned_ && !IsPermanentError(error)) {
+    failed_sources_.emplace(selected_.node, remote_.path);
+    failed_sources_.emplace(selected_.node, pinned_->source.path);
+  }
+}
+
+}  // namespace vantage::transfer

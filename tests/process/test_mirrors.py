@@ -1,0 +1,203 @@
+"""[[mirror]]: a daemon follows a path of another node's share."""
+
+import datetime
+import json
+import os
+import shutil
+import signal
+import time
+
+import pytest
+from cluster import wait_until
+from shares import (WITHOUT_CAPABILITIES, add_share, list_files, list_paths, read_texts,
+                    update_share, write_build, write_texts)
+
+
+def set_mirror(node, path, source="london:builds/latest", **keys):
+    node.config["mirror"] = [{"from": source, "path": str(path), **keys}]
+    if node.process:
+        node.reload()
+    return path
+
+
+def get_mirror(node):
+    [mirror] = node.get_status()["mirrors"]
+    return mirror
+
+
+def wait_for_state(node, state):
+    return wait_until(lambda: (mirror := get_mirror(node))["state"] == state and mirror,
+                      f"the mirror of {node.name} is {state}")
+
+
+def wait_for_texts(root, texts):
+    def matches():
+        try:
+            return read_texts(root) == texts
+        except FileNotFoundError:
+            return False
+    wait_until(matches, f"{root} has {texts}")
+
+
+def publish_build(share, name, texts):
+    write_texts(share / name, texts)
+    (share / "next").symlink_to(name)
+    (share / "next").replace(share / "latest")
+    return texts
+
+
+def count_gets(node):
+    return node.read_log().count("operation=get")
+
+
+def format_hours(start_offset_h, end_offset_h):
+    return "-".join(f"{datetime.datetime.now() + datetime.timedelta(hours=offset):%H:%M}"
+                    for offset in (start_offset_h, end_offset_h))
+
+
+def test_mirror_follows_a_symlink_an_edit_and_a_mode(home, share, tmp_path):
+    publish_build(share, "1", {"a": "1", "deep/b": "1", "c.pdb": "1"})
+    copy = set_mirror(home, tmp_path / "new/copy", exclude=["*.pdb"], delete=True)
+    wait_for_texts(copy, {"a": "1", "deep/b": "1"})
+    write_texts(copy, {"own.pdb": "mine"})
+
+    texts = publish_build(share, "2", {"deep/b": "2"}) | {"own.pdb": "mine"}
+    wait_for_texts(copy, texts)
+    write_texts(share / "2", {"deep/b": "3"})
+    wait_for_texts(copy, texts | {"deep/b": "3"})
+    (share / "2/deep/b").chmod(0o755)
+    wait_until(lambda: (copy / "deep/b").stat().st_mode & 0o100, "the file is executable")
+
+    version = json.loads(home.run("get", "--json", "london:builds/2", tmp_path / "2").stdout)
+    assert wait_for_state(home, "current")["version"] == version["version"]
+    assert "Mirror:" in home.run("status").stdout
+
+
+def test_mirror_keeps_extra_entries_by_default_and_repairs_its_copy(home, share, tmp_path):
+    publish_build(share, "1", {"a": "1"})
+    copy = set_mirror(home, write_texts(tmp_path / "copy", {"own": "mine"}))
+    wait_for_state(home, "current")
+    (copy / "a").unlink()
+    wait_for_texts(copy, {"a": "1", "own": "mine"})
+
+
+def test_restarts_cost_no_transfer_and_miss_no_version(office, home, share, tmp_path):
+    texts = publish_build(share, "1", {"a": "1"})
+    copy = set_mirror(home, tmp_path / "copy")
+    wait_for_state(home, "current")
+    wait_until(lambda: count_gets(office) == 1, "the office logs the transfer")
+    assert home.stop() == 0
+    home.start()
+    wait_for_state(home, "current")
+    assert (count_gets(office), read_texts(copy)) == (1, texts)
+
+    office.stop(signal.SIGKILL)
+    texts = publish_build(share, "2", {"a": "2"})
+    office.start()
+    wait_for_texts(copy, texts)
+    wait_until(lambda: home.get_status()["health"] == "ok", "the home is healthy")
+
+
+def test_problems_show_in_health_until_they_end(cluster, office, home, tmp_path):
+    share = add_share(office, tmp_path / "share")
+    parent = tmp_path / "read-only"
+    parent.mkdir(0o555)
+    copy = set_mirror(home, parent / "copy")
+    office.start()
+    home.start(WITHOUT_CAPABILITIES)
+
+    def wait_for_health(text):
+        wait_until(lambda: text in home.get_status()["health"], f"the health has {text!r}")
+
+    wait_for_health("No such file")
+    texts = publish_build(share, "1", {"a": "1"})
+    wait_for_health("Permission denied")
+    parent.chmod(0o755)
+    wait_for_texts(copy, texts)
+    wait_until(lambda: home.get_status()["healthy"], "the home is healthy")
+    update_share(office, allow=["node:other"])
+    wait_for_health("is not in the allow list")
+
+
+def test_reload_and_hours_stop_a_transfer_that_later_resumes(home, share, tmp_path):
+    write_build(share / "latest")
+    copy = set_mirror(home, tmp_path / "local/copy", max_rate_mbit=8, hours=format_hours(-1, 1))
+    wait_until(lambda: len(list_files(copy.parent)) > 4, "the mirror has staged files")
+    set_mirror(home, copy, hours=format_hours(2, 3))
+    wait_for_state(home, "outside_hours")
+    assert not copy.exists()
+
+    set_mirror(home, copy)
+    wait_for_state(home, "current")
+    assert read_texts(copy) == read_texts(share / "latest")
+    resumed, cancelled = json.loads(home.run("transfers", "--json").stdout)["transfers"]
+    assert (resumed["role"], resumed["state"], cancelled["state"]) == ("mirror", "ok", "failed")
+    assert resumed["transferred_bytes"] < resumed["total_bytes"]
+
+    del home.config["mirror"]
+    home.reload()
+    assert home.get_status()["mirrors"] == [] and len(list_paths(copy)) == 30
+
+
+def test_end_of_the_hours_stops_an_update(office, home, tmp_path):
+    write_build(add_share(office, tmp_path / "share") / "latest")
+    copy = set_mirror(home, tmp_path / "copy", max_rate_mbit=1, hours="23:00-24:00")
+    office.start()
+    # In this time zone it is 23:59:55.
+    offset = datetime.timedelta(seconds=(int(time.time()) + 5) % 86400)
+    home.start(["env", f"TZ=WEST+{offset}"])
+    wait_for_state(home, "outside_hours")
+    assert not copy.exists() and home.get_status()["healthy"]
+
+
+def test_daemon_stops_during_an_update(home, share, tmp_path):
+    write_build(share / "latest")
+    set_mirror(home, tmp_path / "copy", max_rate_mbit=1)
+    wait_for_state(home, "updating")
+    assert home.stop() == 0
+    assert "not waiting" not in home.read_log()
+
+
+def test_office_offers_only_whole_versions_of_its_mirror(cluster, office, home, tmp_path):
+    share = add_share(office, tmp_path / "share", allow=["*"])
+    paris = cluster.add_node("paris", "office")
+    paris_copy = add_share(paris, tmp_path / "paris") / "latest"
+    paris_copy.mkdir()
+    set_mirror(paris, paris_copy, delete=True)
+    copy = set_mirror(home, write_texts(tmp_path / "copy", {"0": "0"}), "paris:builds/latest",
+                      delete=True)
+    cluster.start()
+    assert "incomplete" in wait_for_state(home, "failed")["problem"]
+    assert read_texts(copy) == {"0": "0"}
+
+    def read_build():
+        shutil.rmtree(tmp_path / "read", ignore_errors=True)
+        if home.run("get", "paris:builds/latest", tmp_path / "read", expected_code=None).returncode:
+            return None
+        contents = list(read_texts(tmp_path / "read").values())
+        assert contents == 40 * contents[:1]
+        return contents[0]
+
+    for build in "123":
+        texts = publish_build(share, build, {f"{index}/{index}": build for index in range(40)})
+        wait_until(lambda: read_build() == build, f"paris has build {build}")
+    wait_for_texts(copy, texts)
+
+
+def test_mirror_of_any_office_leaves_one_that_stops(cluster, office, home, tmp_path):
+    offices = {"london": office, "paris": cluster.add_node("paris", "office")}
+    for name, node in offices.items():
+        publish_build(add_share(node, tmp_path / name), "1", {"a": "1"})
+    copy = set_mirror(home, tmp_path / "copy", "any:builds/latest")
+    cluster.start()
+    offices.pop(wait_for_state(home, "current")["node"]).stop()
+    [other] = offices
+    wait_for_texts(copy, publish_build(tmp_path / other, "2", {"a": "2"}))
+
+
+@pytest.mark.parametrize("path", [".", "link"])
+def test_mirror_may_not_contain_the_state_directory(home, tmp_path, path):
+    os.symlink(".", tmp_path / "link")
+    set_mirror(home, path)
+    home.write_config()
+    assert "could replace it" in home.run("config", "check", expected_code=2).stderr
