@@ -14,8 +14,15 @@ add_compile_definitions(
 add_link_options(LINKER:-z,relro,-z,now)
 
 include(CTest)
-include(cmake/dependencies.cmake)
+if(VANTAGE_PORTABLE_DIRECTORY)
+  include(packaging/portable/dependencies.cmake)
+else()
+  include(cmake/dependencies.cmake)
+endif()
 include(cmake/targets.cmake)
+
+add_library(boost_json STATIC cmake/boost_json.cc)
+target_link_libraries(boost_json PUBLIC Boost::headers)
 
 # The sans-I/O core. Each directory includes only those above it.
 add_subdirectory(src/core/base)

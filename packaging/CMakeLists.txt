@@ -9,10 +9,15 @@ install(FILES vantage.bash RENAME vantage
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(FILES vantage.toml alerts.yml DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES ../LICENSE RENAME copyright TYPE DOC)
-install(FILES ../CHANGELOG.md TYPE DOC)
-install(DIRECTORY ../docs/ TYPE DOC)
+install(CODE "set(SOURCE_DIRECTORY \"${PROJECT_SOURCE_DIR}\")
+              set(DOCUMENT_DIRECTORY \"${CMAKE_INSTALL_DOCDIR}\")"
+        SCRIPT install_documents.cmake)
 
-set(CPACK_GENERATOR DEB TGZ)
+if(VANTAGE_PORTABLE_DIRECTORY)
+  include(portable/packages.cmake)
+else()
+  set(CPACK_GENERATOR DEB TGZ)
+endif()
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Vantage authors")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Low-latency peer relay overlay")

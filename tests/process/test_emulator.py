@@ -218,6 +218,13 @@ def test_isolate_drops_everything_until_heal(open_flow):
     assert flow.count_deliveries(10) == 10
 
 
+def test_failed_write_to_a_device_counts_as_an_unintended_drop(open_flow):
+    flow = open_flow()
+    flow.network.run_command("b", ["ip", "link", "set", "wan0", "down"])
+    assert flow.count_deliveries(10) == 0
+    assert flow.network.call_emulator("get_status")["unintended_drop_count"] == 10
+
+
 def test_set_rate_and_set_path_take_effect(open_flow):
     flow = open_flow()
     flow.network.inject_event("set_rate", node="b", down_mbit=4)

@@ -5,39 +5,63 @@ import shlex
 import shutil
 import subprocess
 import tarfile
+from pathlib import Path
 
 import cluster as cluster_module
 import pytest
 from cluster import REPOSITORY, VANTAGE, run_vantage
 from emulation import requires_emulator
 from servers import echo, exchange
+from test_transfer import write_varied_tree
 
 BUILD_TIMEOUT = 600
+PORTABLE_BUILD = REPOSITORY / "build/portable"
+OLD_GLIBC = REPOSITORY / "build/portable-inputs/toolchain/x86_64-conda-linux-gnu/sysroot/lib64"
+
+requires_portable_build = pytest.mark.skipif(not (PORTABLE_BUILD / "bin/vantage").exists(),
+                                             reason="the portable build needs micromamba")
 
 
 def run(*command, **options):
     return subprocess.check_output(command, text=True, timeout=BUILD_TIMEOUT, **options)
 
 
-@pytest.fixture(params=["DEB", "TGZ"])
+def build_package(generator, build_directory, output_directory, pattern):
+    run("cpack", "-G", generator, "--config", build_directory / "CPackConfig.cmake",
+        cwd=output_directory)
+    (package,) = output_directory.glob(pattern)
+    return package
+
+
+@pytest.fixture(params=["DEB", "TGZ", pytest.param("RPM", marks=requires_portable_build),
+                        pytest.param("portable", marks=requires_portable_build)])
 def prefix(request, tmp_path, monkeypatch):
     """Unpacks a new package, and makes its program the one that nodes run."""
-    run("cpack", "-G", request.param, "--config", VANTAGE.parents[1] / "CPackConfig.cmake",
-        cwd=tmp_path)
+    directory = tmp_path / "usr"
     if request.param == "DEB":
-        (package,) = tmp_path.glob("vantage_*.deb")
+        package = build_package("DEB", VANTAGE.parents[1], tmp_path, "vantage_*.deb")
         assert "libsodium" in run("dpkg-deb", "--field", package, "Depends")
         run("dpkg-deb", "--extract", package, tmp_path)
-        directory = tmp_path / "usr"
+    elif request.param == "RPM":
+        package = build_package("RPM", PORTABLE_BUILD, tmp_path, "vantage-*.rpm")
+        assert "useradd" in run("rpm", "--query", "--scripts", "--package", package)
+        run("sh", "-c", 'rpm2cpio "$0" | cpio --extract --make-directories', package, cwd=tmp_path)
     else:
-        (package,) = tmp_path.glob("vantage-*.tar.gz")
+        build = PORTABLE_BUILD if request.param == "portable" else VANTAGE.parents[1]
+        package = build_package("TGZ", build, tmp_path, "vantage-*.tar.gz")
         shutil.unpack_archive(package, tmp_path)
         directory = tmp_path / package.name.removesuffix(".tar.gz")
     monkeypatch.setattr(cluster_module, "VANTAGE", directory / "bin/vantage")
     return directory
 
 
-def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tunnel):
+def list_broken_links(directory):
+    return [(page.name, target) for page in directory.rglob("*.md")
+            for target in re.findall(r"\]\((?!https?:)([^)# ]+)[)#]", page.read_text())
+            if not (page.parent / target).exists()]
+
+
+def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tunnel, request):
     forward = add_tunnel(echo)
     cluster.start()
     assert exchange(forward) == (b"ping", "eof")
@@ -45,9 +69,44 @@ def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tu
     run_vantage("config", "check", "--config", prefix / "share/doc/vantage/examples/vantage.toml")
     assert "Upgrading" in (prefix / "share/doc/vantage/CHANGELOG.md").read_text()
     assert "User=vantage" in (prefix / "lib/systemd/system/vantage.service").read_text()
-    assert list(prefix.glob("lib/**/cmake/vantage/vantage-config.cmake"))
-    assert (prefix / "share/man/man1/vantage.1").exists()
+    has_client_library = any(prefix.glob("lib/**/cmake/vantage/vantage-config.cmake"))
+    assert has_client_library == (request.node.callspec.params["prefix"] in ("DEB", "TGZ"))
+    assert list(prefix.glob("share/man/man1/vantage.1*"))
+    assert list_broken_links(prefix / "share/doc/vantage") == []
     assert (prefix / "share/bash-completion/completions/vantage").exists()
+
+
+def test_link_check_finds_the_links_that_leave_the_manual(tmp_path):
+    assert list_broken_links(REPOSITORY / "docs") == []
+    assert list_broken_links(shutil.copytree(REPOSITORY / "docs", tmp_path / "docs")) != []
+
+
+@requires_portable_build
+def test_portable_program_needs_only_glibc_2_28():
+    description = run("readelf", "--wide", "--dynamic", "--version-info",
+                      PORTABLE_BUILD / "bin/vantage")
+    assert set(re.findall(r"Shared library: \[(\w+)", description)) <= {
+        "ld", "libc", "libdl", "libm", "libpthread", "libresolv", "librt"}
+    assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", description))) <= 28
+    assert not re.search("RPATH|RUNPATH", description)
+
+
+@requires_portable_build
+def test_portable_program_runs_on_glibc_2_28(tmp_path, monkeypatch, request):
+    program = tmp_path / "vantage"
+    shutil.copy(PORTABLE_BUILD / "bin/vantage", program)
+    run("patchelf", "--set-interpreter", OLD_GLIBC / "ld-linux-x86-64.so.2", "--force-rpath",
+        "--set-rpath", OLD_GLIBC, program)
+    monkeypatch.setattr(cluster_module, "VANTAGE", program)
+    forward = request.getfixturevalue("add_tunnel")(echo)
+    download = request.getfixturevalue("download")
+
+    maps = Path(f"/proc/{request.getfixturevalue('home').process.pid}/maps").read_text()
+    assert "libc-2.28.so" in maps
+    assert exchange(forward) == (b"ping", "eof")
+    write_varied_tree(download.source)
+    assert download.run()["file_count"] > 0
+    download.assert_copied()
 
 
 @requires_emulator
@@ -78,14 +137,17 @@ def test_units_reload_reaches_the_daemon_although_its_file_is_unreadable(office)
     office.wait_for_log("reload failed")
 
 
-def test_installation_applies_every_kernel_setting_of_the_package():
+@pytest.mark.parametrize("script_name", ["postinst", "portable/rpm_post.sh"])
+def test_installation_applies_every_kernel_setting_of_the_package(script_name):
     settings, script = ((REPOSITORY / "packaging" / name).read_text()
-                        for name in ("30-vantage.conf", "postinst"))
+                        for name in ("30-vantage.conf", script_name))
     assert re.findall(r"--prefix=(\S+)", script) == re.findall(r"^(\S+) =", settings, re.MULTILINE)
 
 
-def test_program_is_hardened():
-    description = run("readelf", "--wide", "--dynamic", "--segments", "--dyn-syms", VANTAGE)
+@pytest.mark.parametrize("program", [
+    VANTAGE, pytest.param(PORTABLE_BUILD / "bin/vantage", marks=requires_portable_build)])
+def test_program_is_hardened(program):
+    description = run("readelf", "--wide", "--dynamic", "--segments", "--dyn-syms", program)
     for marker in ("BIND_NOW", "GNU_RELRO", "PIE", "__stack_chk_fail", "_chk@GLIBC"):
         assert marker in description
 
@@ -109,5 +171,5 @@ def test_references_cover_every_command():
                 for name in complete("") for subcommand in complete(name, "") or [""]]
     assert "ca revoke" in commands
     for command in commands:
-        assert re.search(rf'^\.BI? "?{command}\b', man_page, re.MULTILINE), command
+        assert re.search(rf'^\.B[IR]? "?{command}\b', man_page, re.MULTILINE), command
         assert f"`vantage {command}" in reference

@@ -1,22 +1,22 @@
 #include "daemon/systemd_notifier.h"
 
-#include <systemd/sd-daemon.h>
+#include "io/service_manager.h"
 
 namespace vantage {
 
 SystemdNotifier::SystemdNotifier(Runtime& runtime)
     : watchdog_timer_(runtime, [this] { NotifyWatchdog(); }) {
-  sd_notify(/*unset_environment=*/0, "READY=1");
-  if (uint64_t timeout_us = 0; sd_watchdog_enabled(/*unset_environment=*/0, &timeout_us) > 0) {
-    watchdog_interval_ = std::chrono::microseconds(timeout_us) / 3;
+  NotifyServiceManager("READY=1");
+  if (const std::optional<Duration> timeout = GetWatchdogTimeout()) {
+    watchdog_interval_ = *timeout / 3;
     NotifyWatchdog();
   }
 }
 
-void SystemdNotifier::NotifyStopping() { sd_notify(/*unset_environment=*/0, "STOPPING=1"); }
+void SystemdNotifier::NotifyStopping() { NotifyServiceManager("STOPPING=1"); }
 
 void SystemdNotifier::NotifyWatchdog() {
-  sd_notify(/*unset_environment=*/0, "WATCHDOG=1");
+  NotifyServiceManager("WATCHDOG=1");
   watchdog_timer_.ArmAfter(watchdog_interval_);
 }
 

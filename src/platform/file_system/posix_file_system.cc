@@ -95,6 +95,9 @@ Result<FileStatus> ReadStatus(const FileHandle& handle, int descriptor, const st
   const int result =
       statx(descriptor, name.c_str(), AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC,
             STATX_BASIC_STATS | STATX_MNT_ID | kUniqueMountIdMask, &status);
+  if (result == 0 && (status.stx_mask & (STATX_MNT_ID | kUniqueMountIdMask)) == 0) {
+    return MakeError(ErrorCode::kIo, "file transfer needs Linux 5.8 or later, for mount IDs");
+  }
   return CheckCall(result == 0, "inspect", handle, name).map([&] {
     FileType type = S_ISREG(status.stx_mode) ? FileType::kFile : FileType::kSpecial;
     type = S_ISDIR(status.stx_mode) ? FileType::kDirectory : type;

@@ -53,7 +53,7 @@ void TimestampConverter::UpdateOffset() {
 void SystemRandom::Fill(MutableByteView output) {
   for (uint8_t& byte : output) {
     if (available_size_ == 0) {
-      arc4random_buf(buffer_.data(), buffer_.size());
+      CheckInvariant(getentropy(buffer_.data(), buffer_.size()) == 0, "getentropy() succeeds");
       available_size_ = buffer_.size();
     }
     byte = std::exchange(buffer_[--available_size_], 0);

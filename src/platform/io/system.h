@@ -48,7 +48,7 @@ class SystemRandom final : public RandomSource {
   void Fill(MutableByteView output) override;
 
  private:
-  std::array<uint8_t, 1024> buffer_{};
+  std::array<uint8_t, 256> buffer_{};  // The most that getentropy() returns.
   size_t available_size_ = 0;
 };
 
