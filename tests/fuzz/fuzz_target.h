@@ -14,4 +14,12 @@ std::vector<Bytes> ListSeedInputs();
 // Aborts, or trips a sanitizer, if `input` exposes a bug.
 void RunInput(ByteView input);
 
+template <typename Message>
+void CheckCodec(ByteView input) {
+  if (const Result<Message> message = Message::Decode(input)) {
+    CheckInvariant(Message::Decode(message->Encode()).value() == *message,
+                   "a message survives a round trip");
+  }
+}
+
 }  // namespace vantage::fuzz

@@ -14,14 +14,6 @@
 namespace vantage::fuzz {
 namespace {
 
-template <typename Message>
-void CheckCodec(ByteView input) {
-  if (const Result<Message> message = Message::Decode(input)) {
-    CheckInvariant(Message::Decode(message->Encode()).value() == *message,
-                   "a message survives a round trip");
-  }
-}
-
 // `input` is the old file, an untrusted delta against it, and with an insertion the new chunk.
 void CheckDelta(ByteView input) {
   transfer::DeltaBasis basis(input.size(), [input](const transfer::FileRange& range) {

@@ -165,6 +165,14 @@ class ParallelRun {
     }
     const bool is_drained = result_count >= plan_->requests.size() + plan_->idle.size();
     is_finished_ = now >= scenario_.duration + (is_drained ? 0s : kDrainTimeout);
+    if (scenario_.release && std::chrono::floor<std::chrono::seconds>(step_end_) > now) {
+      RawResults results{.event_nodes = results_.event_nodes};
+      for (const Shard& shard : shards_) {
+        const auto& fetches = shard.runner->GetResults().fetches;
+        results.fetches.insert(fetches.begin(), fetches.end());
+      }
+      is_finished_ |= HasReleaseEnded(scenario_, results, now);
+    }
     // With the busiest shards first, the threads finish a step at about the same time.
     std::ranges::sort(shard_order_, std::greater(),
                       [this](size_t index) { return shards_[index].imported_count; });

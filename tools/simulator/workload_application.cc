@@ -18,8 +18,14 @@ Outcome GetOutcome(const Error& error) {
 
 }  // namespace
 
-WorkloadApplication::WorkloadApplication(WorkloadContext& context, StreamHost& host)
-    : context_(context), scenario_(context.simulator.GetScenario()), host_(host) {
+WorkloadApplication::WorkloadApplication(WorkloadContext& context, const ProcessContext& process)
+    : context_(context),
+      scenario_(context.simulator.GetScenario()),
+      host_(process.node.GetStreams()) {
+  if (context.release_layout) {
+    release_ = std::make_unique<ReleaseApplication>(process, context.simulator,
+                                                    *context.release_layout, context.results);
+  }
   for (const ServiceNames& names : {kServiceNames, kAnycastServiceNames}) {
     for (const std::string_view name : names) {
       CheckInvariant(host_.Listen(name, *this).has_value(), "the workload's services are unused");

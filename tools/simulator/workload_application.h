@@ -12,6 +12,7 @@
 #include "network/raw_results.h"
 #include "network/workload.h"
 #include "simulator/packet_tracer.h"
+#include "simulator/release_application.h"
 #include "simulator/simulator.h"
 #include "stream/stream_host.h"
 
@@ -30,6 +31,8 @@ struct WorkloadContext {
   PacketTracer& tracer;
   RawResults results;
   std::map<ErrorCode, ErrorSummary> errors;
+  // Present if the scenario has a release.
+  std::optional<ReleaseLayout> release_layout;
 };
 
 // The services that accept streams of each PinnedClass: named ones, and anycast ones.
@@ -40,7 +43,7 @@ inline constexpr ServiceNames kAnycastServiceNames = {"any", "any-interactive", 
 // The workload's client and server in one process. It verifies every byte that it receives.
 class WorkloadApplication final : public Application, StreamListener, StreamHandler {
  public:
-  WorkloadApplication(WorkloadContext& context, StreamHost& host);
+  WorkloadApplication(WorkloadContext& context, const ProcessContext& process);
   WorkloadApplication(const WorkloadApplication&) = delete;
   WorkloadApplication& operator=(const WorkloadApplication&) = delete;
   ~WorkloadApplication() override;
@@ -53,6 +56,9 @@ class WorkloadApplication final : public Application, StreamListener, StreamHand
   void StopBulk(uint32_t index);
   void OpenIdle(uint32_t index);
   void FinishIdle(uint32_t index);
+  void StartFetch(uint32_t /*index*/) { release_->StartFetch(); }
+  // Requires a scenario with a release.
+  ReleaseApplication& GetRelease() { return *release_; }
 
  private:
   struct Pool {
@@ -95,6 +101,7 @@ class WorkloadApplication final : public Application, StreamListener, StreamHand
   std::map<std::pair<uint32_t, NodeIndex>, Pool> pools_;  // By spec index and server.
   std::map<uint32_t, StreamHandle> bulk_streams_;
   std::map<uint32_t, Result<StreamHandle>> idle_streams_;
+  std::unique_ptr<ReleaseApplication> release_;
 };
 
 }  // namespace vantage::testbed

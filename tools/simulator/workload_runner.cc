@@ -25,6 +25,7 @@ WorkloadRunner::WorkloadRunner(const Scenario& scenario, std::shared_ptr<const W
       simulator_(scenario, AddApplications(std::move(options))),
       tracer_(simulator_, plan_->requests.size(), counts_bytes),
       context_{.simulator = simulator_, .plan = *plan_, .tracer = tracer_} {
+  ScheduleFetches();
   SchedulePools();
   ScheduleStreams();
   ScheduleRequest(0);
@@ -61,7 +62,7 @@ SimulatorOptions WorkloadRunner::AddApplications(SimulatorOptions options) {
     }
   };
   options.make_application = [this](const ProcessContext& process) {
-    return std::make_unique<WorkloadApplication>(context_, process.node.GetStreams());
+    return std::make_unique<WorkloadApplication>(context_, process);
   };
   return options;
 }
@@ -78,6 +79,18 @@ void WorkloadRunner::ScheduleAction(Duration time, NodeIndex client, Action acti
                                     uint32_t index) {
   if (simulator_.IsLocal(client)) {
     simulator_.Schedule(time, [this, client, action, index] { RunAction(client, action, index); });
+  }
+}
+
+void WorkloadRunner::ScheduleFetches() {
+  if (!scenario_.release) {
+    return;
+  }
+  context_.release_layout.emplace(scenario_);
+  for (const FetchSpec& fetch : scenario_.release->fetches) {
+    for (const NodeIndex node : fetch.nodes) {
+      ScheduleAction(fetch.start, node, &WorkloadApplication::StartFetch, 0);
+    }
   }
 }
 
@@ -160,10 +173,19 @@ Footprints WorkloadRunner::CollectFootprints() const {
 
 Metrics WorkloadRunner::Run() {
   RawResults& results = context_.results;
-  simulator_.RunUntil(scenario_.duration);
-  simulator_.RunUntil(
-      [&] { return GetResultCount() >= plan_->requests.size() + plan_->idle.size(); },
-      kDrainTimeout);
+  while (scenario_.release && simulator_.GetNow() < scenario_.duration) {
+    simulator_.RunFor(1s);
+    results.event_nodes = simulator_.GetEventNodes();
+    if (HasReleaseEnded(scenario_, results, simulator_.GetNow())) {
+      break;
+    }
+  }
+  if (!scenario_.release) {
+    simulator_.RunUntil(scenario_.duration);
+    simulator_.RunUntil(
+        [&] { return GetResultCount() >= plan_->requests.size() + plan_->idle.size(); },
+        kDrainTimeout);
+  }
   for (RequestResult& result : results.requests) {
     const RequestTrace& trace = tracer_.GetRequests().at(result.index);
     result.lost_packet = trace.request.lost_count + trace.response.lost_count > 0;

@@ -51,6 +51,7 @@ class WorkloadRunner {
   // killed.
   void RunAction(NodeIndex client, Action action, uint32_t index);
   void ScheduleAction(Duration time, NodeIndex client, Action action, uint32_t index);
+  void ScheduleFetches();
   void SchedulePools();
   void ScheduleStreams();
   void ScheduleRequest(uint32_t index);

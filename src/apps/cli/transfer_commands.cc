@@ -138,6 +138,9 @@ void PrintSummary(const TransferArguments& arguments, const transfer::TransferRe
                         {"extra_paths", extra_paths},
                         {"failed_count", summary.failures.total_count},
                         {"elapsed_s", ToSeconds(elapsed)}};
+    if (arguments.operation == transfer::Operation::kGet) {
+      report["peer_bytes"] = progress.peer_byte_count.load();
+    }
     if (!result.commit_id.empty()) {
       report["commit_id"] = result.commit_id;
     }

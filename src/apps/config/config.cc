@@ -289,7 +289,8 @@ class ConfigParser {
     const ShareChecker checker;
     std::set<std::string> names;
     for (TableReader& table : root_.ReadTableArray(
-             "share", {"name", "path", "allow", "allow_write", "retention_days"})) {
+             "share",
+             {"name", "path", "allow", "allow_write", "retention_days", "peer_distribution"})) {
       table.Require({"name", "path", "allow"});
       config_.shares.push_back({
           .name = ReadUniqueName(table, NormalizeName, names),
@@ -298,6 +299,7 @@ class ConfigParser {
           .allow_write = table.ReadStringArray("allow_write", AccessRule::Parse),
           .retention_days = table.ReadNumber("retention_days", 0, kMaxRetentionDays)
                                 .value_or(ShareConfig().retention_days),
+          .allows_peers = table.ReadBoolean("peer_distribution").value_or(true),
       });
       if (share_check_ == ShareCheck::kSkipped) {
         continue;

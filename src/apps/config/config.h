@@ -68,6 +68,8 @@ struct ShareConfig {
   AccessList allow_write;
   // How long the share keeps what a `put` has replaced or deleted.
   double retention_days = 7;
+  // `peer_distribution`: readers may also fetch from each other.
+  bool allows_peers = true;
 
   bool operator==(const ShareConfig&) const = default;
 };

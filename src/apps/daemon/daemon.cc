@@ -48,6 +48,7 @@
 #include "mirror/mirror_service.h"
 #include "monitoring/monitoring_server.h"
 #include "node/node.h"
+#include "peer_distribution/peer_service.h"
 #include "routing/router.h"
 #include "transfer/office_selection.h"
 #include "transfer/share_server.h"
@@ -172,7 +173,12 @@ class Daemon {
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           groups_.emplace(GetView(), *local_api_);
           membership_logger_.emplace(GetView());
-          share_server_ = std::make_unique<transfer::ShareServer>(config_, transfer_log_);
+          peer_service_.emplace(loop_, *node_, identity_, config_);
+          if (const Result<> status = peer_service_->Listen(); !status) {
+            spdlog::warn("downloads cannot use peers: {}", status.error().message);
+          }
+          share_server_ = std::make_unique<transfer::ShareServer>(config_, transfer_log_,
+                                                                  peer_service_->GetPublisher());
           mirrors_.Reconfigure(config_);
           AddTransferControlCommands(*local_api_, *node_, *transfer_log_);
         });
@@ -235,7 +241,9 @@ class Daemon {
   void RequestStatus(std::function<void(boost::json::object report)> callback) {
     traffic_scanner_->RequestSummary(
         [this, callback = std::move(callback)](const TrafficSummary& summary) {
-          callback(BuildStatusReport(GetView(), *policy_, summary));
+          boost::json::object report = BuildStatusReport(GetView(), *policy_, summary);
+          report["peer_distribution"] = peer_service_->GetStatus();
+          callback(std::move(report));
         });
   }
 
@@ -301,7 +309,9 @@ class Daemon {
 
   Instant RunTurn() {
     if (std::exchange(is_node_config_stale_, false) && phase_ == Phase::kRunning) {
-      node_->Reconfigure(BuildNodeConfig());
+      const NodeConfig node_config = BuildNodeConfig();
+      node_->Reconfigure(node_config);
+      peer_service_->Reconfigure(node_config);
     }
     node_->Poll();
     sockets_.GetSink().Flush();
@@ -425,6 +435,7 @@ class Daemon {
       phase_ = Phase::kDraining;
       mirrors_.Stop(0s);
       gateway_->StopAccepting();
+      peer_service_->Stop();
       monitoring_server_.reset();
       node_->StartDrain();
       shutdown_timer_.ArmAfter(kDrainTimeout);
@@ -488,6 +499,8 @@ class Daemon {
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::unique_ptr<transfer::ShareServer> share_server_;
   std::unique_ptr<LocalApiServer> local_api_;
+  // Destroyed before `local_api_`, which holds the lock on the path of its socket.
+  std::optional<PeerService> peer_service_;
   std::optional<TrafficScanner> traffic_scanner_;
   std::optional<SocketAddress> monitoring_address_;
   std::optional<MonitoringServer> monitoring_server_;

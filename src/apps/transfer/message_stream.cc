@@ -133,12 +133,13 @@ Result<std::optional<Message>> MessageStream::TryReceive() {
 
 void MessageStream::ReportWork() {
   const auto now = std::chrono::steady_clock::now();
-  if (now < flush_time_ + kWorkReportInterval) {
+  if (now < flush_time_ + (encode_need_ ? need_interval_ : kWorkReportInterval)) {
     return;
   }
   flush_time_ = now;
   if (output_.empty() && encoder_.IsEmpty()) {
-    QueueMessage(MessageType::kWorking);
+    encode_need_ ? QueueMessage(MessageType::kNeed, encode_need_())
+                 : QueueMessage(MessageType::kWorking);
   }
   EndBatch();
   // The next flush sends the rest, or returns the stream's error.

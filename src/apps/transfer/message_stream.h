@@ -44,6 +44,11 @@ class MessageStream {
   Result<std::optional<Message>> TryReceive();
   // Sends kWorking if nothing was sent for a second. Keeps a payload valid.
   void ReportWork();
+  // Makes ReportWork() send a kNeed instead, at most once in `interval`.
+  void ReportWorkAsNeed(Duration interval, std::function<Bytes()> encode_need) {
+    need_interval_ = interval;
+    encode_need_ = std::move(encode_need);
+  }
 
   // `callback` runs whenever bytes have arrived, also those of kWorking.
   void SetInputCallback(std::function<void()> callback) { input_callback_ = std::move(callback); }
@@ -79,6 +84,8 @@ class MessageStream {
   const client::Timeout stall_timeout_;
   client::Timeout stalled_time_{};
   std::function<void()> input_callback_;
+  std::function<Bytes()> encode_need_;
+  Duration need_interval_{};
   std::optional<RateLimiter> rate_limiter_;
   MessageDecoder decoder_;
   MessageEncoder encoder_;

@@ -102,8 +102,13 @@ Bytes Accept::Encode() const {
 
 Result<Header> Header::Decode(ByteView payload) {
   ByteReader reader(payload);
-  Header header{reader.ReadArray<sizeof(Version)>(), reader.ReadU64(), reader.ReadU64(),
-                ReadFlag(reader)};
+  Header header{reader.ReadArray<sizeof(Version)>(),
+                reader.ReadU64(),
+                reader.ReadU64(),
+                ReadFlag(reader),
+                ReadFlag(reader),
+                reader.ReadU64(),
+                reader.ReadU64()};
   return reader.IsValid() ? Result<Header>(header) : MakeProtocolError("malformed header");
 }
 
@@ -113,7 +118,9 @@ Bytes Header::Encode() const {
   writer.WriteBytes(version);
   writer.WriteU64(file_count);
   writer.WriteU64(byte_count);
-  WriteFlags({is_late}, writer);
+  WriteFlags({is_late, allows_peers}, writer);
+  writer.WriteU64(reader_count);
+  writer.WriteU64(holder_count);
   return payload;
 }
 

@@ -17,6 +17,9 @@ namespace vantage::transfer {
 inline constexpr std::string_view kServiceName = "vantage-share";
 inline constexpr uint8_t kProtocolVersion = 3;
 
+// With this reason a reader that began alone resets its stream, and continues in the swarm.
+inline constexpr std::string_view kSwarmResetReason = "continues with peers";
+
 inline constexpr size_t kMaxPayloadSize = size_t{1} << 20;
 // Limits on a receiver's unanswered kNeed messages, and on the pieces of their signatures.
 inline constexpr size_t kMaxWindowSegmentCount = 16'384;
@@ -100,6 +103,10 @@ struct Header {
   uint64_t byte_count = 0;
   // kPut: the observation came too long after the command's start to permit a replacement.
   bool is_late = false;
+  // kGet: the reader may join the version's swarm, which has these other members.
+  bool allows_peers = false;
+  uint64_t reader_count = 0;
+  uint64_t holder_count = 0;
 
   static Result<Header> Decode(ByteView payload);
   Bytes Encode() const;

@@ -22,6 +22,8 @@ struct Progress {
   std::atomic<uint64_t> finished_byte_count = 0;
   // File bytes that crossed the stream, in all attempts.
   std::atomic<uint64_t> transferred_byte_count = 0;
+  // The part of those that came from members other than the source.
+  std::atomic<uint64_t> peer_byte_count = 0;
 };
 
 }  // namespace vantage::transfer

@@ -4,6 +4,7 @@
 #include "transfer/duplicate_source.h"
 #include "transfer/manifest_reader.h"
 #include "transfer/origin_source.h"
+#include "transfer/peer_source.h"
 #include "transfer/result_macros.h"
 #include "transfer/reuse_source.h"
 
@@ -12,6 +13,10 @@ namespace {
 
 // Hashing less takes no longer than ChunkReader::kMinChangeAge.
 constexpr uint64_t kMinCachedTransferSize = uint64_t{16} << 20;
+
+// All readers of a swarm together report their progress about once in kProgressPeriod.
+constexpr Duration kProgressPeriod = 5ms;
+constexpr Duration kMinProgressInterval = 2s;
 
 // A commit needs a further plan if a staged or kept file has changed.
 constexpr int kMaxPlanCount = 8;
@@ -45,9 +50,11 @@ Result<> Receiver::Register(const std::function<Result<>(const std::string& reas
 
 Result<Header> Receiver::ReceiveHeader(MessageStream& messages) {
   if (is_registered_) {
-    messages.SetInputCallback([weak_transaction = std::weak_ptr(transaction_)] {
+    messages.SetInputCallback([this, &messages, weak_transaction = std::weak_ptr(transaction_)] {
+      // The transaction exists only while this object does.
       if (const std::shared_ptr<Transaction> transaction = weak_transaction.lock()) {
         transaction->ReportProgress();
+        SwitchToPeersIfFaster(messages);
       }
     });
   }
@@ -60,12 +67,28 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
   snapshot_.manifest = {};
   snapshot_.segments = {};
   RETURN_IF_ERROR(ReceiveManifest(messages));
+  if (options_.peers != nullptr && !options_.peers->is_disabled && !options_.is_dry_run &&
+      header.allows_peers && PieceLayout::IsDistributable(header)) {
+    peers_.emplace(*options_.peers, snapshot_, *transaction_, *options_.transaction.base);
+  }
+  Result<Summary> summary = ReceiveFiles(messages);
+  if (summary && peers_) {
+    peers_->Finish();
+  }
+  peers_.reset();
+  return summary;
+}
+
+Result<Summary> Receiver::ReceiveFiles(MessageStream& messages) {
   for (int plan_count = 0; plan_count < kMaxPlanCount; ++plan_count) {
     ASSIGN_OR_RETURN(Summary plan, PlanFiles(messages));
     if (options_.is_dry_run) {
       return plan;
     }
-    RETURN_IF_ERROR(FetchFiles(messages));
+    ASSIGN_OR_RETURN(const bool is_complete, FetchFromBestSource(messages));
+    if (!is_complete) {
+      continue;
+    }
     // The command of an upload may have been killed while this side was busy.
     RETURN_IF_ERROR(options_.transaction.retention ? messages.CheckStream() : Result<>());
     ASSIGN_OR_RETURN(std::optional<Summary> result, transaction_->Commit());
@@ -76,6 +99,48 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
   return MakeError(ErrorCode::kIo,
                    "{} or its partial data changed during the transfer, max_count={} times",
                    QuoteText(GetDisplayPath()), kMaxPlanCount);
+}
+
+Result<bool> Receiver::FetchFromBestSource(MessageStream& messages) {
+  if (!peers_ || peers_->IsActive()) {
+    return FetchFiles(messages).map([] { return true; });
+  }
+  peers_->Join(missing_byte_count_,
+               /*is_update=*/options_.reuse_root || 2 * updated_byte_count_ > missing_byte_count_);
+  if (peers_->TryActivate(/*has_origin_failed=*/false)) {
+    // The stream stays open for the origin's list of transfers and for its log.
+    messages.ReportWorkAsNeed(
+        std::max<Duration>(
+            kMinProgressInterval,
+            kProgressPeriod * std::min<uint64_t>(snapshot_.header.reader_count, 10'000)),
+        [&progress = options_.progress, reported_count = uint64_t{0}]() mutable {
+          const uint64_t count = std::max<uint64_t>(progress.finished_byte_count, reported_count);
+          return Need{.reused_byte_count = count - std::exchange(reported_count, count)}.Encode();
+        });
+    return FetchFiles(messages).map([] { return true; });
+  }
+  may_switch_to_peers_ = true;
+  const Result<> status = FetchFiles(messages);
+  may_switch_to_peers_ = false;
+  if (!status && !messages.HasPeerFailed() && messages.GetStream().GetError() &&
+      (peers_->IsActive() || peers_->TryActivate(/*has_origin_failed=*/true))) {
+    return false;
+  }
+  return status.map([] { return true; });
+}
+
+// Only a reset withdraws the requests that the origin has queued.
+void Receiver::SwitchToPeersIfFaster(MessageStream& messages) {
+  if (may_switch_to_peers_ && peers_->TryActivate(/*has_origin_failed=*/false)) {
+    may_switch_to_peers_ = false;
+    messages.GetStream().Reset(kSwarmResetReason);
+  }
+}
+
+Result<> Receiver::CheckStream(MessageStream& messages) const {
+  return peers_ && peers_->IsActive() && !options_.peers->stop_token.stop_requested()
+             ? Result<>()
+             : messages.CheckStream();
 }
 
 std::string Receiver::GetDisplayPath() const {
@@ -108,7 +173,7 @@ Result<Sha256Digest> Receiver::HashFile(const Directory& root, const std::string
 Result<> Receiver::CountSegment(uint64_t /*offset*/, const Segment& segment) {
   options_.progress.compared_byte_count += segment.GetSize();
   // Any other code would make the file count as unreadable.
-  return planning_messages_ == nullptr || planning_messages_->CheckStream()
+  return planning_messages_ == nullptr || CheckStream(*planning_messages_)
              ? Result<>()
              : MakeError(ErrorCode::kOverloaded, "the stream has failed");
 }
@@ -117,9 +182,15 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
   old_files_.emplace(options_.transaction, transaction_->GetTargetPath(), hasher_);
   missing_files_.RunStatement("DELETE FROM files");
   missing_byte_count_ = 0;
+  updated_byte_count_ = 0;
   planning_messages_ = &messages;
   const auto add_missing_file = [this](const Entry& file) {
     missing_byte_count_ += file.size;
+    if (peers_ && !IsSmallFile(file.size) &&
+        options_.transaction.base->GetChildStatus(
+            JoinPath(transaction_->GetTargetPath(), file.path))) {
+      updated_byte_count_ += file.size;
+    }
     missing_files_.RunStatement("INSERT INTO files VALUES(?, ?)", file.path, file.Encode());
     return missing_files_.GetStatus();
   };
@@ -127,7 +198,7 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
       old_files_->IndexOldFiles(snapshot_.manifest, std::bind_front(&Receiver::CountSegment, this))
           .and_then([&] { return transaction_->Plan(snapshot_.manifest, add_missing_file); });
   planning_messages_ = nullptr;
-  RETURN_IF_ERROR(plan ? Result<>() : messages.CheckStream());
+  RETURN_IF_ERROR(plan ? Result<>() : CheckStream(messages));
   return plan;
 }
 
@@ -152,9 +223,14 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
   OldFileSource* delta_files = reuse ? &reuse->GetOldFiles() : &*old_files_;
   OriginSource origin(messages, options_.may_disclose_content && !is_pushed ? delta_files : nullptr,
                       is_pushed, options_.progress);
+  std::optional<PeerSource> peers;
+  ChunkSource* remote = &origin;
+  if (peers_ && peers_->IsActive()) {
+    remote = &peers.emplace(*peers_, *transaction_, options_.progress);
+  }
   std::vector<ChunkSource*> sources =
       is_pushed ? std::vector<ChunkSource*>{&origin}
-                : std::vector<ChunkSource*>{&partial_data, &*old_files_, &duplicates, &origin};
+                : std::vector<ChunkSource*>{&partial_data, &*old_files_, &duplicates, remote};
   if (reuse) {
     reuse->InsertInto(sources);
   }

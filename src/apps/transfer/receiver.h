@@ -6,6 +6,7 @@
 
 #include "transfer/message_stream.h"
 #include "transfer/old_file_source.h"
+#include "transfer/peer_session.h"
 #include "transfer/source.h"
 
 namespace vantage::transfer {
@@ -23,6 +24,8 @@ class Receiver {
     bool is_dry_run = false;
     // A further tree that can have chunks, or null.
     DirectoryPointer reuse_root;
+    // Set for a download.
+    PeerOptions* peers = nullptr;
   };
 
   explicit Receiver(Options options);
@@ -48,6 +51,12 @@ class Receiver {
   Result<Sha256Digest> HashFile(const Directory& root, const std::string& path);
   Result<> CountSegment(uint64_t offset, const Segment& segment);
   Result<Summary> PlanFiles(MessageStream& messages);
+  // Returns false if the swarm has replaced the stream meanwhile, which needs a further plan.
+  Result<bool> FetchFromBestSource(MessageStream& messages);
+  void SwitchToPeersIfFaster(MessageStream& messages);
+  // Fails if the stream has failed and is still needed.
+  Result<> CheckStream(MessageStream& messages) const;
+  Result<Summary> ReceiveFiles(MessageStream& messages);
   Result<> FetchFiles(MessageStream& messages);
 
   Options options_;
@@ -57,11 +66,16 @@ class Receiver {
   // The remaining members belong to the current attempt.
   SourceSnapshot snapshot_;
   std::optional<OldFileSource> old_files_;
+  std::optional<PeerSession> peers_;
+  // True while the stream supplies chunks that `peers_` could supply too.
+  bool may_switch_to_peers_ = false;
   // Set while the transaction compares the destination.
   MessageStream* planning_messages_ = nullptr;
   // The files that the last plan had to stage, and their total size.
   Database missing_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry)");
   uint64_t missing_byte_count_ = 0;
+  // The part of it in files that have an older version. Counted only with `peers_`.
+  uint64_t updated_byte_count_ = 0;
   Database received_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry, inode)");
   // True while chunks that nobody has requested follow in the stream.
   bool has_pushed_chunks_ = false;

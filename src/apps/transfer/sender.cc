@@ -101,6 +101,10 @@ Result<> Sender::HandleNeed(const Message& message) {
     return MakeProtocolError("unexpected message from the receiver");
   }
   ASSIGN_OR_RETURN(const Need need, Need::Decode(message.payload));
+  if (need.chunk_mask == 0) {
+    progress_.finished_byte_count += need.reused_byte_count;
+    return {};
+  }
   std::unique_lock lock(shared_.mutex);
   ASSIGN_OR_RETURN(LocatedSegment located,
                    shared_.snapshot.segments.FindSegment(need.segment_digest));

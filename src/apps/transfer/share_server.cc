@@ -46,12 +46,18 @@ std::string DescribeRequest(const Request& request) {
   return request.is_dry_run ? description + " dry_run=true" : description;
 }
 
+std::string DescribeResult(const Result<>& result) {
+  if (!result && result.error().message.ends_with(kSwarmResetReason)) {
+    return "peers";
+  }
+  return result ? "ok" : QuoteText(result.error().ToString());
+}
+
 void LogAttempt(const client::Stream& stream, std::string_view description,
                 const Progress& progress, const Result<>& result) {
   spdlog::info("transfer: member={} {} file_count={} transferred_bytes={} result={}",
                stream.GetPeer().name, description, progress.total_file_count.load(),
-               progress.transferred_byte_count.load(),
-               result ? "ok" : QuoteText(result.error().ToString()));
+               progress.transferred_byte_count.load(), DescribeResult(result));
 }
 
 // Does not wait for the request.
@@ -66,8 +72,12 @@ void RefuseStream(client::Stream& stream, const Error& error) {
 
 }  // namespace
 
-ShareServer::ShareServer(const Config& config, std::shared_ptr<TransferLog> log)
-    : socket_path_(config.socket_path), log_(std::move(log)), cache_(config.state_directory) {
+ShareServer::ShareServer(const Config& config, std::shared_ptr<TransferLog> log,
+                         SnapshotPublisher publisher)
+    : socket_path_(config.socket_path),
+      log_(std::move(log)),
+      publisher_(std::move(publisher)),
+      cache_(config.state_directory) {
   Reconfigure(config);
 }
 
@@ -280,6 +290,10 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   }
   ASSIGN_OR_RETURN(AcceptedDownload download,
                    AcceptDownload(worker.messages, request, open_share, worker.progress));
+  download.on_snapshot = [this, &worker, &share, source = download.source](const auto& snapshot,
+                                                                           Header& header) {
+    publisher_({share, worker.stream.GetPeer().name, source, snapshot}, header);
+  };
   download.on_end = [&worker](const Result<Summary>& result) {
     worker.RecordResult(result.and_then(CheckFailures));
     worker.stream.Close();

@@ -23,6 +23,16 @@ namespace vantage::transfer {
 Result<AuthorizedRequest> AuthorizeRequest(const Config& config, const Request& request,
                                            const client::Peer& peer);
 
+// A version whose manifest the member `reader` is about to get.
+struct PublishedSnapshot {
+  ShareConfig share;
+  std::string reader;
+  Source source;
+  std::shared_ptr<const SharedSnapshot> snapshot;
+};
+// Sets the fields of `header` that describe the version's swarm.
+using SnapshotPublisher = std::function<void(const PublishedSnapshot& published, Header& header)>;
+
 // Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
 // daemon's local API, so disk I/O and hashing never run on the event loop. A request has a thread
 // until it ends, or until the DownloadServer takes it. Without shares it has no thread and offers
@@ -30,7 +40,7 @@ Result<AuthorizedRequest> AuthorizeRequest(const Config& config, const Request& 
 class ShareServer {
  public:
   // The LocalApiServer must already listen.
-  ShareServer(const Config& config, std::shared_ptr<TransferLog> log);
+  ShareServer(const Config& config, std::shared_ptr<TransferLog> log, SnapshotPublisher publisher);
   // Resets the running transfers and waits for their threads. Destroy the LocalApiServer first.
   ~ShareServer();
 
@@ -83,6 +93,7 @@ class ShareServer {
 
   const std::filesystem::path socket_path_;
   const std::shared_ptr<TransferLog> log_;
+  const SnapshotPublisher publisher_;
   TransferCache cache_;
   const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
   // Guards `config_`, Worker::request and changes to `workers_`.

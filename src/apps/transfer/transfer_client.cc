@@ -278,6 +278,7 @@ class Download {
       return MakeChangedFileError(DescribeSourcePath(command_.options));
     }
     command_.result.version = header.version;
+    peers_.origin = command_.node;
     ASSIGN_OR_RETURN(command_.result.summary, receiver.Receive(messages, header));
     // The server only logs the result, so it gets no local path and need not receive it.
     const Summary report{.failures = {command_.result.summary.failures.total_count}};
@@ -331,7 +332,8 @@ class Download {
                           .cache = command_.cache,
                           .progress = command_.progress,
                           .is_dry_run = options.is_dry_run,
-                          .reuse_root = command_.reuse_root});
+                          .reuse_root = command_.reuse_root,
+                          .peers = &peers_});
     const ActivityObserver observer([this] { command_.observation_deadline.Postpone(); });
     return receiver->OpenTransaction()
         .map([this] { is_late_ |= command_.observation_deadline.HasExpired(); })
@@ -354,6 +356,11 @@ class Download {
   }
 
   Command& command_;
+  PeerOptions peers_{.socket_path = command_.options.socket_path,
+                     .share = command_.options.remote.share,
+                     .max_rate = command_.options.max_rate,
+                     .stop_token = command_.options.stop_token,
+                     .stall_timeout = std::max(command_.options.retry_timeout, kMinStallTimeout)};
   // For a file and for a tree. Only one remains once the source's type is known.
   std::array<std::unique_ptr<Receiver>, 2> receivers_;
   std::optional<bool> is_tree_;

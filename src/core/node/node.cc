@@ -239,6 +239,8 @@ bool Node::IsDrained() const {
 size_t Node::CountAborts() const { return components_->sessions.CountAborts(); }
 
 StreamHost& Node::GetStreams() { return components_->streams; }
+RelayQuota& Node::GetRelayQuota() { return components_->relay.GetQuota(); }
+
 Router& Node::GetRouter() { return components_->router; }
 HostDirectory& Node::GetHosts() { return components_->GetHosts(); }
 

@@ -24,6 +24,7 @@ class HostDirectory;
 struct Identity;
 class MemberStore;
 struct PeerAvailability;
+class RelayQuota;
 class Router;
 class StreamHost;
 class VerificationCache;
@@ -113,6 +114,7 @@ class Node {
   HostDirectory& GetHosts();
   // See OfficeSelector::RankOffices().
   std::vector<NodeId> RankOffices(const std::string& service);
+  RelayQuota& GetRelayQuota();
   const MemberStore& GetMembers() const;
   const Neighbors& GetNeighbors() const;
   PeerAvailability GetPeerAvailability(NodeId peer) const;

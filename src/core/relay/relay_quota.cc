@@ -93,7 +93,7 @@ bool RelayQuota::SelectMonth() {
 void RelayQuota::Update() {
   // A new month is saved once the clock has shown it twice.
   const bool has_month_changed = std::exchange(is_month_unsaved_, SelectMonth());
-  const uint64_t unsaved_bytes = counters_.relayed_bytes - counted_bytes_;
+  const uint64_t unsaved_bytes = GetProcessBytes() - counted_bytes_;
   if ((has_month_changed && GetTotalBytes() > 0) ||
       (limit_ && unsaved_bytes > 0 && (unsaved_bytes > *limit_ / 100 || IsExhausted()))) {
     StoreUsage();
@@ -101,14 +101,14 @@ void RelayQuota::Update() {
 }
 
 void RelayQuota::Save() {
-  if (counters_.relayed_bytes != counted_bytes_ || (is_month_unsaved_ && GetTotalBytes() > 0)) {
+  if (GetProcessBytes() != counted_bytes_ || (is_month_unsaved_ && GetTotalBytes() > 0)) {
     StoreUsage();
   }
 }
 
 void RelayQuota::StoreUsage() {
   saved_bytes_ = GetTotalBytes();
-  counted_bytes_ = counters_.relayed_bytes;
+  counted_bytes_ = GetProcessBytes();
   Bytes encoded;
   ByteWriter writer(encoded);
   writer.WriteU8(kFormatVersion);

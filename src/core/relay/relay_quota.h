@@ -10,12 +10,14 @@
 
 namespace vantage {
 
-// Counts the bytes relayed in the current calendar month (UTC), across restarts.
+// Counts the bytes relayed, and served to peers, in the current calendar month (UTC), across
+// restarts.
 class RelayQuota {
  public:
   RelayQuota(Runtime& runtime, StateStore& state_store, const NodeCounters& counters);
 
   void SetLimit(std::optional<uint64_t> limit) { limit_ = limit; }
+  void AddServedBytes(uint64_t byte_count) { served_bytes_ += byte_count; }
   uint64_t GetUsedBytes() const { return GetTotalBytes() - months_.back().start_bytes; }
   // Also true under any limit if the saved count is unreadable.
   bool IsExhausted() const { return limit_ && (is_usage_unknown_ || GetUsedBytes() >= *limit_); }
@@ -34,7 +36,8 @@ class RelayQuota {
     uint64_t start_bytes = 0;
   };
 
-  uint64_t GetTotalBytes() const { return saved_bytes_ + counters_.relayed_bytes - counted_bytes_; }
+  uint64_t GetProcessBytes() const { return counters_.relayed_bytes + served_bytes_; }
+  uint64_t GetTotalBytes() const { return saved_bytes_ + GetProcessBytes() - counted_bytes_; }
   // Returns true if the clock shows another month than before.
   bool SelectMonth();
   Result<> ParseUsage(ByteView saved);
@@ -46,9 +49,10 @@ class RelayQuota {
   std::optional<uint64_t> limit_;
   // The current one is last.
   std::vector<Month> months_;
-  // The total of all months when `counters_.relayed_bytes` was `counted_bytes_`.
+  // The total of all months when GetProcessBytes() was `counted_bytes_`.
   uint64_t saved_bytes_ = 0;
   uint64_t counted_bytes_ = 0;
+  uint64_t served_bytes_ = 0;
   bool is_month_unsaved_ = false;
   // Last, because its initializer loads the other members.
   bool is_usage_unknown_;

@@ -42,6 +42,7 @@ class RelayTable {
   bool ForwardNotice(const Neighbor& from, const CircuitNotice& notice);
 
   size_t GetCircuitCount() const { return circuits_.size(); }
+  RelayQuota& GetQuota() { return quota_; }
   uint64_t GetMonthlyBytes() const { return quota_.GetUsedBytes(); }
 
  private:

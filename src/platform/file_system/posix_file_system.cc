@@ -536,6 +536,14 @@ FileSystem& GetPosixFileSystem() {
   return file_system;
 }
 
+FilePointer AdoptFile(Descriptor descriptor, std::string display_path) {
+  return std::make_shared<PosixFile>(std::move(descriptor), std::move(display_path));
+}
+
+int GetFileDescriptor(const File& file) {
+  return dynamic_cast<const PosixFile&>(file).GetDescriptor();
+}
+
 DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
                                 Confinement confinement) {
   return std::make_shared<PosixDirectory>(std::move(descriptor), std::move(display_path),

@@ -13,5 +13,8 @@ FileSystem& GetPosixFileSystem();
 // As FileSystem::OpenRoot(), for a directory that the caller has opened.
 DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
                                 Confinement confinement);
+FilePointer AdoptFile(Descriptor descriptor, std::string display_path);
+// `file` must be of this file system, and keeps the descriptor.
+int GetFileDescriptor(const File& file);
 
 }  // namespace vantage::transfer

@@ -1,0 +1,1 @@
+vantage_add_library(peer_distribution DEPENDS vantage_transfer vantage_swarm vantage_io)

@@ -1,0 +1,216 @@
+#include "peer_distribution/holding.h"
+
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "client/local_protocol.h"
+#include "client/unix_socket.h"
+#include "file_system/posix_file_system.h"
+#include "transfer/result_macros.h"
+
+namespace vantage {
+namespace {
+
+using transfer::PeerFrame;
+
+constexpr size_t kReadSize = size_t{32} << 10;
+// A read ends after each descriptor.
+constexpr int kMaxReadCountPerTurn = 16;
+// An open descriptor keeps a removable disk from being unmounted.
+constexpr Duration kRemovableIdleTimeout = 30s;
+constexpr Duration kIdleTimeout = std::chrono::days(7);
+
+}  // namespace
+
+Holding::Holding(const Context& context, Descriptor socket) : context_(context) {
+  socket_.emplace(context.loop, std::move(socket),
+                  std::bind_front(&Holding::HandleReadiness, this));
+  socket_->Wait(Readiness::kReadable);
+}
+
+// The last reference to the files is in the store, which closes them in the background.
+Holding::~Holding() {
+  participant_.reset();
+  files_.reset();
+}
+
+size_t Holding::CountDescriptors() const {
+  return HasCommand() ? membership_.max_file_count : files_->GetFileCount();
+}
+
+bool Holding::RunMaintenance() {
+  if (!store_) {
+    return HasCommand();
+  }
+  const Instant now = context_.loop.GetRuntime().GetNow();
+  if (std::exchange(read_count_, store_->GetReadCount()) != store_->GetReadCount()) {
+    use_time_ = now;
+  }
+  if (sweep_.expired()) {
+    const auto files = std::make_shared<std::shared_ptr<PassedFiles>>(files_);
+    sweep_ = files;
+    RunDetached([files] { (*files)->CloseDeletedFiles(); });
+  }
+  return HasCommand() || (participant_ && !participant_->IsDenied() && files_->GetFileCount() > 0 &&
+                          now - use_time_ < idle_timeout_);
+}
+
+void Holding::HandleReadiness(Readiness readiness) {
+  if (readiness == Readiness::kWritable) {
+    FlushOutput();
+  } else if (ReadInput()) {
+    socket_->Wait(Readiness::kReadable);
+  } else {
+    CloseSocket();
+  }
+}
+
+Result<> Holding::ReadInput() {
+  std::array<uint8_t, kReadSize> buffer;
+  for (int read_count = 0; read_count < kMaxReadCountPerTurn; ++read_count) {
+    // The kernel closes the descriptors that do not fit.
+    alignas(cmsghdr) std::array<uint8_t, CMSG_LEN(sizeof(int))> control{};
+    iovec part{buffer.data(), buffer.size()};
+    msghdr message{.msg_iov = &part,
+                   .msg_iovlen = 1,
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+    const ssize_t size = recvmsg(socket_->Get(), &message, MSG_CMSG_CLOEXEC);
+    if (size < 0 && errno == EAGAIN) {
+      break;
+    }
+    if (size <= 0) {
+      return MakeError(ErrorCode::kReset, "the command has ended");
+    }
+    if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
+        header != nullptr && header->cmsg_type == SCM_RIGHTS) {
+      int descriptor = -1;
+      std::memcpy(&descriptor, CMSG_DATA(header), sizeof(descriptor));
+      passed_descriptor_ = Descriptor(descriptor);
+    }
+    RETURN_IF_ERROR(parser_.Parse(
+        ByteView(buffer).first(size),
+        [this](uint8_t type, ByteView payload) { return HandleFrame(PeerFrame{type}, payload); }));
+  }
+  return {};
+}
+
+Result<> Holding::HandleFrame(PeerFrame type, ByteView payload) {
+  if (type == PeerFrame::kJoin && !participant_) {
+    return transfer::JoinRequest::Decode(payload).and_then(std::bind_front(&Holding::Join, this));
+  }
+  if (type == PeerFrame::kChunks && layout_) {
+    return transfer::DecodeChunks(payload, *layout_);
+  }
+  if (type == PeerFrame::kServe && layout_) {
+    store_ =
+        std::make_shared<FilePieceStore>(context_.mailbox, *std::exchange(layout_, std::nullopt),
+                                         std::bind_front(&PassedFiles::FindFile, files_));
+    participant_->StartServing(store_, store_->GetLayout().GetPieceCount());
+    return {};
+  }
+  return store_ ? HandleServingFrame(type, payload)
+                : transfer::MakeProtocolError("unexpected frame before the layout");
+}
+
+Result<> Holding::Join(const transfer::JoinRequest& request) {
+  ASSIGN_OR_RETURN(membership_, context_.admit(request));
+  layout_.emplace(request.total_size);
+  participant_.emplace(
+      context_.host, membership_.swarm, membership_.origin, [this](swarm::MemberCounts counts) {
+        if (output_.IsEmpty()) {
+          SendFrame(PeerFrame::kCounts,
+                    transfer::EncodeNumbers({counts.reader_count, counts.holder_count}));
+        }
+      });
+  SendFrame(PeerFrame::kJoined, transfer::EncodeNumbers({membership_.max_file_count}));
+  return {};
+}
+
+Result<> Holding::HandleServingFrame(PeerFrame type, ByteView payload) {
+  const size_t piece_count = store_->GetLayout().GetPieceCount();
+  ByteReader reader(payload);
+  const uint64_t number = reader.ReadVarint();
+  switch (type) {
+    case PeerFrame::kFile:
+      AddFile(static_cast<uint32_t>(number));
+      return {};
+    case PeerFrame::kHave:
+      return swarm::DecodeIndices(payload).map([this](const auto& indices) {
+        std::ranges::for_each(indices, [this](auto index) { participant_->AddPiece(index); });
+      });
+    case PeerFrame::kNeeds:
+      needs_.resize(piece_count);
+      return transfer::DecodeNeeds(payload, needs_);
+    case PeerFrame::kDownload:
+      needs_.resize(piece_count);
+      participant_->StartDownload(
+          std::exchange(needs_, {}),
+          number == 0 ? std::nullopt
+                      : std::optional(Bandwidth::FromBytesPerSecond(static_cast<double>(number))),
+          *this);
+      return {};
+    case PeerFrame::kVerdict:
+      participant_->FinishPiece(static_cast<swarm::PieceIndex>(number), reader.ReadVarint() != 0);
+      return {};
+    case PeerFrame::kFinish:
+      idle_timeout_ = number != 0 ? kIdleTimeout : kRemovableIdleTimeout;
+      use_time_ = context_.loop.GetRuntime().GetNow();
+      return MakeError(ErrorCode::kReset, "the command has committed");
+    default:
+      return transfer::MakeProtocolError("unexpected frame after the layout");
+  }
+}
+
+void Holding::AddFile(uint32_t index) {
+  if (!passed_descriptor_.IsOpen() || files_->GetFileCount() >= membership_.max_file_count) {
+    return;
+  }
+  if (transfer::FilePointer replaced =
+          files_->AddFile(index, transfer::AdoptFile(std::move(passed_descriptor_), {}))) {
+    RunDetached([replaced = std::move(replaced)] {});
+  }
+}
+
+void Holding::CloseSocket() {
+  if (idle_timeout_ > Duration()) {
+    participant_->FinishReading();
+  } else {
+    participant_.reset();
+  }
+  socket_.reset();
+  output_ = ByteQueue();
+  passed_descriptor_ = {};
+  context_.change_callback();
+}
+
+void Holding::SendFrame(PeerFrame type, ByteView prefix, ByteView content) {
+  output_.Append(
+      swarm::FrameParser::EncodeHeader(static_cast<uint8_t>(type), prefix.size() + content.size()));
+  output_.Append(prefix);
+  output_.Append(content);
+  FlushOutput();
+}
+
+void Holding::FlushOutput() {
+  SendQueuedBytes(socket_->Get(), output_);
+  if (!output_.IsEmpty()) {
+    socket_->Wait(Readiness::kWritable);
+  }
+}
+
+void Holding::HandlePiece(swarm::PieceIndex index, ByteView payload, bool is_from_origin) {
+  SendFrame(is_from_origin ? PeerFrame::kOriginPiece : PeerFrame::kPeerPiece,
+            swarm::PieceMessage{index}.Encode(), payload);
+}
+
+void Holding::HandleFailure(const Error& error) {
+  Bytes payload;
+  ByteWriter writer(payload);
+  local_protocol::WriteError(error, writer);
+  SendFrame(PeerFrame::kFailure, payload);
+}
+
+}  // namespace vantage

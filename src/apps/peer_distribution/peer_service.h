@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <list>
+#include <memory>
+#include <set>
+
+#include "config/config.h"
+#include "io/acceptor.h"
+#include "membership/identity.h"
+#include "peer_distribution/holding.h"
+#include "transfer/share_server.h"
+
+namespace vantage {
+
+// Peer distribution in the daemon: the swarms of its shares, and those of its users' downloads.
+class PeerService {
+ public:
+  // The references must outlive the service. `config` is read whenever a reader is checked.
+  PeerService(EventLoop& loop, Node& node, const Identity& identity, const Config& config);
+  PeerService(const PeerService&) = delete;
+  PeerService& operator=(const PeerService&) = delete;
+  ~PeerService() { Stop(); }
+
+  // Accepts the commands of this machine. The LocalApiServer must hold the socket's lock.
+  Result<> Listen();
+  // Call after each change of the configuration.
+  void Reconfigure(const NodeConfig& node_config);
+  // Leaves every swarm. The readers continue with other sources.
+  void Stop();
+  boost::json::object GetStatus() const;
+  // The result may run on any other thread, also after the service's end.
+  transfer::SnapshotPublisher GetPublisher();
+
+ private:
+  swarm::MemberCounts Publish(const transfer::PublishedSnapshot& published);
+  void LoadContent(const swarm::SwarmId& swarm, const transfer::PublishedSnapshot& published);
+  void AddHolding(Descriptor socket);
+  Result<Holding::Membership> AdmitCommand(const transfer::JoinRequest& request);
+  void RunMaintenance();
+
+  EventLoop& loop_;
+  const Config& config_;
+  const NodeId own_id_;
+  const size_t max_descriptor_count_;
+  swarm::SwarmHost host_;
+  const Holding::Context context_;
+  // Oldest first.
+  std::list<Holding> holdings_;
+  // The own swarms whose layout a thread is building.
+  std::set<swarm::SwarmId> loading_swarms_;
+  std::optional<Acceptor> acceptor_;
+  Timer maintenance_timer_{loop_.GetRuntime(), [this] { RunMaintenance(); }};
+};
+
+}  // namespace vantage

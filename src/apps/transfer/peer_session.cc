@@ -1,0 +1,169 @@
+#include "transfer/peer_session.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "client/unix_socket.h"
+#include "transfer/result_macros.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+// The origin sends less in about the time that finding peers takes.
+constexpr uint64_t kMinMissingSize = uint64_t{1} << 20;
+// Peers send whole chunks. An update leaves the origin's deltas only if this many others read too.
+constexpr uint64_t kMinUpdateReaderCount = 7;
+constexpr Duration kJoinTimeout = 5s;
+constexpr Duration kPollInterval = 20ms;
+constexpr size_t kChunksPerFrame = 2048;
+
+// An open descriptor keeps its file system from being unmounted. Those of these directories stay
+// mounted in any case.
+bool IsSystemVolume(const FileStatus& file) {
+  constexpr std::array kDirectories = {"/", "/home", "/opt", "/srv", "/tmp", "/var", "/dev/shm"};
+  return std::ranges::any_of(kDirectories, [&](const char* path) {
+    struct stat status{};
+    return stat(path, &status) == 0 && status.st_dev == file.device;
+  });
+}
+
+}  // namespace
+
+PeerSession::PeerSession(PeerOptions& options, const SourceSnapshot& snapshot,
+                         const Transaction& transaction, const Directory& base)
+    : options_(options),
+      snapshot_(snapshot),
+      transaction_(transaction),
+      base_(base),
+      counts_{snapshot.header.reader_count, snapshot.header.holder_count} {}
+
+void PeerSession::Join(uint64_t missing_size, bool is_update) {
+  if (missing_size >= kMinMissingSize && !std::exchange(has_tried_to_join_, true)) {
+    is_update_ = is_update;
+    Connect(/*replaces_holding=*/true).or_else([this](const Error&) { socket_.reset(); });
+  }
+}
+
+Result<> PeerSession::Connect(bool replaces_holding) {
+  ASSIGN_OR_RETURN(Descriptor socket, ConnectUnixSocket(GetPeerSocketPath(options_.socket_path)));
+  socket_.emplace(std::move(socket), options_.stop_token);
+  const JoinRequest request{options_.origin,
+                            options_.share,
+                            snapshot_.header.version,
+                            snapshot_.header.file_count,
+                            snapshot_.header.byte_count,
+                            replaces_holding};
+  RETURN_IF_ERROR(socket_->Send(PeerFrame::kJoin, request.Encode()));
+  ASSIGN_OR_RETURN(const std::optional<PeerSocket::Frame> reply, socket_->Receive(kJoinTimeout));
+  if (!reply || reply->type != PeerFrame::kJoined) {
+    return MakeProtocolError("the daemon has not joined the swarm");
+  }
+  descriptor_budget_ = ByteReader(reply->payload).ReadVarint();
+  return {};
+}
+
+bool PeerSession::TryActivate(bool has_origin_failed) {
+  if (const auto now = std::chrono::steady_clock::now(); now >= poll_time_) {
+    poll_time_ = now + kPollInterval;
+    UpdateCounts();
+  }
+  const bool is_useful = is_update_ && !has_origin_failed
+                             ? counts_.reader_count >= kMinUpdateReaderCount
+                             : counts_ != swarm::MemberCounts();
+  if (socket_ && is_useful && !SendLayout()) {
+    socket_.reset();
+  }
+  return IsActive();
+}
+
+void PeerSession::UpdateCounts() {
+  while (socket_) {
+    const Result<std::optional<PeerSocket::Frame>> frame = socket_->Receive(0s);
+    if (!frame) {
+      socket_.reset();
+    } else if (!*frame) {
+      return;
+    } else if ((*frame)->type == PeerFrame::kCounts) {
+      ByteReader reader((*frame)->payload);
+      counts_ = {reader.ReadVarint(), reader.ReadVarint()};
+    }
+  }
+}
+
+Result<> PeerSession::SendLayout() {
+  ASSIGN_OR_RETURN(IndexedLayout indexed, IndexedLayout::Build(snapshot_));
+  for (std::span<const PieceChunk> chunks = indexed.layout.GetChunks(); !chunks.empty();) {
+    const size_t count = std::min(chunks.size(), kChunksPerFrame);
+    RETURN_IF_ERROR(socket_->Send(PeerFrame::kChunks, EncodeChunks(chunks.first(count))));
+    chunks = chunks.subspan(count);
+  }
+  return socket_->Send(PeerFrame::kServe).map([&] {
+    file_states_.resize(indexed.paths.size());
+    layout_ = std::move(indexed);
+  });
+}
+
+Result<> PeerSession::OfferPieces(std::span<const swarm::PieceIndex> indices) {
+  std::vector<swarm::PieceIndex> offered;
+  for (const swarm::PieceIndex index : indices) {
+    bool has_files = true;
+    for (const PieceChunk& chunk : layout_->layout.GetPieceChunks(index)) {
+      RETURN_IF_ERROR(PassFile(chunk.file_index));
+      has_files &= file_states_[chunk.file_index] == FileState::kPassed;
+    }
+    if (has_files) {
+      offered.push_back(index);
+    }
+  }
+  return offered.empty() ? Result<>()
+                         : socket_->Send(PeerFrame::kHave, swarm::EncodeIndices(offered));
+}
+
+// The descriptor of a staged file follows it to the destination. A remote file system would keep an
+// open file under a hidden name.
+Result<> PeerSession::PassFile(uint32_t file_index) {
+  FileState& state = file_states_[file_index];
+  if (state != FileState::kUnknown || descriptor_budget_ == 0) {
+    return {};
+  }
+  const std::string& path = layout_->paths[file_index];
+  Result<FilePointer> file = has_committed_ ? nullptr : transaction_.ReadStagedFile(path);
+  if (!file || *file == nullptr) {
+    file = base_.OpenFile(JoinPath(transaction_.GetTargetPath(), path), OpenMode::kRead);
+  }
+  if (!file || (*file)->GetVolumeTraits().is_remote) {
+    state = FileState::kUnavailable;
+    return {};
+  }
+  state = FileState::kPassed;
+  --descriptor_budget_;
+  return socket_->Send(PeerFrame::kFile, EncodeNumbers({file_index}), file->get());
+}
+
+void PeerSession::Finish() {
+  has_committed_ = true;
+  static_cast<void>(FinishServing());
+  socket_.reset();
+}
+
+Result<> PeerSession::FinishServing() {
+  ASSIGN_OR_RETURN(const FileStatus status, base_.GetChildStatus(transaction_.GetTargetPath()));
+  const bool is_lasting = IsSystemVolume(status);
+  if (!is_lasting && counts_.reader_count == 0) {
+    return {};
+  }
+  RETURN_IF_ERROR(socket_ ? Result<>() : Connect(/*replaces_holding=*/false));
+  if (descriptor_budget_ == 0 && !IsActive()) {
+    return {};
+  }
+  RETURN_IF_ERROR(IsActive() ? Result<>() : SendLayout());
+  std::vector<swarm::PieceIndex> indices(layout_->layout.GetPieceCount());
+  std::iota(indices.begin(), indices.end(), 0);
+  RETURN_IF_ERROR(OfferPieces(indices));
+  return socket_->Send(PeerFrame::kFinish, EncodeNumbers({is_lasting ? 1U : 0U}));
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "transfer/chunk_source.h"
+#include "transfer/peer_session.h"
+
+namespace vantage::transfer {
+
+// Takes every remaining chunk from the swarm, in Finish(), and serves each piece once it is staged.
+class PeerSource final : public ChunkSource {
+ public:
+  // `session` must be active.
+  PeerSource(PeerSession& session, Transaction& transaction, Progress& progress)
+      : session_(session), transaction_(transaction), progress_(progress) {}
+
+  Result<> FetchChunks(ChunkRequest& request) override;
+  Result<> Finish() override;
+
+ private:
+  // A position that lacks a chunk of the layout.
+  struct Target {
+    uint32_t chunk_index = 0;
+    bool is_written = false;
+    uint64_t offset = 0;
+    std::shared_ptr<IncomingFile> file;
+  };
+
+  std::span<Target> FindTargets(size_t chunk_index);
+  Result<> StartDownload();
+  Result<> HandlePiece(const PeerSocket::Frame& frame);
+  // Returns false unless `payload` has the needed chunks of the piece.
+  Result<bool> WritePiece(swarm::PieceIndex index, ByteView payload);
+  Error ConvertFailure(ByteView payload);
+
+  PeerSession& session_;
+  Transaction& transaction_;
+  Progress& progress_;
+  // Sorted by chunk from the start of Finish().
+  std::vector<Target> targets_;
+  swarm::PieceSet missing_pieces_;
+  // No other file is open.
+  std::shared_ptr<IncomingFile> open_file_;
+};
+
+}  // namespace vantage::transfer

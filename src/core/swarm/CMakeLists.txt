@@ -1,0 +1,1 @@
+vantage_add_library(swarm DEPENDS vantage_node)

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/timer.h"
+#include "base/token_bucket.h"
+#include "swarm/piece_picker.h"
+#include "swarm/source_link.h"
+
+namespace vantage::swarm {
+
+// What a reader lacks of one piece.
+struct PieceNeed {
+  // Zero if it lacks nothing.
+  uint32_t size = 0;
+  // See PieceMessage.
+  Bytes selection;
+};
+
+// No method may call the Download or destroy it.
+class DownloadObserver {
+ public:
+  virtual ~DownloadObserver() = default;
+  // The observer verifies and stores `payload`, and later calls Download::FinishPiece().
+  virtual void HandlePiece(PieceIndex index, ByteView payload, bool is_from_origin) = 0;
+  // No piece follows. kIo: the origin cannot supply a piece, and no source has it. kDenied: the
+  // origin has withdrawn its authorization. kTimeout: nothing has arrived for too long.
+  virtual void HandleFailure(const Error& error) = 0;
+};
+
+// Fetches the missing pieces of one swarm from a changing set of sources.
+class Download final : private StreamHandler {
+ public:
+  struct Options {
+    SwarmId swarm{};
+    NodeId origin{};
+    // By piece index.
+    std::vector<PieceNeed> needs;
+    std::optional<Bandwidth> max_rate;
+  };
+
+  Download(Runtime& runtime, StreamHost& streams, Options options, DownloadObserver& observer);
+  Download(const Download&) = delete;
+  Download& operator=(const Download&) = delete;
+  ~Download() override = default;
+
+  // Sets the fields of `announcement` that describe the download.
+  void FillAnnouncement(Announcement& announcement);
+  // `reply` is empty if the tracker did not answer.
+  void HandleTrackerReply(const std::optional<TrackerReply>& reply);
+  // Returns false unless the piece awaits this call. An invalid piece excludes its source.
+  bool FinishPiece(PieceIndex index, bool is_valid);
+  bool IsComplete() const { return missing_size_ == 0; }
+  bool HasFailed() const { return has_failed_; }
+  // Limits the tracker's interval while the download has too few sources.
+  Duration GetMaxAnnouncementDelay() const;
+
+ private:
+  void HandleStreamEvents(StreamHandle handle, StreamEvents events) override;
+  Result<> HandleFrame(SourceLink& source, FrameType type, ByteView payload);
+  void HandlePiece(SourceLink& source, const PieceMessage& piece);
+  void HandleTimer();
+  void CheckProgress();
+  void Fail(const Error& error);
+
+  size_t CountPeerSources() const;
+  size_t GetTargetSourceCount() const;
+  void OpenSources();
+  void OpenSource(const Candidate& candidate);
+  void CloseSource(StreamHandle handle);
+  void CheckSources();
+  void ToggleAbandoned(SourceLink& source);
+  void ReplaceSlowestSource();
+  bool IsAvoided(NodeId id) const;
+
+  void SendAllRequests();
+  void SendRequests(SourceLink& source);
+  std::optional<PieceIndex> PickPiece(SourceLink& source);
+  // Returns a requested piece that `source` would deliver much sooner.
+  std::optional<PieceIndex> PickLatePiece(SourceLink& source);
+  bool CanSupply(const SourceLink& source, PieceIndex index) const;
+  // Makes a needed piece available to the picker unless a working source has its request.
+  void ReleasePiece(PieceIndex index);
+
+  Runtime& runtime_;
+  StreamHost& streams_;
+  Options options_;
+  DownloadObserver& observer_;
+  PiecePicker picker_;
+  // The pieces that have not arrived, and those of them that the origin cannot supply.
+  PieceSet needed_;
+  PieceSet origin_lacks_;
+  // The sources of the pieces that await FinishPiece(), and their total size.
+  std::map<PieceIndex, NodeId> unverified_;
+  uint64_t unverified_size_ = 0;
+  uint64_t missing_size_ = 0;
+  uint64_t total_size_ = 0;
+  TokenBucket budget_;
+
+  std::map<StreamHandle, std::unique_ptr<SourceLink>> sources_;
+  std::vector<Candidate> candidates_;
+  // Until when each former source is not used again.
+  std::map<NodeId, Instant> avoided_;
+  std::vector<NodeId> failed_sources_;
+  std::optional<Grant> grant_;
+  // That of the grant which every source has.
+  WallTime sent_grant_time_;
+  TrackerReply::OriginState origin_state_ = TrackerReply::OriginState::kNoContent;
+  // The missing size relative to TrackerReply::median_missing_size.
+  double lag_ratio_ = 1;
+
+  Instant start_time_ = runtime_.GetNow();
+  Instant progress_time_ = start_time_;
+  Instant replacement_time_ = start_time_;
+  bool has_failed_ = false;
+  Timer timer_{runtime_, [this] { HandleTimer(); }};
+};
+
+}  // namespace vantage::swarm

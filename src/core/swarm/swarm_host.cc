@@ -1,0 +1,281 @@
+#include "swarm/swarm_host.h"
+
+#include <algorithm>
+
+#include "directory/control_context.h"
+#include "directory/directory.h"
+#include "routing/router.h"
+
+namespace vantage::swarm {
+namespace {
+
+constexpr Duration kAnnouncementTimeout = 10s;
+constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kMaxReaderRetryDelay = 4s;
+constexpr Duration kMaxHolderRetryDelay = 5min;
+constexpr Duration kMaintenanceInterval = 2s;
+// An origin keeps its source open this long without a reader, and a swarm without a member.
+constexpr Duration kContentTimeout = 5s;
+constexpr Duration kPublicationTimeout = 1h;
+constexpr size_t kMaxPublicationCount = 1024;
+constexpr size_t kMaxOriginReaderCount = 48;
+
+// Returns nothing if the tracker has not answered. A revoked member's call is itself denied.
+std::optional<TrackerReply> ParseReply(const Result<Bytes>& response) {
+  if (!response && response.error().code == ErrorCode::kDenied) {
+    return TrackerReply{.status = TrackerReply::Status::kDenied};
+  }
+  const Result<TrackerReply> reply = response.and_then(TrackerReply::Decode);
+  return reply ? std::optional(*reply) : std::nullopt;
+}
+
+}  // namespace
+
+Participant::Participant(SwarmHost& host, const SwarmId& swarm, NodeId origin,
+                         CountCallback count_callback)
+    : host_(host),
+      swarm_(swarm),
+      origin_(origin),
+      count_callback_(std::move(count_callback)),
+      timer_(host.runtime_, [this] { Announce(); }) {
+  RequestAnnouncement();
+}
+
+Participant::~Participant() {
+  host_.server_.RemoveOffer(swarm_);
+  host_.rpc_.Call(origin_, kTrackerService, Announcement{swarm_}.Encode(), kAnnouncementTimeout,
+                  [](const Result<Bytes>&) {});
+}
+
+void Participant::StartServing(std::shared_ptr<PieceStore> store, size_t piece_count) {
+  const auto handle_reader = [this] {
+    if (!is_reading_ && !std::exchange(has_announced_readers_, true)) {
+      RequestAnnouncement();
+    }
+  };
+  host_.server_.AddOffer(swarm_, {.store = std::move(store),
+                                  .pieces = PieceSet(piece_count),
+                                  .reader_callback = handle_reader});
+  RequestAnnouncement();
+}
+
+void Participant::AddPiece(PieceIndex index) { host_.server_.AddPiece(swarm_, index); }
+
+void Participant::StartDownload(std::vector<PieceNeed> needs, std::optional<Bandwidth> max_rate,
+                                DownloadObserver& observer) {
+  download_.emplace(host_.runtime_, host_.node_.GetStreams(),
+                    Download::Options{swarm_, origin_, std::move(needs), max_rate}, observer);
+  // Its grant and candidates suffice if the origin has just failed.
+  download_->HandleTrackerReply(std::exchange(last_reply_, std::nullopt));
+  RequestAnnouncement();
+}
+
+bool Participant::FinishPiece(PieceIndex index, bool is_valid) {
+  return download_ && download_->FinishPiece(index, is_valid);
+}
+
+void Participant::FinishReading() {
+  download_.reset();
+  count_callback_ = nullptr;
+  is_reading_ = false;
+  RequestAnnouncement();
+}
+
+void Participant::RequestAnnouncement() {
+  has_changed_ = true;
+  if (!is_announcing_) {
+    timer_.ArmAfter(Duration::zero());
+  }
+}
+
+void Participant::Announce() {
+  const PieceServer::Offer* offer = host_.server_.FindOffer(swarm_);
+  Announcement announcement{.swarm = swarm_,
+                            .is_downloading = is_reading_,
+                            .is_serving = offer != nullptr && host_.limiter_.IsWilling() &&
+                                          (is_reading_ || !offer->pieces.IsEmpty()),
+                            .profile = host_.GetProfile(),
+                            .reader_count = host_.server_.CountReaders(swarm_)};
+  if (download_) {
+    download_->FillAnnouncement(announcement);
+  }
+  has_announced_readers_ = announcement.reader_count > 0;
+  has_changed_ = false;
+  is_announcing_ = true;
+  host_.rpc_.Call(origin_, kTrackerService, announcement.Encode(), kAnnouncementTimeout,
+                  [self = std::weak_ptr(self_)](const Result<Bytes>& response) {
+                    if (const auto participant = self.lock()) {
+                      (*participant)->HandleReply(ParseReply(response));
+                    }
+                  });
+}
+
+void Participant::HandleReply(const std::optional<TrackerReply>& reply) {
+  is_announcing_ = false;
+  if (reply) {
+    host_.server_.SetOriginState(swarm_, reply->origin_key, reply->origin_time);
+  }
+  if (download_) {
+    download_->HandleTrackerReply(reply);
+  } else if (reply) {
+    last_reply_ = reply;
+  }
+  if (reply && reply->status == TrackerReply::Status::kDenied) {
+    is_denied_ = true;
+    host_.server_.RemoveOffer(swarm_);
+    return;
+  }
+  const bool is_accepted = reply && reply->status == TrackerReply::Status::kAccepted;
+  retry_delay_ = is_accepted
+                     ? Duration()
+                     : std::clamp(2 * retry_delay_, kMinRetryDelay,
+                                  is_reading_ ? kMaxReaderRetryDelay : kMaxHolderRetryDelay);
+  Duration delay = std::max(is_accepted ? reply->interval : retry_delay_, kMinRetryDelay);
+  if (download_ && is_accepted) {
+    delay = std::min(delay, download_->GetMaxAnnouncementDelay());
+  }
+  timer_.ArmAfter(has_changed_ ? Duration() : host_.runtime_.GetRandom().DrawInterval(delay, 0.25));
+  if (is_accepted && count_callback_) {
+    count_callback_(reply->counts);
+  }
+}
+
+SwarmHost::SwarmHost(Runtime& runtime, Node& node, const SigningKey& key)
+    : runtime_(runtime),
+      node_(node),
+      key_(key),
+      rpc_(node.GetRouter().GetContext()),
+      limiter_(runtime, node),
+      server_(runtime, node.GetStreams(), limiter_) {
+  rpc_.ServeDeferred(
+      std::string(kTrackerService),
+      [this](const IncomingStream& stream, ByteView request, const Rpc::ResponseCallback& respond) {
+        respond(HandleAnnouncement(*stream.peer_certificate, request));
+      });
+}
+
+SwarmHost::~SwarmHost() { node_.GetStreams().StopListening(kTrackerService); }
+
+void SwarmHost::SetLimits(const OwnerLimits& limits) {
+  limiter_.SetLimits(limits);
+  server_.RecheckReaders();
+}
+
+MemberCounts SwarmHost::Publish(const SwarmId& swarm, NodeId reader,
+                                PieceServer::ReaderCheck is_reader_allowed) {
+  if (publications_.size() >= kMaxPublicationCount && !publications_.contains(swarm)) {
+    const auto oldest = std::ranges::min_element(
+        publications_, {}, [](const auto& entry) { return entry.second.use_time; });
+    server_.RemoveOffer(oldest->first);
+    publications_.erase(oldest);
+  }
+  Publication& publication =
+      publications_.try_emplace(swarm, Publication{Tracker(runtime_)}).first->second;
+  publication.is_reader_allowed = std::move(is_reader_allowed);
+  publication.use_time = runtime_.GetNow();
+  publication.tracker.ExpectReader(reader);
+  maintenance_timer_.ArmNoLaterThan(runtime_.GetNow() + kMaintenanceInterval);
+  return publication.tracker.CountOtherMembers(reader);
+}
+
+void SwarmHost::AddContent(const SwarmId& swarm, std::shared_ptr<PieceStore> store,
+                           size_t piece_count) {
+  if (const auto publication = publications_.find(swarm); publication != publications_.end()) {
+    publication->second.use_time = runtime_.GetNow();
+    server_.AddOffer(
+        swarm, {std::move(store), PieceSet(piece_count), publication->second.is_reader_allowed});
+  }
+}
+
+void SwarmHost::WithdrawPublications() {
+  for (const auto& [swarm, publication] : std::exchange(publications_, {})) {
+    server_.RemoveOffer(swarm);
+  }
+}
+
+Result<Bytes> SwarmHost::HandleAnnouncement(const Certificate& member, ByteView request) {
+  const NodeId id = member.GetId();
+  const Result<Announcement> announcement = Announcement::Decode(request);
+  // A node that may have missed a revocation issues no grant.
+  if (const Result<> status = announcement.and_then(
+          [&](const Announcement&) { return node_.GetRouter().CheckRequester(id); });
+      !status) {
+    return tl::unexpected(status.error());
+  }
+  const SwarmId& swarm = announcement->swarm;
+  const auto publication = publications_.find(swarm);
+  TrackerReply reply;
+  if (publication == publications_.end()) {
+    reply.status = TrackerReply::Status::kUnknownSwarm;
+  } else if (!publication->second.is_reader_allowed(member)) {
+    publication->second.tracker.RemoveMember(id);
+    reply.status = TrackerReply::Status::kDenied;
+  } else {
+    reply = publication->second.tracker.HandleAnnouncement(id, *announcement);
+    reply.status = TrackerReply::Status::kAccepted;
+    if (announcement->is_downloading) {
+      reply.grant = Grant::Issue(key_, swarm, member, runtime_.GetWallTime());
+      reply.origin_state = InviteReader(swarm, publication->second, id, *announcement);
+    }
+  }
+  reply.origin_key = key_.GetVerifyingKey();
+  reply.origin_time = runtime_.GetWallTime();
+  return reply.Encode();
+}
+
+TrackerReply::OriginState SwarmHost::InviteReader(const SwarmId& swarm, Publication& publication,
+                                                  NodeId id, const Announcement& announcement) {
+  if (!HasContent(swarm)) {
+    return TrackerReply::OriginState::kNoContent;
+  }
+  std::set<NodeId>& invited_readers = publication.invited_readers;
+  invited_readers.erase(id);
+  if (announcement.missing_size == 0 ||
+      std::ranges::count(announcement.known_sources, node_.GetRouter().GetContext().self) > 0 ||
+      server_.CountReaders(swarm) + invited_readers.size() >= kMaxOriginReaderCount) {
+    return TrackerReply::OriginState::kFull;
+  }
+  invited_readers.insert(id);
+  return TrackerReply::OriginState::kAvailable;
+}
+
+void SwarmHost::RunMaintenance() {
+  const Instant now = runtime_.GetNow();
+  for (auto entry = publications_.begin(); entry != publications_.end();) {
+    auto& [swarm, publication] = *entry;
+    publication.tracker.RemoveExpiredMembers();
+    publication.invited_readers.clear();
+    if (publication.tracker.HasReaders()) {
+      publication.use_time = now;
+    } else if (now - publication.use_time >= kContentTimeout) {
+      server_.RemoveOffer(swarm);
+    }
+    const bool has_expired =
+        publication.tracker.IsEmpty() && now - publication.use_time >= kPublicationTimeout;
+    entry = has_expired ? publications_.erase(entry) : std::next(entry);
+  }
+  if (!publications_.empty()) {
+    maintenance_timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kMaintenanceInterval));
+  }
+}
+
+MemberProfile SwarmHost::GetProfile() {
+  Router& router = node_.GetRouter();
+  const RoutingDiagnostics diagnostics = router.GetDiagnostics();
+  const std::vector<NodeId>& offices = router.GetDirectory().GetRendezvousOffices();
+  const bool is_office = router.GetContext().is_office;
+  MemberProfile profile{.region_key = static_cast<uint64_t>(
+                            is_office || offices.empty() ? router.GetContext().self : offices[0]),
+                        .upload_rate = limiter_.EstimateUploadRate()};
+  if (is_office || diagnostics.nat_kind == NatKind::kNone) {
+    profile.reachability = Reachability::kPublic;
+  } else if (diagnostics.nat_kind == NatKind::kSymmetric) {
+    profile.reachability = Reachability::kSymmetric;
+  }
+  if (!diagnostics.observed_addresses.empty()) {
+    profile.site_key = ComputeFingerprint(diagnostics.observed_addresses.front().ip);
+  }
+  return profile;
+}
+
+}  // namespace vantage::swarm

@@ -1,0 +1,214 @@
+#include "swarm/tracker.h"
+
+#include <algorithm>
+
+namespace vantage::swarm {
+namespace {
+
+constexpr Duration kExpectedReaderTimeout = 5s;
+// The interval of active members keeps the announcements of a swarm near this period.
+constexpr Duration kAnnouncementPeriod = 10ms;
+constexpr Duration kMinInterval = 1s;
+constexpr Duration kMaxInterval = 60s;
+constexpr Duration kIdleInterval = 5min;
+constexpr size_t kSampleSize = 48;
+// Beyond its vacancies, a reader gets this many candidates, which also outlast the origin.
+constexpr size_t kSpareCandidateCount = 8;
+
+// Factors of a source's expected rate. Those for distance leave some distant sources.
+constexpr double kSitePreference = 16;
+constexpr double kRegionPreference = 1.5;
+constexpr double kRelayedPreference = 0.05;
+// A member behind a symmetric NAT has direct paths to public members only, so others leave those.
+constexpr double kReservedPreference = 0.5;
+constexpr double kSuspectedPreference = 0.01;
+
+bool HasDirectPath(Reachability first, Reachability second) {
+  return first == Reachability::kPublic || second == Reachability::kPublic ||
+         (first != Reachability::kSymmetric && second != Reachability::kSymmetric);
+}
+
+}  // namespace
+
+void Tracker::ExpectReader(NodeId reader) {
+  if (!members_.contains(reader)) {
+    StoreMember(reader, {.is_downloading = true,
+                         .expiry_time = runtime_.GetNow() + kExpectedReaderTimeout});
+  }
+}
+
+TrackerReply Tracker::HandleAnnouncement(NodeId id, const Announcement& announcement) {
+  TrackerReply reply{.counts = CountOtherMembers(id)};
+  reply.interval = announcement.is_downloading || announcement.reader_count > 0
+                       ? std::clamp<Duration>(kAnnouncementPeriod * std::ssize(members_),
+                                              kMinInterval, kMaxInterval)
+                       : kIdleInterval;
+  const Instant now = runtime_.GetNow();
+  Member member{.is_downloading = announcement.is_downloading,
+                .is_serving = announcement.is_serving,
+                .profile = announcement.profile,
+                .reader_count = announcement.reader_count,
+                .missing_size = announcement.missing_size,
+                .start_time = now,
+                .announcement_time = now,
+                .expiry_time = now + (3 * reply.interval) + kExpectedReaderTimeout};
+  if (const auto entry = members_.find(id); entry != members_.end()) {
+    const Member& previous = entry->second;
+    if (member.missing_size > 0 && previous.missing_size >= member.missing_size) {
+      member.start_time = previous.start_time;
+      member.download_rate =
+          Bandwidth::FromBytes(static_cast<double>(previous.missing_size - member.missing_size),
+                               std::max<Duration>(now - previous.announcement_time, 100ms));
+    }
+  }
+  RemoveMember(id);
+  for (const NodeId failed_id : announcement.failed_sources) {
+    if (const auto failed = members_.find(failed_id); failed != members_.end()) {
+      failed->second.is_suspected = true;
+    }
+  }
+  if (member.is_downloading) {
+    std::vector<NodeId> sample;
+    for (const uint64_t key : {uint64_t{0}, member.profile.site_key, member.profile.region_key}) {
+      SampleSources(key, sample);
+    }
+    std::ranges::sort(sample);
+    sample.erase(std::ranges::unique(sample).begin(), sample.end());
+    reply.median_missing_size = EstimateMedianMissingSize(member.start_time, sample);
+    reply.candidates = SelectCandidates(announcement, sample);
+  }
+  if (member.is_downloading || member.is_serving) {
+    StoreMember(id, member);
+  }
+  return reply;
+}
+
+void Tracker::RemoveMember(NodeId id) {
+  if (const auto member = members_.find(id); member != members_.end()) {
+    IndexMember(id, member->second, /*is_addition=*/false);
+    members_.erase(member);
+  }
+}
+
+void Tracker::RemoveExpiredMembers() {
+  std::erase_if(members_, [this](const auto& entry) {
+    const bool has_expired = entry.second.expiry_time <= runtime_.GetNow();
+    if (has_expired) {
+      IndexMember(entry.first, entry.second, /*is_addition=*/false);
+    }
+    return has_expired;
+  });
+}
+
+MemberCounts Tracker::CountOtherMembers(NodeId id) const {
+  MemberCounts counts = counts_;
+  if (const auto member = members_.find(id); member != members_.end()) {
+    --(member->second.is_downloading ? counts.reader_count : counts.holder_count);
+  }
+  return counts;
+}
+
+void Tracker::StoreMember(NodeId id, const Member& member) {
+  if (members_.size() < kMaxMemberCount) {
+    members_.emplace(id, member);
+    IndexMember(id, member, /*is_addition=*/true);
+  }
+}
+
+void Tracker::IndexMember(NodeId id, const Member& member, bool is_addition) {
+  const auto add = [&](uint64_t& total, uint64_t value) {
+    total = is_addition ? total + value : total - value;
+  };
+  add(member.is_downloading ? counts_.reader_count : counts_.holder_count, 1);
+  if (member.is_downloading && member.profile.reachability == Reachability::kSymmetric) {
+    add(symmetric_reader_count_, 1);
+  }
+  for (const uint64_t key : {uint64_t{0}, member.profile.site_key, member.profile.region_key}) {
+    if (!is_addition) {
+      sources_.erase({key, id});
+    } else if (member.is_serving) {
+      sources_.emplace(key, id);
+    }
+  }
+}
+
+// IDs are hashes, so consecutive ones from a random start are a random sample.
+void Tracker::SampleSources(uint64_t key, std::vector<NodeId>& sample) {
+  const auto first = sources_.lower_bound({key, NodeId{}});
+  const auto last = sources_.upper_bound({key, NodeId{UINT64_MAX}});
+  const auto start = sources_.lower_bound({key, NodeId{runtime_.GetRandom()()}});
+  const size_t max_size = sample.size() + kSampleSize;
+  for (const auto& [begin, end] : {std::pair(start, last), std::pair(first, start)}) {
+    for (auto entry = begin; entry != end && sample.size() < max_size; ++entry) {
+      sample.push_back(entry->second);
+    }
+  }
+}
+
+// Later readers must not count, or they would take the sources of those that are nearly done.
+uint64_t Tracker::EstimateMedianMissingSize(Instant start_time,
+                                            std::span<const NodeId> sample) const {
+  const Instant now = runtime_.GetNow();
+  std::vector<double> sizes;
+  for (const NodeId id : sample) {
+    const Member& member = members_.at(id);
+    if (std::chrono::abs(member.start_time - start_time) <= 2s + ((now - start_time) / 4) &&
+        member.missing_size > 0 && !member.is_suspected) {
+      sizes.push_back(std::max(static_cast<double>(member.missing_size) -
+                                   member.download_rate.GetBytesIn(now - member.announcement_time),
+                               1.0));
+    }
+  }
+  std::ranges::sort(sizes);
+  return sizes.empty() ? 0 : static_cast<uint64_t>(sizes[sizes.size() / 2]);
+}
+
+std::vector<Candidate> Tracker::SelectCandidates(const Announcement& announcement,
+                                                 std::span<const NodeId> sample) {
+  std::multimap<double, Candidate, std::greater<>> ranking;
+  for (const NodeId source_id : sample) {
+    if (std::ranges::count(announcement.known_sources, source_id) > 0) {
+      continue;
+    }
+    const Member& source = members_.at(source_id);
+    const Bandwidth rate =
+        source.profile.upload_rate / static_cast<double>(source.reader_count + 1);
+    const double preference = ComputePreference(announcement.profile, source);
+    const double jitter = 1 + (0.2 * runtime_.GetRandom().DrawFraction());
+    // A path on one LAN does not share the source's uplink.
+    ranking.emplace(
+        rate.ToMbps() * preference * jitter,
+        Candidate{source_id,
+                  preference > kRegionPreference || preference < 1 ? rate * preference : rate});
+  }
+  std::vector<Candidate> candidates;
+  const size_t count =
+      std::min(kMaxCandidateCount, announcement.vacancy_count + kSpareCandidateCount);
+  for (auto entry = ranking.begin(); entry != ranking.end() && candidates.size() < count; ++entry) {
+    if (candidates.size() < announcement.vacancy_count) {
+      ++members_.at(entry->second.id).reader_count;
+    }
+    candidates.push_back(entry->second);
+  }
+  return candidates;
+}
+
+double Tracker::ComputePreference(const MemberProfile& reader, const Member& source) const {
+  const MemberProfile& profile = source.profile;
+  if (source.is_suspected) {
+    return kSuspectedPreference;
+  }
+  if (reader.site_key != 0 && reader.site_key == profile.site_key) {
+    return kSitePreference;
+  }
+  if (!HasDirectPath(reader.reachability, profile.reachability)) {
+    return kRelayedPreference;
+  }
+  const bool is_reserved = symmetric_reader_count_ > 0 &&
+                           profile.reachability == Reachability::kPublic &&
+                           reader.reachability != Reachability::kSymmetric;
+  return (is_reserved ? kReservedPreference : 1) *
+         (reader.region_key == profile.region_key ? kRegionPreference : 1);
+}
+
+}  // namespace vantage::swarm

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/timer.h"
+#include "swarm/messages.h"
+
+namespace vantage::swarm {
+
+// The origin's list of one swarm's members. It spreads the readers over the uplinks, and knows
+// nothing of pieces. All of its state is soft.
+class Tracker {
+ public:
+  static constexpr size_t kMaxMemberCount = 65'536;
+
+  explicit Tracker(Runtime& runtime) : runtime_(runtime) {}
+
+  // Counts `reader`, which has just got the manifest, until it has had time to announce itself.
+  void ExpectReader(NodeId reader);
+  // Sets the reply's `interval`, `counts`, `median_missing_size` and `candidates`.
+  TrackerReply HandleAnnouncement(NodeId id, const Announcement& announcement);
+  void RemoveMember(NodeId id);
+  void RemoveExpiredMembers();
+
+  MemberCounts CountOtherMembers(NodeId id) const;
+  bool HasReaders() const { return counts_.reader_count > 0; }
+  bool IsEmpty() const { return members_.empty(); }
+
+ private:
+  struct Member {
+    bool is_downloading = false;
+    bool is_serving = false;
+    // A reader has failed to reach it since its last announcement.
+    bool is_suspected = false;
+    MemberProfile profile;
+    // Includes the readers that were sent to it since.
+    uint64_t reader_count = 0;
+    uint64_t missing_size = 0;
+    // Between its last two announcements.
+    Bandwidth download_rate;
+    Instant start_time;
+    Instant announcement_time;
+    Instant expiry_time;
+  };
+
+  void StoreMember(NodeId id, const Member& member);
+  // Adds `member` to the totals and to `sources_`, or removes it.
+  void IndexMember(NodeId id, const Member& member, bool is_addition);
+  void SampleSources(uint64_t key, std::vector<NodeId>& sample);
+  uint64_t EstimateMedianMissingSize(Instant start_time, std::span<const NodeId> sample) const;
+  std::vector<Candidate> SelectCandidates(const Announcement& announcement,
+                                          std::span<const NodeId> sample);
+  double ComputePreference(const MemberProfile& reader, const Member& source) const;
+
+  Runtime& runtime_;
+  std::map<NodeId, Member> members_;
+  // Each serving member under its site key, its region key and zero.
+  std::set<std::pair<uint64_t, NodeId>> sources_;
+  MemberCounts counts_;
+  uint64_t symmetric_reader_count_ = 0;
+};
+
+}  // namespace vantage::swarm

@@ -1,0 +1,76 @@
+#include "swarm/tracker.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace vantage::swarm {
+namespace {
+
+class TrackerTest : public testing::Test {
+ protected:
+  NodeId AddHolder(MemberProfile profile) {
+    const NodeId id{random_()};
+    profile.upload_rate = std::max(profile.upload_rate, Bandwidth::FromMbps(10));
+    tracker_.HandleAnnouncement(id, {.is_serving = true, .profile = profile});
+    return id;
+  }
+
+  NodeId SelectSource(MemberProfile profile, std::vector<NodeId> failed_sources = {}) {
+    const Announcement announcement{.is_downloading = true,
+                                    .profile = profile,
+                                    .vacancy_count = 1,
+                                    .failed_sources = std::move(failed_sources)};
+    return tracker_.HandleAnnouncement(NodeId{random_()}, announcement).candidates.at(0).id;
+  }
+
+  SeededRandom random_{1};
+  Runtime runtime_{random_, {}, {}};
+  Tracker tracker_{runtime_};
+};
+
+TEST_F(TrackerTest, FindsTheOneSourceOnTheLanAmongThousands) {
+  for (uint64_t site_key = 2; site_key < 6000; ++site_key) {
+    AddHolder({.site_key = site_key, .upload_rate = Bandwidth::FromMbps(40)});
+  }
+  const NodeId neighbor = AddHolder({.site_key = 1});
+  EXPECT_EQ(SelectSource({.site_key = 1}), neighbor);
+}
+
+TEST_F(TrackerTest, AssignsReadersByUploadRateAndPrefersTheRegion) {
+  const NodeId fast = AddHolder({.region_key = 1, .upload_rate = Bandwidth::FromMbps(30)});
+  const NodeId near = AddHolder({.region_key = 2});
+  const NodeId far = AddHolder({.region_key = 1});
+  std::map<NodeId, int> reader_counts;
+  for (int count = 0; count < 110; ++count) {
+    ++reader_counts[SelectSource({.region_key = 2})];
+  }
+  EXPECT_NEAR(reader_counts[fast], 60, 6);
+  EXPECT_NEAR(reader_counts[near], 30, 4);
+  EXPECT_NEAR(reader_counts[far], 20, 4);
+}
+
+TEST_F(TrackerTest, LeavesPublicSourcesToSymmetricReaders) {
+  const NodeId translated = AddHolder({.upload_rate = Bandwidth::FromMbps(20)});
+  const NodeId open =
+      AddHolder({.reachability = Reachability::kPublic, .upload_rate = Bandwidth::FromMbps(15)});
+  EXPECT_EQ(SelectSource({.reachability = Reachability::kSymmetric}), open);
+  EXPECT_EQ(SelectSource({}), translated);
+  EXPECT_EQ(SelectSource({}), translated);
+}
+
+TEST_F(TrackerTest, AvoidsAFailedSourceAndForgetsSilentMembers) {
+  const NodeId failed = AddHolder({.upload_rate = Bandwidth::FromMbps(100)});
+  const NodeId working = AddHolder({});
+  EXPECT_EQ(SelectSource({}, {failed}), working);
+  EXPECT_EQ(tracker_.CountOtherMembers(working), (MemberCounts{1, 1}));
+  runtime_.SetTime(Instant(1min), {});
+  tracker_.RemoveExpiredMembers();
+  EXPECT_EQ(tracker_.CountOtherMembers({}), (MemberCounts{0, 2}));
+  runtime_.SetTime(Instant(1h), {});
+  tracker_.RemoveExpiredMembers();
+  EXPECT_TRUE(tracker_.IsEmpty());
+}
+
+}  // namespace
+}  // namespace vantage::swarm

@@ -1,0 +1,289 @@
+"""`vantage get` with other readers of the same version. Each test verifies every copy."""
+
+import contextlib
+import hashlib
+import json
+import os
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import TIMEOUT, VANTAGE, wait_until
+from members import revoke
+from shares import (add_share, allow_group_access, describe_tree, is_reserved, list_files,
+                    make_user_wrapper, requires_root, update_share, write_random_file)
+
+FILE_SIZE = 1_000_000
+BUILD_SIZE = 6 * FILE_SIZE
+# A download then takes 4 s, so that a test can act during it.
+SLOW = ["--max-rate-mbit", "12"]
+
+
+@pytest.fixture
+def build(office, tmp_path):
+    """The tree london:builds/game, with large, small, empty and equal files."""
+    root = add_share(office, tmp_path / "share") / "game"
+    for index in range(5):
+        write_random_file(root / f"level-{index}", FILE_SIZE)
+    for index in range(100):
+        write_random_file(root / "small" / str(index), FILE_SIZE // 100)
+    (root / "empty").touch()
+    shutil.copy(root / "level-0", root / "same-as-level-0")
+    return root
+
+
+@pytest.fixture
+def reader(cluster, home):
+    return cluster.add_node("reader", "home", ["--group", "artists"])
+
+
+def get_copy(node):
+    return node.cluster.directory / f"{node.name}-copy"
+
+
+@contextlib.contextmanager
+def start_get(node, *options, wrapper=(), destination=None):
+    with subprocess.Popen([*wrapper, VANTAGE, "get", "--json", *options, "london:builds/game",
+                           destination or get_copy(node), "--config", node.config_path],
+                          text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def finish_get(process, node, build):
+    """Returns the summary."""
+    stdout, stderr = process.communicate(timeout=TIMEOUT)
+    assert process.returncode == 0, stderr
+    assert describe_tree(get_copy(node)) == describe_tree(build)
+    return json.loads(stdout)
+
+
+def run_get(node, build, *options):
+    with start_get(node, *options) as process:
+        return finish_get(process, node, build)
+
+
+def get_served_bytes(node):
+    return node.get_status()["peer_distribution"]["served_bytes"]
+
+
+def get_version_count(node):
+    return node.get_status()["peer_distribution"]["version_count"]
+
+
+def list_open_files(node):
+    paths = []
+    for link in Path(f"/proc/{node.process.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            paths.append(os.readlink(link))
+    return [path for path in paths if "-copy" in path]
+
+
+def has_staged_data(directory):
+    with contextlib.suppress(FileNotFoundError):
+        return any(is_reserved(path) and path.stat().st_size > 30_000
+                   for path in list_files(directory))
+
+
+def fetch_without_origin(office, holder, reader, build, *options):
+    """Kills the origin once `reader` uses `holder`, which must then supply all the rest."""
+    served_bytes = get_served_bytes(holder)
+    with start_get(reader, *SLOW, *options) as process:
+        wait_until(lambda: get_served_bytes(holder) > served_bytes, "the holder serves")
+        office.stop(signal.SIGKILL)
+        return finish_get(process, reader, build)
+
+
+def test_lone_reader_uses_only_the_origins_stream(cluster, office, home, build):
+    cluster.start()
+    assert run_get(home, build)["peer_bytes"] == 0
+    assert get_served_bytes(office) == 0
+    wait_until(lambda: get_version_count(home) == 1, "the daemon holds the version")
+
+
+def test_readers_serve_each_other_while_they_download(cluster, office, home, reader, build):
+    readers = [home, reader, cluster.add_node("paris", "office", ["--group", "artists"])]
+    cluster.start()
+    with contextlib.ExitStack() as stack:
+        processes = [stack.enter_context(start_get(home, "--max-rate-mbit", "6"))]
+        wait_until(lambda: has_staged_data(cluster.directory), "the first reader has begun alone")
+        processes += [stack.enter_context(start_get(node, *SLOW)) for node in readers[1:]]
+        summaries = [finish_get(*pair, build) for pair in zip(processes, readers)]
+    assert all(summary["peer_bytes"] > 0 for summary in summaries)
+    # Equal content counts once. An endgame's second copy of a piece is not counted.
+    assert all(summary["transferred_bytes"] <= 1.01 * BUILD_SIZE for summary in summaries)
+    assert office.read_log().count("result=peers") == 1
+    wait_until(lambda: office.read_log().count("result=ok") == 2, "the origin logs the others")
+    assert get_served_bytes(readers[2]) > 0
+
+
+def test_download_survives_its_origin(cluster, office, home, reader, build):
+    cluster.start()
+    run_get(home, build)
+    assert fetch_without_origin(office, home, reader, build)["peer_bytes"] > BUILD_SIZE / 4
+
+
+def test_updated_tree_serves_the_new_version_and_frees_the_old_files(cluster, office, home, reader,
+                                                                     build):
+    cluster.start()
+    run_get(home, build)
+    for index in range(2):
+        write_random_file(build / f"level-{index}", FILE_SIZE)
+    run_get(home, build)
+    assert not [path for path in list_files(home.state_directory) if path.stat().st_size > 500_000]
+    fetch_without_origin(office, home, reader, build)
+    wait_until(lambda: not any(path.endswith("(deleted)") for path in list_open_files(home)),
+               "the daemon has closed the replaced files")
+    assert list_open_files(home)
+    shutil.rmtree(get_copy(home))
+    wait_until(lambda: not list_open_files(home) and get_version_count(home) == 0,
+               "the daemon has forgotten the deleted tree")
+
+
+def test_unchanged_get_restores_serving_after_a_restart(cluster, office, home, reader, build):
+    cluster.start()
+    run_get(home, build)
+    home.stop()
+    home.start()
+    assert run_get(home, build)["transferred_bytes"] == 0
+    fetch_without_origin(office, home, reader, build)
+
+
+@requires_root
+def test_daemon_of_another_user_serves_private_files(cluster, office, home, reader, build):
+    allow_group_access(cluster.directory)
+    subprocess.run(["chown", "-R", "1001", home.state_directory], check=True)
+    home.state_directory.chmod(0o750)
+    private_directory = cluster.directory / "artist"
+    private_directory.mkdir(mode=0o700)
+    os.chown(private_directory, 1002, 0)
+    daemon_user = [*make_user_wrapper(1001), "--no-new-privs", "--bounding-set=-all"]
+    office.start()
+    home.start(daemon_user)
+    reader.start()
+    with start_get(home, wrapper=make_user_wrapper(1002),
+                   destination=private_directory / "game") as process:
+        assert process.wait(TIMEOUT) == 0, process.stderr.read()
+    assert subprocess.run([*daemon_user, "cat", private_directory / "game/level-1"],
+                          capture_output=True).returncode != 0
+    fetch_without_origin(office, home, reader, build)
+
+
+def test_edited_holder_sends_no_other_bytes(cluster, office, home, reader, build):
+    cluster.start()
+    run_get(home, build)
+    secret = write_random_file(cluster.directory / "secret", FILE_SIZE)
+    for path in list_files(get_copy(home)):
+        if path.name == "level-1":
+            path.unlink()
+            path.symlink_to(secret)
+        else:
+            path.write_bytes(secret.read_bytes()[:path.stat().st_size])
+    wait_until(lambda: len(list_open_files(home)) == 104, "the daemon has closed the deleted file")
+    assert run_get(reader, build, *SLOW)["peer_bytes"] == 0
+    assert get_served_bytes(home) == 0
+
+
+def offer_other_content(node, version, path):
+    """Speaks the command's protocol, and offers the bytes of `path` as every piece of `version`."""
+    def send(frame_type, payload=b"", descriptors=()):
+        socket.send_fds(connection, [struct.pack(">I", frame_type << 24 | len(payload)) + payload],
+                        descriptors)
+
+    directory = os.open(node.state_directory, os.O_PATH)
+    with socket.socket(socket.AF_UNIX) as connection, path.open("rb") as file:
+        connection.connect(f"/proc/self/fd/{directory}/vantage.peers.sock")
+        os.close(directory)
+        send(1, b"\x01\x06london\x06builds" + bytes.fromhex(version) + b"\x01\x01\x01")
+        assert connection.recv(5) == b"\x0a\x00\x00\x01\x01"
+        content = file.read()
+        send(2, 120 * (struct.pack(">I", len(content)) + hashlib.sha256(content).digest()
+                       + bytes(5)))
+        send(3)
+        send(4, b"\x00", [file.fileno()])
+        send(5, bytes(120))
+        send(9, b"\x01")
+
+
+def test_corrupt_holder_costs_only_time(cluster, office, home, reader, build):
+    cluster.start()
+    version = run_get(home, build)["version"]
+    offer_other_content(home, version, write_random_file(cluster.directory / "other", 65_536))
+    assert run_get(reader, build, *SLOW)["peer_bytes"] == 0
+    assert 0 < get_served_bytes(home) < BUILD_SIZE / 2
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_lost_holder_costs_only_time(cluster, office, home, reader, build, number):
+    # At this rate, it has unanswered requests at any time.
+    home.config["relay"] = {"max_rate_mbit": 2}
+    cluster.start()
+    run_get(home, build)
+    with start_get(reader, *SLOW) as process:
+        wait_until(lambda: get_served_bytes(home) > 0, "the holder serves")
+        home.send_signal(number)
+        finish_get(process, reader, build)
+
+
+def test_changed_source_fails_a_download_that_no_peer_can_finish(cluster, office, home, reader,
+                                                                 build):
+    cluster.start()
+    run_get(home, build)
+    home.stop(signal.SIGKILL)
+    with start_get(reader, *SLOW) as process:
+        wait_until(lambda: get_served_bytes(office) > 0, "the origin serves pieces")
+        for index in range(5):
+            write_random_file(build / f"level-{index}", FILE_SIZE)
+        assert "changed" in process.communicate(timeout=TIMEOUT)[1]
+        assert process.returncode == 1
+    assert not (get_copy(reader) / "level-1").exists()
+
+
+@pytest.mark.parametrize("removal", ["revocation", "group", "allow"])
+def test_removed_reader_gets_no_further_piece(cluster, office, home, reader, build, removal):
+    cluster.start()
+    run_get(home, build)
+    with start_get(reader, "--max-rate-mbit", "2", "--retry-timeout", "1") as process:
+        wait_until(lambda: get_served_bytes(home) > 0, "the holder serves")
+        if removal == "revocation":
+            revoke(office, "reader")
+        elif removal == "group":
+            office.run("group", "remove", "artists", "reader")
+        else:
+            update_share(office, allow=["node:home-17"])
+        assert process.wait(TIMEOUT) == 1
+    assert get_served_bytes(home) + get_served_bytes(office) < BUILD_SIZE
+
+
+def test_share_can_disable_peers(cluster, office, home, reader, build):
+    office.config["share"][0]["peer_distribution"] = False
+    cluster.start()
+    assert [run_get(node, build)["peer_bytes"] for node in (home, reader)] == [0, 0]
+    assert get_version_count(home) == 0 and not list_open_files(home)
+
+
+def test_owner_can_disable_serving(cluster, office, home, reader, build):
+    home.config["relay"] = {"enabled": False}
+    cluster.start()
+    assert [run_get(node, build)["peer_bytes"] for node in (home, reader)] == [0, 0]
+    assert not list_open_files(home)
+
+
+def test_serving_leaves_a_fifth_of_the_quota(cluster, office, home, reader, build):
+    home.config["relay"] = {"monthly_quota_gb": 0.002}
+    cluster.start()
+    run_get(home, build)
+    with start_get(reader, *SLOW) as process:
+        wait_until(lambda: get_served_bytes(home) > 0, "the holder serves")
+        office.send_signal(signal.SIGSTOP)
+        wait_until(lambda: home.get_status()["relayed_bytes_this_month"] >= 1_600_000,
+                   "the holder has reached its limit")
+        office.send_signal(signal.SIGCONT)
+        assert finish_get(process, reader, build)["peer_bytes"] <= 1_600_000
+    assert home.get_status()["relayed_bytes_this_month"] < 1_900_000

@@ -1,0 +1,194 @@
+// Peer distribution over the real transport. ReleaseApplication verifies every piece.
+
+#include <gtest/gtest.h>
+
+#include "network/report.h"
+#include "network/test_scenarios.h"
+#include "simulator/workload_runner.h"
+#include "simulator_test_support.h"
+
+namespace vantage::testbed {
+namespace {
+
+std::string FormatRelease(double size_mb, std::string_view readers = "home-*") {
+  return fmt::format("[release]\norigin = 'office'\nsize_mb = {}\n", size_mb) +
+         fmt::format("[[release.fetch]]\nlabel = 'first'\nfrom = '{}'\nstart_s = 1\n", readers);
+}
+
+std::string FormatLateFetch(std::string_view readers, double start_s) {
+  return fmt::format("[[release.fetch]]\nlabel = 'late'\nfrom = '{}'\nstart_s = {}\n", readers,
+                     start_s);
+}
+
+Scenario MakeScenario(const std::string& tables) {
+  return MakeTestScenario(tables + FormatPath("*", "*", 60, "loss_percent = 1"),
+                          "settle_s = 10\nduration_s = 120");
+}
+
+// The office alone would need 58 s, and all uplinks need 7 s.
+Scenario MakeSwarmScenario(const std::string& events = "") {
+  return MakeScenario(FormatNode("office", 10, 100) +
+                      FormatNode("home", 6, 50, "buffer_ms = 300\ncount = 12") + FormatRelease(6) +
+                      events);
+}
+
+ReleaseApplication& GetRelease(WorkloadRunner& runner, std::string_view node) {
+  Simulator& simulator = runner.GetSimulator();
+  simulator.WakeNode(GetIndex(simulator, node));
+  return dynamic_cast<WorkloadApplication&>(*simulator.FindApplication(GetIndex(simulator, node)))
+      .GetRelease();
+}
+
+void ExpectBoundRatioBelow(WorkloadRunner& runner, double max_ratio) {
+  const Metrics metrics = runner.Run();
+  EXPECT_LT(metrics.release.fetches.at(0).bound_ratio, max_ratio) << FormatTextReport(metrics);
+}
+
+TEST(ReleaseTest, HomesUseAllUplinksAndReceiveFewDuplicates) {
+  const Scenario scenario = MakeSwarmScenario();
+  WorkloadRunner runner(scenario);
+  ExpectBoundRatioBelow(runner, 1.7);
+  uint64_t served_size = GetRelease(runner, "office").GetHost().GetServedSize();
+  for (int index = 0; index < 12; ++index) {
+    served_size += GetRelease(runner, fmt::format("home-{}", index)).GetHost().GetServedSize();
+  }
+  EXPECT_LT(served_size, 1.06 * 12 * 6e6);
+}
+
+TEST(ReleaseTest, LoneReaderFillsALongFastPath) {
+  const Scenario scenario =
+      MakeTestScenario(FormatNode("office", 1000, 1000) + FormatNode("home-0", 20, 100) +
+                           FormatRelease(150) + FormatPath("*", "*", 150, "loss_percent = 1"),
+                       "settle_s = 10\nduration_s = 60");
+  WorkloadRunner runner(scenario);
+  ExpectBoundRatioBelow(runner, 1.45);
+}
+
+TEST(ReleaseTest, SilentSourcesAreReplacedWithinSeconds) {
+  const Scenario scenario =
+      MakeSwarmScenario(FormatEvent(5, "isolate", "node = 'home-*'\nfraction = 0.34"));
+  // Their streams fail only at 15 s.
+  EXPECT_LT(WorkloadRunner(scenario).Run().release.end_s, 15);
+}
+
+// Up to a fifth of a copy is in flight.
+TEST(ReleaseTest, OriginSendsEachPieceOnceBeforeItRepeatsOne) {
+  const Scenario scenario = MakeSwarmScenario();
+  WorkloadRunner runner(scenario);
+  Simulator& simulator = runner.GetSimulator();
+  do {
+    simulator.RunFor(100ms);
+  } while (simulator.GetNow() < 1s ||
+           GetRelease(runner, "office").GetHost().GetServedSize() < 1.3 * 6e6);
+  simulator.Kill(GetIndex(simulator, "office"));
+  simulator.RunUntil(20s);
+  EXPECT_EQ(runner.GetResults().fetches.size(), 12);
+}
+
+TEST(ReleaseTest, CorruptSourcesCostOnlyTime) {
+  const Scenario scenario = MakeSwarmScenario();
+  WorkloadRunner runner(scenario);
+  runner.GetSimulator().RunUntil(0s);
+  for (const char* name : {"home-0", "home-1", "home-2"}) {
+    GetRelease(runner, name).CorruptServedPieces();
+  }
+  ExpectBoundRatioBelow(runner, 2.5);
+  // Each reader leaves it after the first piece.
+  EXPECT_GT(GetRelease(runner, "home-0").GetHost().GetServedSize(), 0);
+  EXPECT_LT(GetRelease(runner, "home-0").GetHost().GetServedSize(), 2'500'000);
+}
+
+// The two offices could supply the symmetric homes in 15 s, and all homes in 29 s.
+TEST(ReleaseTest, SymmetricNatsDoNotStarve) {
+  const Scenario scenario = MakeScenario(
+      FormatNode("office", 10, 100) + FormatNode("office-b", 10, 100) +
+      FormatNode("home-open", 20, 50, "buffer_ms = 300\ncount = 2") +
+      FormatNode("home-cone", 6, 50, "buffer_ms = 300\ncount = 6\nnat = 'port-restricted'") +
+      FormatNode("home-symmetric", 6, 50, "buffer_ms = 300\ncount = 6\nnat = 'symmetric'") +
+      FormatRelease(6));
+  WorkloadRunner runner(scenario);
+  ExpectBoundRatioBelow(runner, 2.6);
+}
+
+// home-holder has the build by 12 s. The office is then too slow to matter.
+class HolderTest : public testing::Test {
+ protected:
+  void Start(const std::string& tables = "") {
+    scenario_ =
+        MakeScenario(FormatNode("office", 30, 100) + FormatNode("office-b", 100, 100) +
+                     FormatNode("home-holder", 10, 100) + FormatNode("home-reader", 10, 100) +
+                     FormatNode("home-other", 10, 100) + FormatRelease(20, "home-holder") +
+                     FormatLateFetch("home-reader", 12) +
+                     FormatEvent(11, "set_rate", "node = 'office'\nup_mbit = 1") + tables);
+    runner_.emplace(scenario_);
+    runner_->GetSimulator().RunUntil(12s);
+    ASSERT_EQ(runner_->GetResults().fetches.size(), 1);
+  }
+
+  // Between 17 s and 23 s.
+  double MeasureServedMbit() {
+    runner_->GetSimulator().RunUntil(17s);
+    const uint64_t start_size = GetHolder().GetServedSize();
+    runner_->GetSimulator().RunFor(6s);
+    return Bandwidth::FromBytes(static_cast<double>(GetHolder().GetServedSize() - start_size), 6s)
+        .ToMbps();
+  }
+
+  swarm::SwarmHost& GetHolder() { return GetRelease(*runner_, "home-holder").GetHost(); }
+
+  // Returns true if the holder answers a subscription of home-other with `grant`.
+  bool IsAdmitted(const swarm::Grant& grant) {
+    Simulator& simulator = runner_->GetSimulator();
+    StreamHost& streams = simulator.WakeNode(GetIndex(simulator, "home-other"))->GetStreams();
+    const StreamHandle handle =
+        streams.Open(GetNodeId("home-holder"), swarm::kPieceService, {}).value();
+    swarm::FrameChannel channel(streams, handle, swarm::kMaxPayloadSize);
+    channel.QueueFrame(swarm::FrameType::kSubscribe, swarm::Subscription{swarm_, grant}.Encode());
+    channel.Flush();
+    simulator.RunFor(1s);
+    simulator.WakeNode(GetIndex(simulator, "home-other"));
+    return channel.ReadFrames([](uint8_t, ByteView) { return Result<>(); }).value_or(0) > 0;
+  }
+
+  const swarm::SwarmId swarm_ = swarm::ComputeSwarmId(GetNodeId("office"), "builds", {});
+  Scenario scenario_;
+  std::optional<WorkloadRunner> runner_;
+};
+
+TEST_F(HolderTest, ServesAtTheRateOfItsUplink) {
+  Start();
+  EXPECT_GT(MeasureServedMbit(), 8);
+}
+
+TEST_F(HolderTest, ObeysTheOwnersRateCap) {
+  Start();
+  GetHolder().SetLimits({.max_rate = Bandwidth::FromMbps(4)});
+  EXPECT_NEAR(MeasureServedMbit(), 3.5, 0.5);
+}
+
+TEST_F(HolderTest, YieldsToTheOwnersUpload) {
+  Start(FormatTraffic("bulk", "home-holder", "office-b", "direction = 'push'\nstart_s = 14"));
+  EXPECT_NEAR(MeasureServedMbit(), 0.8, 0.5);
+}
+
+TEST_F(HolderTest, AdmitsOnlyARecentGrantForTheReaderAndTheVersion) {
+  Start();
+  const SigningKey origin_key(Secret{1});
+  const CertificateClaims reader = GetNode(runner_->GetSimulator(), "office")
+                                       .GetMembers()
+                                       .FindRecord("home-other")
+                                       ->GetCertificate();
+  CertificateClaims former_reader = reader;
+  former_reader.groups.emplace_back("artists");
+  const WallTime now = GetRelease(*runner_, "office").GetWallTime();
+  using swarm::Grant;
+  EXPECT_TRUE(IsAdmitted(Grant::Issue(origin_key, swarm_, reader, now)));
+  EXPECT_FALSE(IsAdmitted(Grant::Issue(SigningKey(Secret{2}), swarm_, reader, now)));
+  EXPECT_FALSE(IsAdmitted(Grant::Issue(origin_key, {}, reader, now)));
+  EXPECT_FALSE(IsAdmitted(Grant::Issue(origin_key, swarm_, {.name = "home-reader"}, now)));
+  EXPECT_FALSE(IsAdmitted(Grant::Issue(origin_key, swarm_, former_reader, now)));
+  EXPECT_FALSE(IsAdmitted(Grant::Issue(origin_key, swarm_, reader, now - 6min)));
+}
+
+}  // namespace
+}  // namespace vantage::testbed
