@@ -20,14 +20,27 @@ renames several files, so an update in place can be interrupted and must then be
 | Question | Chosen | Rejected |
 |---|---|---|
 | Exclusion | A directory that is renamed into each changing directory, and through whose name every change passes | `flock`: not shared between FUSE mounts or machines, and a suspended holder cannot be fenced. One lock at the root: a mounted subdirectory does not see it |
-| Location of the transaction | In the tree, or beside a new one, and moved to the history afterwards | One store per share: another mount or quota than the destination's, and no such place for a `get` |
-| A new tree | Invisible until one rename | An empty placeholder, as in 0.2.1. Every failed `put` would be a visible change, and `--if-absent` would need a notion of "absent, but there" |
+| Location of the transaction | In the tree, and moved to the history afterwards | One store per share: another mount or quota than the destination's, and no such place for a `get` |
+| A new tree | A placeholder that counts as absent; see below | Staged in its parent, and invisible until one rename |
 | Staged files | Flat, by path, and assembled at the commit | Staged under their final names: the plan can change until the commit, for example after another's equal upload |
 | Another mount, subvolume, project, group or ACL | One rule: copy the file into the stage | A transaction directory per mount, and 0.2.1's trick of creating each file in its final directory |
 | Recovery after a crash | The ordinary commit again, with a guard | Rolling back: it would undo a later commit that had found the new content equal |
 | A directory that is deleted | One rename, then a check of everything in it. Writers inside check their ancestors' locks | A lock in each of its directories: three entries to create and remove per directory |
 | Equal names | A probe in the directory | A folding table: exFAT tells U+0131 from `i`, and the table did not |
 | Mode and time of kept files | Set after the commit, unfenced | Marking them: they are no part of the version |
+
+### A new tree
+
+The first version staged a new tree in its parent, to avoid a notion of "absent, but there". That gave two staging rules, `rm -r DEST` left 40 GB of an interrupted download
+behind, and a `get` of a tree that was arriving failed instead of waiting. A placeholder needs three things to be exact:
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Creation | Built under a reserved name, and renamed | `mkdir` and then the marker: a crash between them leaves a valid empty tree, and `get --delete` of that empties a mirror |
+| The first commit | Deleting the marker is an ordinary, fenced change | Deleting it afterwards: two `--if-absent` of an empty tree take no lock, and both succeed |
+| Removal after a failure | Under the parent's lock, which every commit below checks | Two `rmdir`: the same empty tree after a crash. A plain rename after a check: a suspended caller takes away a later commit |
+
+The cost is that a crash within the commit now leaves a new tree marked, like an update. Files still do not appear one by one as in 0.2.1: a failed transfer would then have changed its destination.
 
 ## What each mechanism gains
 

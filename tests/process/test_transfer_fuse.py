@@ -36,7 +36,7 @@ def test_names_that_differ_only_in_case_are_an_error_that_names_both(exfat_trans
         for path in paths:
             escaped_name = str(path.split("/")[0].encode())[2:-1]
             assert f'"{escaped_name}"' in message
-    assert list_paths(exfat_transfer.destination_directory) == []
+    assert list_paths(exfat_transfer.destination) == []
 
 
 @pytest.mark.parametrize("old_path, new_path", [

@@ -10,9 +10,11 @@ import signal
 import time
 
 import pytest
+from cluster import wait_until
 from disks import create_ext4_disk, mount_directory, requires_loop_devices
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, describe_tree, list_files, list_paths,
-                    overwrite_bytes, read_texts, write_build, write_random_file, write_texts)
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, RESERVED_PREFIX, Transfer, describe_tree,
+                    list_files, list_paths, overwrite_bytes, read_texts, write_build,
+                    write_random_file, write_texts)
 
 
 @pytest.fixture(params=["ext4", "tmpfs"])
@@ -183,16 +185,37 @@ def test_comparison_of_unchanged_data_restarts_the_retry_timeout(transfer):
         assert json.loads(command.finish()[0])["transferred_bytes"] == 0
 
 
-def test_new_tree_cannot_be_read_until_its_upload_has_finished(upload, download):
+def test_get_of_a_new_tree_waits_for_its_upload(upload, download):
     write_build(upload.source / "data")
     with upload.start_paused(LARGE_SIZE // 2, "--quiet") as command:
         upload.wait_for_partial_file()
         assert read_texts(upload.destination_directory) == {}
         for path in ("game", "game/data"):
             download.run_failing(path, options=["--retry-timeout=0"])
-        command.finish()
-    download.run()
+        download.run("", "share")
+        assert list_paths(download.destination_directory) == ["share"]
+        with download.start_waiting():
+            command.finish()
     assert describe_tree(download.destination) == describe_tree(upload.source)
+
+
+def test_interrupted_new_tree_counts_as_absent_and_holds_all_its_partial_data(transfer, home):
+    write_build(transfer.source)
+    with transfer.start_staging():
+        pass
+    assert os.listdir(transfer.destination_directory) == ["game"]
+    assert "is incomplete" in home.run("put", transfer.destination, "london:builds/copy",
+                                       expected_code=1).stderr
+    options = ["--if-absent"] if transfer.operation == "put" else []
+    assert transfer.run(options=options)["transferred_bytes"] < LARGE_SIZE
+    transfer.assert_copied()
+
+
+def test_new_tree_that_fails_without_partial_data_leaves_nothing(transfer):
+    write_random_file(transfer.source / "asset", 1_000_000)
+    (transfer.source / f"{RESERVED_PREFIX}revoked-0/failed.applying").mkdir(parents=True)
+    assert "is incomplete" in transfer.run_failing()
+    wait_until(lambda: os.listdir(transfer.destination_directory) == [], "the placeholder is gone")
 
 
 def test_upload_that_changes_nothing_does_not_fail_a_download(upload, download):

@@ -66,10 +66,15 @@ Result<> ReadEntry(MemoryFileSystem& file_system, const Directory& parent, const
   ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(name));
   ASSIGN_OR_RETURN(auto children,
                    file_system.GetDisk().planted_fault == PlantedFault::kReadersIgnoreMarkers
-                       ? directory->ListChildren()
+                       ? AllowMissing(directory->ListChildren())
                        : ListSourceDirectory(file_system, *directory));
-  std::erase_if(children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
-  for (const DirectoryEntry& child : children) {
+  if (!children) {
+    tree.erase(path);
+    stamps.erase(path);
+    return tree.empty() ? MakePlaceholderError(file_system, *directory) : Result<>();
+  }
+  std::erase_if(*children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
+  for (const DirectoryEntry& child : *children) {
     RETURN_IF_ERROR(ReadEntry(file_system, *directory, JoinPath(path, child.name), tree, stamps));
   }
   return {};
@@ -281,7 +286,7 @@ Result<> Simulation::RunAttempt(Client& client, MemoryFileSystem& process,
   ASSIGN_OR_RETURN(TransactionOptions options, MakeOptions(request, process));
   if (client.transaction_id.empty() || (request.is_download && !transaction)) {
     ASSIGN_OR_RETURN(transaction, Transaction::Begin(std::move(options)));
-    RETURN_IF_ERROR(transaction->Register([](const std::string&) { return Result<>(); }));
+    RETURN_IF_ERROR(transaction->Register(0755, [](const std::string&) { return Result<>(); }));
     client.transaction_id = transaction->GetId();
     operation.observation_time = ++logical_time_;
   } else if (!transaction) {

@@ -9,6 +9,7 @@ import functools
 import os
 import random
 import shutil
+import socket
 import statistics
 import subprocess
 import tempfile
@@ -123,7 +124,7 @@ def main() -> None:
     parser.add_argument("--rsync", action="store_true", help="also time its first copy")
     parser.add_argument("--wrapper", default="", help="runs each command, as `perf record` does")
     options = parser.parse_intermixed_args()
-    if os.readlink("/proc/self/ns/net") == os.readlink("/proc/1/ns/net"):
+    if [name for _, name in socket.if_nameindex()] != ["lo"]:
         parser.error("run it under `unshare --net`")
     run_shell("ip link set lo up mtu 1500")
     if options.rate_mbit:

@@ -78,6 +78,7 @@ class Planner {
     VolumeTraits traits;
     // Sorted, and without the reserved ones.
     std::vector<std::string> names;
+    bool is_uncommitted = false;
 
     Result<Parent> OpenChild(const std::string& name, const std::string& old_name) const {
       return directory->OpenDirectory(old_name).map([&](DirectoryPointer child) {
@@ -101,6 +102,7 @@ class Planner {
     parent.traits = parent.directory->GetVolumeTraits();
     ASSIGN_OR_RETURN(auto children, parent.directory->ListChildren());
     for (DirectoryEntry& child : children) {
+      parent.is_uncommitted |= child.name == kUncommittedName && child.is_directory;
       if (!IsReservedName(child.name)) {
         parent.names.push_back(std::move(child.name));
       } else if (reads_markers) {
@@ -137,6 +139,13 @@ class Planner {
   // Without `has_entry`, the manifest lacks the directory, but it contains an excluded entry.
   Result<> PlanDirectory(Parent parent, bool has_entry) {
     RETURN_IF_ERROR(EnterDirectory(parent));
+    if (parent.is_uncommitted && has_entry) {
+      plan_.new_roots.push_back(parent.path);
+      plan_.changes[parent.path].push_back({ChangeKind::kDelete, kUncommittedName});
+      RETURN_IF_ERROR(plan_.displaced.PutSnapshot(
+          JoinPath(options_.home_path, JoinPath(parent.path, kUncommittedName)),
+          Snapshot{.type = FileType::kDirectory}));
+    }
     // The name in the manifest of each listed name that has one.
     std::map<std::string_view, std::string> new_names;
     const auto plan_child = [&](const Entry& entry) -> Result<> {
@@ -227,8 +236,7 @@ class Planner {
       return std::nullopt;
     }
     if (entry.path.empty()) {
-      return fmt::format("cannot replace {}, which is not a {}", quoted_path,
-                         entry.type == EntryType::kDirectory ? "directory" : "regular file");
+      return fmt::format("cannot replace {}, which is not a regular file", quoted_path);
     }
     if (!destination_.options.deletes_extra_entries) {
       return fmt::format("{} is a {}, unlike its source; --delete replaces it", quoted_path,
@@ -422,7 +430,8 @@ class Planner {
       return false;
     }
     const TransactionOptions& options = destination_.options;
-    const std::string entry_path = destination_.ToEntryPath(path);
+    const std::string entry_path =
+        destination_.ToEntryPath(path.ends_with(kUncommittedName) ? GetParentPath(path) : path);
     ASSIGN_OR_RETURN(const std::optional<Entry> entry, manifest_.FindEntry(entry_path));
     // An entry that fails again gets a new marker.
     return entry || (options.excludes.IsBelowExcludedPath(entry_path) ||

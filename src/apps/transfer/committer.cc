@@ -75,6 +75,12 @@ bool Committer::UsesVolumeSync(const Directory& directory) const {
 }
 
 Result<> Committer::BuildStages() {
+  // Another source may have created the placeholder, and a stage is as public as its directory.
+  for (const std::string& path : plan_.new_roots) {
+    ASSIGN_OR_RETURN(const auto entry, manifest_.FindEntry(path));
+    ASSIGN_OR_RETURN(const DirectoryPointer root, destination_.home->OpenDirectory(path));
+    RETURN_IF_ERROR(root->SetAttributes(kPermissionBits, entry.value().mode | kOwnerBits));
+  }
   RETURN_IF_ERROR(VisitStages(std::bind_front(&Committer::BuildStage, this)));
   // This handle is older than the staged data, so it learns of every write error.
   const Directory& directory = transaction_.GetDirectory();
@@ -125,7 +131,7 @@ Result<> Committer::BuildEntry(const Directory& parent, const std::string& name,
   Result<> result;
   if (entry.type == EntryType::kFile) {
     const Directory& source = transaction_.GetDirectory();
-    const std::string staged_name = GetStagedName(transaction_.GetRecord(), path);
+    const std::string staged_name = GetStagedName(path);
     result = copies_files ? Result<>() : RenameEntry(source, staged_name, parent, name);
     if (copies_files || HasFileError(result, FileError::kCrossVolume)) {
       result = CopyTree(source, staged_name, parent, name);

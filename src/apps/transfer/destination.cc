@@ -12,10 +12,12 @@ namespace vantage::transfer {
 namespace {
 
 struct TreeVisitor {
+  // Precedes the listing of a directory.
   std::function<Result<>(const Directory& directory, const std::string& path)> enter_directory;
-  std::function<Result<>(const Directory& parent, const std::string& path, const FileStatus&)>
+  // `children` is empty unless the entry is a directory of a tree.
+  std::function<Result<>(const Directory& parent, const std::string& path, const FileStatus& status,
+                         const std::vector<DirectoryEntry>& children)>
       visit_entry;
-  std::function<void(const std::string& directory_path)> visit_reserved_name;
 };
 
 Result<> VisitEntry(const Destination& destination, const Directory& parent,
@@ -26,24 +28,22 @@ Result<> VisitEntry(const Destination& destination, const Directory& parent,
   if (!status || destination.IsExcluded(path, is_directory)) {
     return {};
   }
-  RETURN_IF_ERROR(visitor.visit_entry(parent, path, *status));
-  if (!is_directory || !destination.options.is_tree) {
-    return {};
-  }
-  const Result<DirectoryPointer> directory = parent.OpenDirectory(name);
-  if (HasFileError(directory, FileError::kNoPermission) ||
+  const Result<DirectoryPointer> directory =
+      is_directory && destination.options.is_tree ? parent.OpenDirectory(name) : nullptr;
+  if (directory == nullptr || HasFileError(directory, FileError::kNoPermission) ||
       HasFileError(directory, FileError::kNotFound)) {
-    return {};
+    return visitor.visit_entry(parent, path, *status, {});
   }
   RETURN_IF_ERROR(directory);
   RETURN_IF_ERROR(visitor.enter_directory(**directory, path));
   ASSIGN_OR_RETURN(const auto children, (*directory)->ListChildren());
+  RETURN_IF_ERROR(visitor.visit_entry(parent, path, *status, children));
   for (const DirectoryEntry& child : children) {
-    if (IsReservedName(child.name)) {
-      visitor.visit_reserved_name(path);
-    } else if (const auto result =
-                   VisitEntry(destination, **directory, JoinPath(path, child.name), visitor);
-               !HasFileError(result, FileError::kNoPermission)) {
+    if (const auto result =
+            IsReservedName(child.name)
+                ? Result<>()
+                : VisitEntry(destination, **directory, JoinPath(path, child.name), visitor);
+        !HasFileError(result, FileError::kNoPermission)) {
       RETURN_IF_ERROR(result);
     }
   }
@@ -66,20 +66,46 @@ Result<> Destination::FindHome() {
     goes_inside = directory.has_value();
   }
   target_path = goes_inside ? JoinPath(options.path, options.source_name) : options.path;
-  name.clear();
-  Result<DirectoryPointer> found =
-      options.is_tree ? options.base->OpenDirectory(target_path) : nullptr;
-  if (!options.is_tree || HasFileError(found, FileError::kNotFound)) {
-    name = GetFileName(target_path);
-    if (!IsValidName(name)) {
-      return MakeError(ErrorCode::kInvalidArgument, "cannot create {}: its name is not allowed",
-                       QuoteText(GetDisplayPath()));
-    }
-    found = options.base->OpenDirectory(GetParentPath(target_path));
-  }
-  RETURN_IF_ERROR(HasFileError(found, FileError::kNotFound) ? nullptr : found);
+  name = options.is_tree ? "" : GetFileName(target_path);
+  ASSIGN_OR_RETURN(const auto found, AllowMissing(options.base->OpenDirectory(GetHomePath())));
   home = found.value_or(nullptr);
+  if (options.is_tree && home) {
+    return {};
+  }
+  if (!IsValidName(GetFileName(target_path))) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot create {}: its name is not allowed",
+                     QuoteText(GetDisplayPath()));
+  }
+  const auto get_status = [&](const DirectoryPointer& parent) {
+    return parent->GetChildStatus(GetFileName(target_path));
+  };
+  if (const auto status =
+          options.base->OpenDirectory(GetParentPath(target_path)).and_then(get_status);
+      options.is_tree && status && status->type != FileType::kDirectory) {
+    return MakeError(
+        options.precondition == Precondition::kAbsent ? ErrorCode::kConflict : ErrorCode::kIo,
+        "cannot replace {}, which is not a directory", QuoteText(GetDisplayPath()));
+  }
   return {};
+}
+
+Result<> Destination::CreateHome(uint16_t tree_mode) {
+  ASSIGN_OR_RETURN(const DirectoryPointer parent,
+                   CreateDirectories(*options.base, GetParentPath(target_path)));
+  RETURN_IF_ERROR(options.is_tree ? CreatePlaceholder(options.file_system, *parent,
+                                                      GetFileName(target_path), tree_mode)
+                                  : Result<>());
+  return FindHome();
+}
+
+Result<bool> Destination::Exists() const {
+  if (!home) {
+    return false;
+  }
+  return options.is_tree ? home->ListChildren().map(std::not_fn(IsPlaceholder))
+                         : AllowMissing(home->GetChildStatus(name)).map([](const auto& status) {
+                             return status.has_value();
+                           });
 }
 
 std::string Destination::ToEntryPath(std::string_view path) const {
@@ -107,14 +133,15 @@ bool Destination::IsExcluded(const std::string& path, bool is_directory) const {
 
 Result<> Destination::Observe() {
   observed = SnapshotTable();
-
   const auto add_snapshot = [&](const Directory& parent, const std::string& path,
-                                const FileStatus& status) -> Result<> {
+                                const FileStatus& status, const auto& children) -> Result<> {
+    if (std::ranges::any_of(children, IsReservedName, &DirectoryEntry::name)) {
+      nested_homes.insert(path);
+    }
     return observed.PutSnapshot(path, Snapshot::FromStatus(status, parent.GetVolumeTraits()));
   };
   const TreeVisitor visitor{[](const Directory&, const std::string&) { return Result<>(); },
-                            add_snapshot,
-                            [this](const std::string& path) { nested_homes.insert(path); }};
+                            add_snapshot};
   return home ? VisitEntry(*this, *home, name, visitor) : Result<>();
 }
 
@@ -122,7 +149,7 @@ Result<std::optional<Version>> Destination::ComputeVersion(
     const std::function<Result<>(const Directory&, const std::string& path)>& check_lock) const {
   Manifest manifest;
   const auto add_entry = [&](const Directory& parent, const std::string& path,
-                             const FileStatus& status) -> Result<> {
+                             const FileStatus& status, const auto& children) -> Result<> {
     Entry entry{.path = ToEntryPath(path), .type = EntryType::kDirectory};
     if (status.type == FileType::kFile) {
       entry.type = EntryType::kFile;
@@ -133,12 +160,11 @@ Result<std::optional<Version>> Destination::ComputeVersion(
       ASSIGN_OR_RETURN(entry.text, parent.ReadSymlink(GetFileName(path)));
     }
     const bool is_supported =
-        status.type != FileType::kSpecial &&
+        status.type != FileType::kSpecial && !IsPlaceholder(children) &&
         (status.type != FileType::kSymlink || CheckSymlinkTarget(entry.path, entry.text));
     return is_supported ? manifest.PutEntry(entry) : Result<>();
   };
-  RETURN_IF_ERROR(home ? VisitEntry(*this, *home, name, {check_lock, add_entry, [](const auto&) {}})
-                       : Result<>());
+  RETURN_IF_ERROR(home ? VisitEntry(*this, *home, name, {check_lock, add_entry}) : Result<>());
   ASSIGN_OR_RETURN(const std::optional<Entry> root, manifest.FindEntry(""));
   return root ? manifest.ComputeVersion().map([](Version value) { return std::optional(value); })
               : std::nullopt;

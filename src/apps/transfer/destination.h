@@ -13,8 +13,12 @@ namespace vantage::transfer {
 // to the transaction's home.
 struct Destination {
   static Result<Destination> Open(TransactionOptions options);
-  // Sets `target_path`, `name` and `home`, which is null if the destination's parent is missing.
+  // Sets `target_path`, `name` and `home`, which is null if that directory is missing.
   Result<> FindHome();
+  // Creates the missing parents, and for a tree its placeholder. Then calls FindHome().
+  Result<> CreateHome(uint16_t tree_mode);
+  // False also for a placeholder.
+  Result<bool> Exists() const;
 
   // Returns the home's path in `options.base`.
   std::string GetHomePath() const {

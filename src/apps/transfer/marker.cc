@@ -14,11 +14,12 @@ constexpr uint16_t kStickyBit = 01000;
 // By ContainerKind, after kReservedPrefix.
 constexpr std::array<std::string_view, 3> kKindLabels = {"stage-", "commit", "revoked-"};
 
-tl::unexpected<Error> MakeIncompleteError(const Directory& directory, const Marker& marker) {
+tl::unexpected<Error> MakeIncompleteError(const Directory& directory,
+                                          const std::string& marker_name) {
   return MakeError(ErrorCode::kIo,
                    "{} is incomplete, because a transfer to it failed or was interrupted; repeat "
                    "that transfer, or delete {} in it to accept the directory as it is",
-                   QuoteText(directory.GetDisplayPath()), QuoteText(marker.name));
+                   QuoteText(directory.GetDisplayPath()), QuoteText(marker_name));
 }
 
 }  // namespace
@@ -163,8 +164,74 @@ Result<> MarkFailures(FileSystem& file_system, const Directory& directory,
   return RevokeMarker(file_system, directory, name).and_then([&] { return directory.Sync(); });
 }
 
-Result<std::vector<DirectoryEntry>> ListSourceDirectory(FileSystem& file_system,
-                                                        const Directory& directory) {
+bool IsPlaceholder(const std::vector<DirectoryEntry>& children) {
+  return std::ranges::all_of(children, IsReservedName, &DirectoryEntry::name) &&
+         std::ranges::count(children, kUncommittedName, &DirectoryEntry::name) != 0;
+}
+
+Result<> CreatePlaceholder(FileSystem& file_system, const Directory& parent,
+                           const std::string& name, uint16_t mode) {
+  const std::string temporary_name = GenerateContainerName(file_system, ContainerKind::kIdle);
+  const auto create = [&]() -> Result<> {
+    RETURN_IF_ERROR(parent.CreateDirectory(temporary_name, mode | kOwnerBits));
+    ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(temporary_name));
+    RETURN_IF_ERROR(CreateDirectory(*directory, kUncommittedName, kPublicDirectoryMode));
+    RETURN_IF_ERROR(directory->Sync());
+    RETURN_IF_ERROR(parent.Rename(temporary_name, parent, name, RenameMode::kNoReplace));
+    return parent.Sync();
+  };
+  const Result<> result = create();
+  static_cast<void>(result ? result : RemoveTree(parent, temporary_name));
+  return HasFileError(result, FileError::kExists) ? Result<>() : result;
+}
+
+// The lock of the parent stops each commit at or below `directory` that begins after the check.
+Result<> RemovePlaceholder(FileSystem& file_system, const Directory& directory,
+                           const std::string& id) {
+  const auto is_unused = [](const Directory& parent, const std::string& path) {
+    const auto children = parent.OpenDirectory(path).and_then(&Directory::ListChildren);
+    return children && children->size() == 1 && IsPlaceholder(*children);
+  };
+  if (!is_unused(directory, "")) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::string name, directory.ResolvePath().map(GetFileName));
+  ASSIGN_OR_RETURN(const DirectoryPointer parent, directory.OpenParent());
+  ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, *parent));
+  std::string container_name = GenerateContainerName(file_system, ContainerKind::kIdle);
+  const std::string moved_path = JoinPath(JoinPath(lock_name, id), name);
+  const auto remove = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const auto container,
+                     CreateDirectory(*parent, container_name, kPublicDirectoryMode));
+    RETURN_IF_ERROR(CreateDirectory(*container, id, kPublicDirectoryMode));
+    RETURN_IF_ERROR(RenameEntry(*parent, container_name, *parent, lock_name));
+    container_name = lock_name;
+    if (!is_unused(*parent, name)) {
+      return {};
+    }
+    RETURN_IF_ERROR(RenameEntry(*parent, name, *parent, moved_path));
+    if (!is_unused(*parent, moved_path) || !parent->Sync()) {
+      return RenameEntry(*parent, moved_path, *parent, name);
+    }
+    RETURN_IF_ERROR(parent->Remove(JoinPath(moved_path, kUncommittedName), /*is_directory=*/true));
+    return parent->Remove(moved_path, /*is_directory=*/true);
+  };
+  Result<> result = remove();
+  // Neither call can remove another transaction's lock, which is never empty.
+  static_cast<void>(parent->Remove(JoinPath(container_name, id), /*is_directory=*/true));
+  static_cast<void>(RemoveEntry(*parent, container_name, /*is_directory=*/true));
+  return result;
+}
+
+tl::unexpected<Error> MakePlaceholderError(FileSystem& file_system, const Directory& directory) {
+  const Result<FileStatus> status = directory.GetChildStatus(kUncommittedName);
+  return status && IsStalled(file_system, *status, kProgressTimeout)
+             ? MakeIncompleteError(directory, kUncommittedName)
+             : MakeBusyError(directory.GetDisplayPath());
+}
+
+Result<std::optional<std::vector<DirectoryEntry>>> ListSourceDirectory(FileSystem& file_system,
+                                                                       const Directory& directory) {
   // The lock comes first, because a listing can miss it under both names while it is revoked.
   ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, directory));
   ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
@@ -186,8 +253,11 @@ Result<std::vector<DirectoryEntry>> ListSourceDirectory(FileSystem& file_system,
     // A retained directory keeps the markers that it had when it was displaced.
     if (marker && marker->IsIncomplete() &&
         directory.ResolvePath().value_or("").find(kReservedPrefix) == std::string::npos) {
-      return MakeIncompleteError(directory, *marker);
+      return MakeIncompleteError(directory, marker->name);
     }
+  }
+  if (IsPlaceholder(children)) {
+    return std::nullopt;
   }
   std::erase_if(children, [](const DirectoryEntry& child) { return IsReservedName(child.name); });
   return children;
@@ -214,7 +284,7 @@ Result<> CheckEnclosingTrees(FileSystem& file_system, const Directory& root) {
     if (!paths || std::ranges::any_of(*paths, [&](const std::string& path) {
           return GetRelativePath(JoinPath(tree_path, path), root_path).has_value();
         })) {
-      return MakeIncompleteError(*tree, *marker);
+      return MakeIncompleteError(*tree, marker->name);
     }
   }
   return {};

@@ -24,6 +24,9 @@ inline constexpr std::string_view kAtomicSuffix = ".atomic";
 inline constexpr std::string_view kFailureOwner = "failed";
 inline constexpr const char* kNamesFile = "names";
 inline constexpr size_t kStagedNameSize = 32;
+// An empty directory in a new tree, until the first commit there. Its modification time shows the
+// progress of a transaction.
+inline constexpr const char* kUncommittedName = ".vantage-partial-new";
 
 enum class ContainerKind : uint8_t {
   // Not yet locked, or no longer needed.
@@ -81,11 +84,24 @@ Result<> DeleteContainer(const Directory& directory, const Marker& marker, bool 
 Result<> MarkFailures(FileSystem& file_system, const Directory& directory,
                       const std::vector<std::string>& names);
 
-// Lists a directory of a source, without its reserved names. Fails with kOverloaded while a commit
-// is changing it, and with kIo if it is incomplete. A tree is one version if two consecutive walks
-// list each directory in this way before they inspect its children, and find equal statuses.
-Result<std::vector<DirectoryEntry>> ListSourceDirectory(FileSystem& file_system,
-                                                        const Directory& directory);
+// A "placeholder" is the root of a new tree that has kUncommittedName, and only reserved names. It
+// holds the transactions that are creating that tree, and counts as absent.
+bool IsPlaceholder(const std::vector<DirectoryEntry>& children);
+// Creates the placeholder `name` atomically and durably, unless that name exists.
+Result<> CreatePlaceholder(FileSystem& file_system, const Directory& parent,
+                           const std::string& name, uint16_t mode);
+// Deletes `directory` if it is a placeholder with nothing in it. `id` names the caller's lock.
+Result<> RemovePlaceholder(FileSystem& file_system, const Directory& directory,
+                           const std::string& id);
+// Returns why the placeholder `directory` is no source: kOverloaded while it is being filled.
+tl::unexpected<Error> MakePlaceholderError(FileSystem& file_system, const Directory& directory);
+
+// Lists a directory of a source, without its reserved names, or returns nothing for a placeholder.
+// Fails with kOverloaded while a commit is changing it, and with kIo if it is incomplete. A tree is
+// one version if two consecutive walks list each directory in this way before they inspect its
+// children, and find equal statuses.
+Result<std::optional<std::vector<DirectoryEntry>>> ListSourceDirectory(FileSystem& file_system,
+                                                                       const Directory& directory);
 
 // Fails if a release before 0.3.0 has marked a tree around the source `root` as incomplete.
 Result<> CheckEnclosingTrees(FileSystem& file_system, const Directory& root);

@@ -51,6 +51,7 @@ Result<Request> Request::Decode(ByteView payload) {
   request.is_dry_run = ReadFlag(reader);
   request.precondition = static_cast<Precondition>(reader.ReadU8());
   request.expected_version = reader.ReadArray<sizeof(Version)>();
+  request.source_mode = reader.ReadU16() & 0777;
   if (!reader.IsValid() || request.operation > Operation::kHistory ||
       request.precondition > Precondition::kNone ||
       (request.operation == Operation::kPut && !IsValidName(request.source_name)) ||
@@ -77,6 +78,7 @@ Bytes Request::Encode() const {
   WriteFlags({is_tree, deletes_extra_entries, is_dry_run}, writer);
   writer.WriteU8(static_cast<uint8_t>(precondition));
   writer.WriteBytes(expected_version);
+  writer.WriteU16(source_mode);
   return payload;
 }
 
@@ -84,6 +86,7 @@ Result<Accept> Accept::Decode(ByteView payload) {
   ByteReader reader(payload);
   Accept accept{std::string(reader.ReadText()), std::string(reader.ReadText()), ReadFlag(reader),
                 ReadFlag(reader)};
+  accept.source_mode = reader.ReadU16() & 0777;
   if (!reader.IsValid() || !IsValidId(accept.transaction_id) ||
       !IsValidText(accept.resolved_path, kMaxPathSize)) {
     return MakeProtocolError("malformed acceptance");
@@ -97,6 +100,7 @@ Bytes Accept::Encode() const {
   writer.WriteText(transaction_id);
   writer.WriteText(resolved_path);
   WriteFlags({is_tree, matches_lexical_path}, writer);
+  writer.WriteU16(source_mode);
   return payload;
 }
 

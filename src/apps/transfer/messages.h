@@ -72,6 +72,7 @@ struct Request {
   bool is_dry_run = false;
   Precondition precondition = Precondition::kUnchanged;
   Version expected_version{};
+  uint16_t source_mode = 0;
 
   static Result<Request> Decode(ByteView payload);
   Bytes Encode() const;
@@ -88,6 +89,7 @@ struct Accept {
   bool is_tree = false;
   // Request::path names the same entry after each "NAME/.." is removed from its text.
   bool matches_lexical_path = true;
+  uint16_t source_mode = 0;
 
   static Result<Accept> Decode(ByteView payload);
   Bytes Encode() const;

@@ -38,11 +38,12 @@ Result<> Receiver::OpenTransaction(const std::string& transaction_id) {
   return {};
 }
 
-Result<> Receiver::Register(const std::function<Result<>(const std::string& reason)>& on_wait) {
+Result<> Receiver::Register(uint16_t tree_mode,
+                            const std::function<Result<>(const std::string& reason)>& on_wait) {
   if (options_.is_dry_run) {
     return {};
   }
-  RETURN_IF_ERROR(is_registered_ ? Result<>() : transaction_->Register(on_wait));
+  RETURN_IF_ERROR(is_registered_ ? Result<>() : transaction_->Register(tree_mode, on_wait));
   is_registered_ = true;
   hasher_.SetCommandId(transaction_->GetId());
   return {};

@@ -35,7 +35,8 @@ class Receiver {
   // Observes the destination, or resumes the upload `transaction_id` unless that is empty.
   Result<> OpenTransaction(const std::string& transaction_id = "");
   // See Transaction::Register(). Does nothing for a dry run or a registered transaction.
-  Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait);
+  Result<> Register(uint16_t tree_mode,
+                    const std::function<Result<>(const std::string& reason)>& on_wait);
   Transaction& GetTransaction() const { return *transaction_; }
 
   // Waits for the sender to hash its source.

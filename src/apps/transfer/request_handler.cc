@@ -89,7 +89,7 @@ Result<Summary> ReceiveUpload(MessageStream& messages, const Request& request, R
     return *result;
   }
   std::chrono::steady_clock::time_point report_time;
-  RETURN_IF_ERROR(receiver.Register([&](const std::string& reason) {
+  RETURN_IF_ERROR(receiver.Register(request.source_mode, [&](const std::string& reason) {
     if (const auto now = std::chrono::steady_clock::now(); now >= report_time) {
       report_time = now + kWaitingReportInterval;
       return messages.Send(MessageType::kWaiting, AsBytes(reason)).and_then([&] {
@@ -194,6 +194,7 @@ Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& 
   ASSIGN_OR_RETURN(Source source, OpenSource(request, share, accept));
   ASSIGN_OR_RETURN(const FileStatus status, source.GetRoot().GetStatus());
   accept.is_tree = source.IsTree();
+  accept.source_mode = status.mode & kPermissionBits;
   RETURN_IF_ERROR(messages.Send(MessageType::kAccept, accept.Encode()));
   RETURN_IF_ERROR(messages.Flush());
   const Request key{Operation::kGet, request.share, accept.resolved_path, request.exclude_patterns,

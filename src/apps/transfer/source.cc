@@ -100,8 +100,11 @@ class TreeWalk {
                  ? AddFailure(path, children.error())
                  : tl::unexpected(children.error());
     }
+    if (!*children) {
+      return path.empty() ? MakePlaceholderError(file_system_, *parent.directory) : Result<>();
+    }
     RETURN_IF_ERROR(AddEntry(parent.item));
-    return WalkChildren(*parent.directory, path, *children, depth);
+    return WalkChildren(*parent.directory, path, **children, depth);
   }
 
   Result<> WalkChildren(const Directory& directory, const std::string& directory_path,

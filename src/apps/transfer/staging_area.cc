@@ -135,10 +135,7 @@ Result<> StagingArea::RecoverTransactions() {
         }
         return Result<>();
       }));
-  const std::string& name = destination_.name;
-  if (auto donor =
-          home.OpenDirectory(destination_.options.is_tree ? JoinPath(name, GetOldStagingName(""))
-                                                          : GetOldStagingName(name))) {
+  if (auto donor = home.OpenDirectory(GetOldStagingName(destination_.name))) {
     donors_.push_back(*donor);
   }
   return {};
@@ -219,7 +216,7 @@ Result<> StagingArea::ConfirmFiles(const Manifest& manifest) const {
 }
 
 std::string StagingArea::GetName(const Entry& entry) const {
-  return GetStagedName(transaction_.GetRecord(), destination_.ToPath(entry.path));
+  return GetStagedName(destination_.ToPath(entry.path));
 }
 
 Result<FilePointer> StagingArea::OpenFile(const Entry& entry) {

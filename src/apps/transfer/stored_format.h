@@ -48,15 +48,15 @@ enum class TransactionState : uint8_t {
   kCommitted,
 };
 
-// A transaction's "home" is the root of its tree if that existed at its start, and otherwise the
-// parent of its destination. Paths are relative to it.
+// A transaction's "home" is the root of its tree, or the parent of its lone file. Paths are
+// relative to it.
 struct TransactionRecord {
   TransactionState state = TransactionState::kOpen;
   // It can be resumed, and what it displaces is retained.
   bool is_upload = false;
   // For an upload, the path of the home in the share.
   std::string home_path;
-  // The destination's name in the home, or empty if it is the home.
+  // The name of a lone file, or empty for a tree.
   std::string name;
   std::string member;
   // Equal for the processes that see each other's locks of the transaction.

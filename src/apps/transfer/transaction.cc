@@ -50,7 +50,6 @@ class FileTransaction final : public Transaction {
       // The attempt that wrote the record may have failed to sync its name.
       return directory_->GetDirectory().Sync().map([&] { result_ = record.summary; });
     }
-    destination_.name = record.name;
     ASSIGN_OR_RETURN(destination_.home, options_.base->OpenDirectory(destination_.GetHomePath()));
     // One that has displaced entries returns only with its locks, since a commit may delete its
     // home.
@@ -66,8 +65,9 @@ class FileTransaction final : public Transaction {
                : RetryWithSpace([&] { return directory_->WriteRecord(record); });
   }
 
-  Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait) override {
-    Result<> result = WaitForTurn(on_wait);
+  Result<> Register(uint16_t tree_mode,
+                    const std::function<Result<>(const std::string& reason)>& on_wait) override {
+    Result<> result = WaitForTurn(tree_mode, on_wait);
     if (!result) {
       Abort();
     }
@@ -110,9 +110,8 @@ class FileTransaction final : public Transaction {
   }
 
   Result<FilePointer> ReadStagedFile(const std::string& entry_path) const override {
-    return directory_->GetDirectory().OpenFile(
-        GetStagedName(directory_->GetRecord(), destination_.ToPath(entry_path)),
-        OpenMode::kReadOwn);
+    return directory_->GetDirectory().OpenFile(GetStagedName(destination_.ToPath(entry_path)),
+                                               OpenMode::kReadOwn);
   }
 
   Result<> FinishStagedFile(const Entry& entry, const File& file) override {
@@ -128,6 +127,10 @@ class FileTransaction final : public Transaction {
     // The calls below report activity themselves.
     report_time_ = file_system_.GetTime();
     directory_->ReportProgress();
+    if (const auto marker = destination_.home->OpenDirectory(kUncommittedName);
+        marker && options_.is_tree) {
+      static_cast<void>((*marker)->SetAttributes(0, 0, ToFileTime(report_time_)));
+    }
     if (committer_ != nullptr) {
       committer_->ReportProgress();
     }
@@ -138,8 +141,7 @@ class FileTransaction final : public Transaction {
     std::set<std::string> needed_names;
     uint64_t needed_size = 0;
     const auto add_file = [&](const Entry& entry) {
-      const std::string name =
-          GetStagedName(directory_->GetRecord(), destination_.ToPath(entry.path));
+      const std::string name = GetStagedName(destination_.ToPath(entry.path));
       const auto status = directory_->GetDirectory().GetChildStatus(name);
       needed_size += entry.size - std::min(entry.size, status ? status->size : 0);
       needed_names.insert(entry.type == EntryType::kFile ? name : "");
@@ -152,14 +154,14 @@ class FileTransaction final : public Transaction {
     if (!plan_ && TrimPartialData(destination_, id_)) {
       return true;
     }
-    if (!options_.retention || !destination_.home) {
+    const Result<DirectoryPointer> home = OpenNearestDirectory(*options_.base, GetTargetPath());
+    if (!options_.retention || !home) {
       return false;
     }
     // Partial data can be sent again, and retained data cannot. Finding it lists the whole share.
     return (!std::exchange(has_evicted_partial_data_, true) &&
-            EvictPartialData(file_system_, *options_.base, *destination_.home, GetTargetPath()) ==
-                true) ||
-           EvictOldestCommit(file_system_, *options_.base, *destination_.home, needed_size) == true;
+            EvictPartialData(file_system_, *options_.base, **home, GetTargetPath()) == true) ||
+           EvictOldestCommit(file_system_, *options_.base, **home, needed_size) == true;
   }
 
   Result<std::optional<Summary>> Commit() override {
@@ -195,6 +197,7 @@ class FileTransaction final : public Transaction {
     }
     staging_.reset();
     directory_.reset();
+    static_cast<void>(RemovePlaceholder(file_system_, *destination_.home, id_));
   }
 
  private:
@@ -246,10 +249,6 @@ class FileTransaction final : public Transaction {
     const std::string home_path = destination_.GetHomePath();
     ASSIGN_OR_RETURN(record.home_path,
                      record.is_upload ? ResolveSharePath(*options_.base, home_path) : "");
-    if (!destination_.home) {
-      RETURN_IF_ERROR(MakeValidator().CheckWholeDestination());
-      ASSIGN_OR_RETURN(destination_.home, CreateDirectories(*options_.base, home_path));
-    }
     ASSIGN_OR_RETURN(directory_, RetryWithSpace([&] {
                        return TransactionDirectory::Create(file_system_, destination_.home, id_,
                                                            record, is_disk_full_);
@@ -271,8 +270,11 @@ class FileTransaction final : public Transaction {
   }
 
   // The wait only spares ordinary scripts a conflict. No guarantee depends on it.
-  Result<> WaitForTurn(const std::function<Result<>(const std::string& reason)>& on_wait) {
+  Result<> WaitForTurn(uint16_t tree_mode,
+                       const std::function<Result<>(const std::string& reason)>& on_wait) {
     const ActivityObserver observer([this] { ReportProgress(); });
+    // The placeholder that Begin() found may be gone.
+    RETURN_IF_ERROR(options_.is_tree ? destination_.FindHome() : Result<>());
     for (bool has_waited = false;;) {
       // An earlier transaction may have created or deleted the home.
       if (has_waited && (!directory_ || !MakeValidator().CheckIdentity())) {
@@ -290,7 +292,11 @@ class FileTransaction final : public Transaction {
         is_observed_ = false;
         continue;
       }
-      RETURN_IF_ERROR(directory_ ? Result<>() : CreateDirectory());
+      if (!directory_) {
+        RETURN_IF_ERROR(MakeValidator().CheckWholeDestination());
+        RETURN_IF_ERROR(RetryWithSpace([&] { return destination_.CreateHome(tree_mode); }));
+        continue;
+      }
       // The observation finds the transactions below the home.
       const size_t home_count = destination_.nested_homes.size();
       RETURN_IF_ERROR(is_observed_ ? Result<>() : Observe());

@@ -70,10 +70,12 @@ class Transaction {
   // Keeps partial data, and the ability to resume an upload.
   virtual ~Transaction() = default;
 
-  // Creates the missing parents and the transaction's directory. Then waits while an earlier,
-  // overlapping transaction makes progress, and observes its result. `on_wait` runs every 50 ms of
-  // that, and its error ends the wait. An upload may be resumed once this has succeeded.
-  virtual Result<> Register(const std::function<Result<>(const std::string& reason)>& on_wait) = 0;
+  // Creates the missing parents, the placeholder of a new tree with `tree_mode`, and the
+  // transaction's directory. Waits while an earlier, overlapping transaction makes progress, and
+  // observes its result. `on_wait` runs every 50 ms of that, and its error ends the wait. An upload
+  // may be resumed once this has succeeded.
+  virtual Result<> Register(uint16_t tree_mode,
+                            const std::function<Result<>(const std::string& reason)>& on_wait) = 0;
   // Makes kUnchanged require that each entry is absent or has its new content. Call it before
   // Plan() if the observation came too long after the command's start.
   virtual void DiscardObservation() = 0;

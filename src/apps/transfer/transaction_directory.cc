@@ -101,11 +101,6 @@ std::string GenerateTransactionId(FileSystem& file_system, FileSystem::Time time
 
 bool IsTransactionId(std::string_view text) { return IsHexadecimal(text, kIdSize); }
 
-std::string GetStagedName(const TransactionRecord& record, std::string_view path) {
-  const std::string relative_path = GetRelativePath(path, record.name).value_or("");
-  return GetStagedName(relative_path.empty() ? record.name : relative_path);
-}
-
 Result<bool> IsExpected(const Directory& parent, const std::string& name, const std::string& path,
                         const SnapshotTable& expected) {
   ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
@@ -381,7 +376,9 @@ Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::
     const bool has_name = index < names.size();
     const std::string name = has_name ? names[index] : entry.name;
     ASSIGN_OR_RETURN(const FileStatus status, stage.GetChildStatus(entry.name));
-    if (suffix == kNewSuffix || suffix == fmt::format("{}{}", kNewSuffix, status.inode)) {
+    if (name == kUncommittedName) {
+      RETURN_IF_ERROR(RemoveEntry(stage, entry.name, /*is_directory=*/true));
+    } else if (suffix == kNewSuffix || suffix == fmt::format("{}{}", kNewSuffix, status.inode)) {
       RETURN_IF_ERROR(CollectNewEntry(stage, entry.name, JoinPath(path, name)));
     } else if (suffix != kMovedSuffix || !has_name ||
                !RenameEntry(stage, entry.name, parent, name)) {
@@ -398,7 +395,7 @@ Result<> TransactionDirectory::CollectNewEntry(const Directory& parent, const st
                                                const std::string& path) const {
   ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
   if (status.type == FileType::kFile &&
-      RenameEntry(parent, name, *directory_, GetStagedName(record_, path))) {
+      RenameEntry(parent, name, *directory_, GetStagedName(path))) {
     return {};
   }
   if (status.type == FileType::kDirectory && !IsReservedName(name)) {
@@ -478,7 +475,9 @@ Result<> TransactionDirectory::Retire(const Directory* share) {
   if (has_markers || (record_.is_upload && share == nullptr)) {
     return {};
   }
-  return record_.is_upload ? MoveToHistory(*share) : Remove().map([](bool) {});
+  const DirectoryPointer home = parent_;
+  RETURN_IF_ERROR(record_.is_upload ? MoveToHistory(*share) : Remove().map([](bool) {}));
+  return RemovePlaceholder(*file_system_, *home, id_);
 }
 
 Result<> TransactionDirectory::MoveToHistory(const Directory& share) {

@@ -153,7 +153,4 @@ class TransactionDirectory {
   std::map<std::string, Bytes> unsaved_files_;
 };
 
-// Returns the name under which the transaction with `record` stages the file at `path` in its home.
-std::string GetStagedName(const TransactionRecord& record, std::string_view path);
-
 }  // namespace vantage::transfer

@@ -270,7 +270,7 @@ class Download {
     receivers_[accept.is_tree ? 0 : 1].reset();
     RETURN_IF_ERROR(ObserveDestination(accept.is_tree));
     Receiver& receiver = *receivers_[accept.is_tree ? 1 : 0];
-    RETURN_IF_ERROR(WaitForTurn(receiver));
+    RETURN_IF_ERROR(WaitForTurn(receiver, accept.source_mode));
     ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
     if (command_.rotation
             ? !command_.rotation->AcceptVersion(header.version, accept.resolved_path)
@@ -289,11 +289,11 @@ class Download {
   }
 
   // A transaction that has waited observes its destination again.
-  Result<> WaitForTurn(Receiver& receiver) {
+  Result<> WaitForTurn(Receiver& receiver, uint16_t source_mode) {
     ObservationDeadline& deadline = command_.observation_deadline;
     const ActivityObserver observer([&] { deadline.Postpone(); });
     bool has_waited = false;
-    RETURN_IF_ERROR(receiver.Register([&](const std::string& reason) {
+    RETURN_IF_ERROR(receiver.Register(source_mode, [&](const std::string& reason) {
       has_waited = true;
       return command_.AnnounceRetry({ErrorCode::kOverloaded, reason});
     }));
@@ -375,6 +375,7 @@ class Upload {
     Request& request = command.request;
     request.source_name = command.source_name;
     request.is_tree = source_.IsTree();
+    request.source_mode = source_.GetRoot().GetStatus().value_or(FileStatus{}).mode & 0777;
     request.deletes_extra_entries = options.deletes_extra_entries;
     request.is_dry_run = options.is_dry_run;
     request.precondition = options.precondition;

@@ -90,10 +90,9 @@ Result<> Validator::CheckIdentity() const {
 
 Result<> Validator::CheckWholeDestination() const {
   const std::string quoted_path = QuoteText(destination_.GetDisplayPath());
-  if (options_.precondition == Precondition::kAbsent && destination_.home) {
-    ASSIGN_OR_RETURN(const auto status,
-                     AllowMissing(destination_.home->GetChildStatus(destination_.name)));
-    return status ? MakeError(ErrorCode::kConflict, "{} exists", quoted_path) : Result<>();
+  if (options_.precondition == Precondition::kAbsent) {
+    ASSIGN_OR_RETURN(const bool exists, destination_.Exists());
+    return exists ? MakeError(ErrorCode::kConflict, "{} exists", quoted_path) : Result<>();
   }
   if (options_.precondition != Precondition::kVersion) {
     return {};
