@@ -1,11 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "transfer/chunk_reader.h"
-#include "transfer/manifest.h"
+#include "transfer/segment_store.h"
 #include "transfer/task_queue.h"
 
 namespace vantage::transfer {
@@ -26,11 +27,15 @@ class BatchHasher {
   struct Callbacks {
     // May run on any thread. The others run on the caller's.
     std::function<Result<ChunkReader>(const Entry& file)> open_reader;
-    std::function<Result<>(const Entry& file, uint64_t offset, const Segment& segment)> add_segment;
+    std::function<Result<>(const LocatedSegment& located)> add_segment;
+    // Follows the segments of its file.
     std::function<Result<>(HashedFile& file)> finish_file;
   };
 
   explicit BatchHasher(Callbacks callbacks) : callbacks_(std::move(callbacks)) {}
+  BatchHasher(const BatchHasher&) = delete;
+  BatchHasher& operator=(const BatchHasher&) = delete;
+  ~BatchHasher() { is_stopping_ = true; }
 
   // The file counts as changed unless it has the size of `file`.
   Result<> AddFile(const Entry& file);
@@ -38,20 +43,24 @@ class BatchHasher {
   Result<> Flush() { return tasks_.Finish(TakeBatch()); }
 
  private:
-  struct BatchItem {
-    HashedFile file;
-    std::vector<Segment> segments;
-  };
-  using Batch = std::vector<BatchItem>;
+  using Batch = std::vector<HashedFile>;
 
   std::function<Batch()> TakeBatch();
-  Result<Sha256Digest> HashFile(HashedFile& file, const ChunkReader::Visitor& visit) const;
-  Result<> FinishBatch(Batch batch) const;
+  Result<Sha256Digest> HashFile(HashedFile& file);
+  // Passes `segments_` to the callback. Its first error stops all tasks.
+  Result<> DeliverSegments();
+  Result<> FinishBatch(Batch batch);
 
   const Callbacks callbacks_;
+  const std::thread::id caller_id_ = std::this_thread::get_id();
   Batch batch_;
   uint64_t batch_size_ = 0;
-  TaskQueue<Batch> tasks_{[this](Batch batch) { return FinishBatch(std::move(batch)); }};
+  Result<> status_;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex segments_mutex_;
+  std::vector<LocatedSegment> segments_;
+  TaskQueue<Batch> tasks_{[this](Batch batch) { return FinishBatch(std::move(batch)); },
+                          [this] { static_cast<void>(DeliverSegments()); }};
 };
 
 }  // namespace vantage::transfer

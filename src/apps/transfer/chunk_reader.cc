@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kBlockSize = 8 * kMaxChunkSize;
 // About 256 MiB of a file.
 constexpr size_t kPartSegmentCount = 64;
+// Such hashes serve only a retry, and caching them takes a sync.
+constexpr uint64_t kMinFreshCachedFileSize = uint64_t{2} << 20;
 // An O_DIRECT write sets the change time when it starts, and only a lease shows that it has ended.
 // Without one, the status counts from the first age, and the hashes are renewed at the second.
 constexpr Duration kMinAgeWithoutLease = 60s;
@@ -84,6 +86,12 @@ Result<ChunkReader> ChunkReader::Open(FileSystem& file_system, FilePointer file,
   }
   reader.file_ = std::move(file);
   return reader;
+}
+
+void ChunkReader::RequireFreshHashes(std::string_view command_id) {
+  bypasses_cached_pages_ = true;
+  cache_scope_.append(" ").append(command_id);
+  cache_ = status_.size >= kMinFreshCachedFileSize ? cache_ : nullptr;
 }
 
 Result<Sha256Digest> ChunkReader::VisitSegments(const Visitor& visit) {

@@ -19,7 +19,7 @@ class ChunkReader {
   // a scheduler tick of at most 10 ms, or 1 s on a file system that stores no nanoseconds.
   static constexpr std::chrono::milliseconds kMinChangeAge{20};
   // Hashing a smaller file costs less than storing its hash.
-  static constexpr uint64_t kMinCachedFileSize = uint64_t{16} << 10;
+  static constexpr uint64_t kMinCachedFileSize = uint64_t{64} << 10;
 
   // `file` must be open for reading only.
   static Result<ChunkReader> Open(FileSystem& file_system, FilePointer file, TransferCache& cache);
@@ -33,10 +33,7 @@ class ChunkReader {
 
   // Makes the segments describe the disk during the command `command_id`, rather than the pages
   // that are cached now or the hashes of an earlier command. Damage to a disk changes no status.
-  void RequireFreshHashes(std::string_view command_id) {
-    bypasses_cached_pages_ = true;
-    cache_scope_.append(" ").append(command_id);
-  }
+  void RequireFreshHashes(std::string_view command_id);
   // Visits each segment in order, and returns the file's digest. Fails if the status has changed.
   Result<Sha256Digest> VisitSegments(const Visitor& visit);
   // Caches the segments that `visit_segments` lists, which must be those of the file on the disk.

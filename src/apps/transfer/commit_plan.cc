@@ -12,16 +12,6 @@ namespace {
 constexpr std::array<std::string_view, 4> kTypeNames = {"file", "directory", "symlink",
                                                         "special file"};
 
-Result<> VisitSubtree(const Manifest& manifest, const Entry& entry,
-                      const Manifest::Visitor& visit) {
-  RETURN_IF_ERROR(visit(entry));
-  if (entry.type != EntryType::kDirectory) {
-    return {};
-  }
-  return manifest.VisitChildren(
-      entry.path, [&](const Entry& child) { return VisitSubtree(manifest, child, visit); });
-}
-
 // `entry` is null for a deletion.
 bool HasContent(const std::optional<Snapshot>& snapshot, const Entry* entry) {
   if (!snapshot || entry == nullptr) {
@@ -263,7 +253,7 @@ class Planner {
 
   Result<> AddNewEntry(const std::string& parent_path, const Entry& entry, ChangeKind kind) {
     plan_.changes[parent_path].push_back({kind, GetFileName(destination_.ToPath(entry.path))});
-    return VisitSubtree(manifest_, entry, [this](const Entry& descendant) {
+    return manifest_.VisitSubtree(entry, [this](const Entry& descendant) {
       if (!descendant.IsTransferred()) {
         plan_.summary.failures.AddItem(descendant.text);
       }
@@ -403,6 +393,9 @@ class Planner {
     if (status.type != FileType::kFile && status.type != FileType::kSymlink) {
       return std::nullopt;
     }
+    if (const std::optional<Sha256Digest> digest = destination_.options.find_digest(status)) {
+      return digest;
+    }
     const Result<Sha256Digest> digest =
         status.type == FileType::kFile
             ? destination_.options.hash_file(*destination_.home, JoinPath(parent.old_path, name))
@@ -494,7 +487,7 @@ Result<> VisitNewEntries(const Destination& destination, const Manifest& manifes
       if (change.HasNewEntry()) {
         ASSIGN_OR_RETURN(const auto entry,
                          manifest.FindEntry(destination.ToEntryPath(JoinPath(path, change.name))));
-        RETURN_IF_ERROR(entry ? VisitSubtree(manifest, *entry, visit) : Result<>());
+        RETURN_IF_ERROR(entry ? manifest.VisitSubtree(*entry, visit) : Result<>());
       }
     }
   }

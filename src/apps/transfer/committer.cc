@@ -47,12 +47,14 @@ Result<> FinishChildren(const Manifest& manifest, const Directory& directory,
 }  // namespace
 
 Committer::Committer(const Destination& destination, const Manifest& manifest,
-                     TransactionDirectory& transaction, const CommitPlan& plan)
+                     TransactionDirectory& transaction, const CommitPlan& plan,
+                     const SnapshotTable& staged_files)
     : destination_(destination),
       file_system_(destination.options.file_system),
       manifest_(manifest),
       transaction_(transaction),
-      plan_(plan) {
+      plan_(plan),
+      staged_files_(staged_files) {
   for (const auto& [path, changes] : plan.changes) {
     stages_[path] = {
         GenerateContainerName(file_system_, ContainerKind::kIdle) + "-" + transaction.GetId(),
@@ -104,8 +106,7 @@ Result<> Committer::BuildStage(const Directory& directory, const std::string& pa
   std::ranges::transform(changes, std::back_inserter(names), &Change::name);
   RETURN_IF_ERROR(transaction_.SaveFile(*content, kNamesFile, EncodeNames(names), path,
                                         /*is_synced=*/!UsesVolumeSync(directory)));
-  const bool copies_files =
-      content->DescribeInheritance() != transaction_.GetDirectory().DescribeInheritance();
+  const bool copies_files = content->DescribeInheritance() != inheritance_;
   const bool has_stable_inodes = !directory.GetVolumeTraits().is_remote;
   for (const Change& change : changes) {
     std::string& name =
@@ -115,12 +116,23 @@ Result<> Committer::BuildStage(const Directory& directory, const std::string& pa
     }
     ASSIGN_OR_RETURN(const auto entry,
                      manifest_.FindEntry(destination_.ToEntryPath(JoinPath(path, change.name))));
-    RETURN_IF_ERROR(BuildEntry(*content, name, entry.value(), copies_files));
-    if (change.kind == ChangeKind::kReplace && has_stable_inodes) {
-      ASSIGN_OR_RETURN(const FileStatus status, content->GetChildStatus(name));
-      const std::string plain_name = std::exchange(name, fmt::format("{}{}", name, status.inode));
-      RETURN_IF_ERROR(RenameEntry(*content, plain_name, *content, name));
+    if (change.kind != ChangeKind::kReplace || !has_stable_inodes) {
+      RETURN_IF_ERROR(BuildEntry(*content, name, entry.value(), copies_files));
+      continue;
     }
+    // A moved file keeps its inode, so it needs only one rename.
+    const std::string entry_path = JoinPath(path, change.name);
+    ASSIGN_OR_RETURN(const auto staged, staged_files_.FindSnapshot(entry_path));
+    if (const std::string final_name = fmt::format("{}{}", name, staged ? staged->inode : 0);
+        staged && staged->inode != 0 && !copies_files &&
+        RenameEntry(transaction_.GetDirectory(), GetStagedName(entry_path), *content, final_name)) {
+      name = final_name;
+      continue;
+    }
+    RETURN_IF_ERROR(BuildEntry(*content, name, entry.value(), copies_files));
+    ASSIGN_OR_RETURN(const FileStatus status, content->GetChildStatus(name));
+    const std::string plain_name = std::exchange(name, fmt::format("{}{}", name, status.inode));
+    RETURN_IF_ERROR(RenameEntry(*content, plain_name, *content, name));
   }
   return {};
 }
@@ -133,6 +145,9 @@ Result<> Committer::BuildEntry(const Directory& parent, const std::string& name,
     const Directory& source = transaction_.GetDirectory();
     const std::string staged_name = GetStagedName(path);
     result = copies_files ? Result<>() : RenameEntry(source, staged_name, parent, name);
+    if (result && !copies_files) {
+      return {};
+    }
     if (copies_files || HasFileError(result, FileError::kCrossVolume)) {
       result = CopyTree(source, staged_name, parent, name);
     }
@@ -296,9 +311,10 @@ Result<> Committer::ApplyChange(const Directory& directory, const std::string& p
   const std::string entry_path = JoinPath(path, change.name);
   const auto check_old_entry = [&]() -> Result<> {
     ASSIGN_OR_RETURN(const auto content, directory.OpenDirectory(stage.GetPath()));
-    ASSIGN_OR_RETURN(const bool is_expected,
-                     IsExpected(*content, stage.old_names.at(index),
-                                transaction_.GetDisplacedPath(entry_path), expected));
+    ASSIGN_OR_RETURN(
+        const bool is_expected,
+        IsExpected(*content, stage.old_names.at(index), transaction_.GetDisplacedPath(entry_path),
+                   std::bind_front(&SnapshotTable::FindSnapshot, &expected)));
     return is_expected ? Result<>() : MakeConflictError(directory.GetDisplayPath(change.name));
   };
   std::string new_name = stage.new_names[index];
@@ -364,7 +380,11 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
   if (is_applied && !is_respelled) {
     ASSIGN_OR_RETURN(const auto content, directory.OpenDirectory(stage.GetPath()));
     // What another program has written to the new entry stays in the destination.
-    if (IsExpected(*content, name, JoinPath(path, change.name), created_) != true) {
+    const auto find_snapshot = [this](const std::string& new_path) {
+      const auto created = created_.FindSnapshot(new_path);
+      return created && !*created ? staged_files_.FindSnapshot(new_path) : created;
+    };
+    if (IsExpected(*content, name, JoinPath(path, change.name), find_snapshot) != true) {
       RETURN_IF_ERROR(RenameEntry(directory, stage.GetPath(name), directory, change.name));
       return MakeConflictError(directory.GetDisplayPath(change.name));
     }

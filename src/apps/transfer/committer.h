@@ -17,8 +17,10 @@ namespace vantage::transfer {
 // revoked committer therefore cannot change anything, however long it has been suspended.
 class Committer {
  public:
+  // `staged_files` has the stamps of the files that `plan` creates.
   Committer(const Destination& destination, const Manifest& manifest,
-            TransactionDirectory& transaction, const CommitPlan& plan);
+            TransactionDirectory& transaction, const CommitPlan& plan,
+            const SnapshotTable& staged_files);
 
   // Assembles the new entries in a hidden stage in each directory, and syncs them.
   Result<> BuildStages();
@@ -77,7 +79,9 @@ class Committer {
   TransactionDirectory& transaction_;
   const CommitPlan& plan_;
   std::map<std::string, Stage> stages_;
-  // The new entries, by path.
+  const SnapshotTable& staged_files_;
+  const std::string inheritance_ = transaction_.GetDirectory().DescribeInheritance();
+  // The new entries by path, except the staged files that were moved.
   SnapshotTable created_;
 };
 

@@ -50,7 +50,8 @@ Database::Database(std::string path, std::string setup_sql)
       connection_(nullptr, sqlite3_close_v2) {}
 
 Database Database::CreateTemporary(std::string_view schema_sql) {
-  return {"", fmt::format("PRAGMA journal_mode = OFF; BEGIN; {}", schema_sql)};
+  return {"", fmt::format("PRAGMA journal_mode = OFF; PRAGMA cache_size = -8000; BEGIN; {}",
+                          schema_sql)};
 }
 
 Result<> Database::GetStatus() const {

@@ -45,7 +45,7 @@ class Database {
 
   // `setup_sql` runs when the connection opens.
   Database(std::string path, std::string setup_sql);
-  // A private database that keeps 2 MB in memory and the rest in an unlinked file in $TMPDIR or
+  // A private database that keeps 8 MB in memory and the rest in an unlinked file in $TMPDIR or
   // /var/tmp. It holds the tables that grow with a tree.
   static Database CreateTemporary(std::string_view schema_sql);
 

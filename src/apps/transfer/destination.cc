@@ -154,7 +154,8 @@ Result<std::optional<Version>> Destination::ComputeVersion(
     if (status.type == FileType::kFile) {
       entry.type = EntryType::kFile;
       entry.size = status.size;
-      ASSIGN_OR_RETURN(entry.digest, options.hash_file(*home, path));
+      const std::optional<Sha256Digest> digest = options.find_digest(status);
+      ASSIGN_OR_RETURN(entry.digest, digest ? *digest : options.hash_file(*home, path));
     } else if (status.type == FileType::kSymlink) {
       entry.type = EntryType::kSymlink;
       ASSIGN_OR_RETURN(entry.text, parent.ReadSymlink(GetFileName(path)));

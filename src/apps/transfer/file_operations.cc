@@ -175,23 +175,24 @@ Result<Bytes> ReadFile(const Directory& parent, const std::string& name) {
   return content;
 }
 
-Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content,
-                   bool is_synced) {
-  const std::string temporary_name = name + ".new";
-  RETURN_IF_ERROR(RemoveEntry(parent, temporary_name, /*is_directory=*/false));
+Result<> CreateFile(const Directory& parent, const std::string& name, ByteView content,
+                    bool is_synced) {
   const auto write = [&](const FilePointer& file) -> Result<> {
     RETURN_IF_ERROR(file->Write(0, content));
     RETURN_IF_ERROR(file->SetAttributes(kPermissionBits, 0644));
     return is_synced ? file->Sync() : Result<>();
   };
-  Result<> result = parent.OpenFile(temporary_name, OpenMode::kCreate).and_then(write);
-  result = result.and_then(
-      [&] { return parent.Rename(temporary_name, parent, name, RenameMode::kReplace); });
-  if (!result) {
-    static_cast<void>(parent.Remove(temporary_name, /*is_directory=*/false));
-    return result;
-  }
-  return is_synced ? parent.Sync() : Result<>();
+  return parent.OpenFile(name, OpenMode::kCreate).and_then(write).or_else([&](const Error&) {
+    static_cast<void>(parent.Remove(name, /*is_directory=*/false));
+  });
+}
+
+Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content) {
+  const std::string temporary_name = name + ".new";
+  RETURN_IF_ERROR(RemoveEntry(parent, temporary_name, /*is_directory=*/false));
+  RETURN_IF_ERROR(CreateFile(parent, temporary_name, content, /*is_synced=*/true));
+  RETURN_IF_ERROR(parent.Rename(temporary_name, parent, name, RenameMode::kReplace));
+  return parent.Sync();
 }
 
 Result<std::vector<DirectoryPointer>> ListAncestors(const Directory& directory,

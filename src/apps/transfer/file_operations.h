@@ -41,9 +41,11 @@ Result<> CopyTree(const Directory& parent, const std::string& name, const Direct
                   const std::string& new_name);
 
 Result<Bytes> ReadFile(const Directory& parent, const std::string& name);
-// Replaces the file atomically. With `is_synced`, syncs it and `parent`.
-Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content,
-                   bool is_synced = true);
+// `name` must not exist. Does not sync `parent`.
+Result<> CreateFile(const Directory& parent, const std::string& name, ByteView content,
+                    bool is_synced);
+// Replaces the file atomically and durably.
+Result<> WriteFile(const Directory& parent, const std::string& name, ByteView content);
 
 // Returns `directory` and then its accessible ancestors, up to `last` if that is not null.
 Result<std::vector<DirectoryPointer>> ListAncestors(const Directory& directory,

@@ -67,6 +67,7 @@ Manifest::Manifest()
           "CREATE TABLE entries(parent, name, entry, PRIMARY KEY(parent, name)) WITHOUT ROWID")) {}
 
 Result<> Manifest::PutEntry(const Entry& entry) {
+  version_.reset();
   database_.RunStatement("REPLACE INTO entries VALUES(?, ?, ?)", GetParentPath(entry.path),
                          GetFileName(entry.path), entry.Encode());
   return database_.GetStatus();
@@ -117,10 +118,13 @@ Result<> Manifest::VisitSubtree(const Entry& entry, const Visitor& visit) const 
 }
 
 Result<Version> Manifest::ComputeVersion() const {
+  if (version_) {
+    return *version_;
+  }
   ASSIGN_OR_RETURN(const std::optional<Entry> root, FindEntry(""));
   CheckInvariant(root && root->IsTransferred(), "a manifest has a root");
   ASSIGN_OR_RETURN(const Bytes content, EncodeContent(*root));
-  return ComputeSha256({AsBytes(kVersionLabel), content});
+  return version_.emplace(ComputeSha256({AsBytes(kVersionLabel), content}));
 }
 
 Result<Bytes> Manifest::EncodeContent(const Entry& entry) const {

@@ -75,17 +75,19 @@ class Manifest {
   Result<> VisitChildren(std::string_view path, const Visitor& visit) const;
   // Visits the root and then every other entry, depth first in the order of VisitChildren().
   Result<> VisitEntries(const Visitor& visit) const;
+  // The same for `entry` and everything in it.
+  Result<> VisitSubtree(const Entry& entry, const Visitor& visit) const;
 
   // Requires a root that is transferred.
   Result<Version> ComputeVersion() const;
 
  private:
-  Result<> VisitSubtree(const Entry& entry, const Visitor& visit) const;
   // Returns what `entry` contributes to the digest of its parent, without its name.
   Result<Bytes> EncodeContent(const Entry& entry) const;
   Result<Sha256Digest> ComputeDirectoryDigest(std::string_view path) const;
 
   mutable Database database_;
+  mutable std::optional<Version> version_;
 };
 
 // True if `name` starts with kReservedPrefix on a file system that ignores case.

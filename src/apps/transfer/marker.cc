@@ -147,7 +147,10 @@ Result<> DeleteContainer(const Directory& directory, const Marker& marker, bool 
     }
     RETURN_IF_ERROR(needs_sync ? stage->Sync().and_then([&] { return (*container)->Sync(); })
                                : Result<>());
-    RETURN_IF_ERROR(RemoveTree(**container, marker.stage_name));
+    for (const DirectoryEntry& entry : entries) {
+      RETURN_IF_ERROR(RemoveEntry(*stage, entry.name, /*is_directory=*/false));
+    }
+    RETURN_IF_ERROR(RemoveEntry(**container, marker.stage_name, /*is_directory=*/true));
   }
   return RemoveEntry(directory, marker.name, /*is_directory=*/true);
 }

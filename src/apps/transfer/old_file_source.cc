@@ -4,6 +4,7 @@
 
 #include "base/range_set.h"
 #include "transfer/batch_hasher.h"
+#include "transfer/marker.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
@@ -17,6 +18,14 @@ constexpr uint64_t kMinIndexedFileSize = 2048;
 constexpr int kMaxSimilarFileCount = 32;
 
 uint64_t GetKey(const Sha256Digest& digest) { return ByteReader(digest).ReadU64(); }
+
+DirectoryPointer OpenRoot(const TransactionOptions& options, const std::string& target_path) {
+  const DirectoryPointer root =
+      options.base->OpenDirectory(options.is_tree ? target_path : GetParentPath(target_path))
+          .value_or(nullptr);
+  return root && options.is_tree && root->ListChildren().map(IsPlaceholder) == true ? nullptr
+                                                                                    : root;
+}
 
 }  // namespace
 
@@ -39,12 +48,14 @@ Result<Sha256Digest> DestinationHasher::HashFile(const Directory& root, const st
 }
 
 void DestinationHasher::AddDigest(const FileStatus& status, const Sha256Digest& digest) {
-  digests_.RunStatement("REPLACE INTO digests VALUES(?, ?)", EncodeStamp(status), digest);
+  digests_.RunStatement("REPLACE INTO digests VALUES(?, ?, ?)", status.inode, EncodeStamp(status),
+                        digest);
 }
 
 std::optional<Sha256Digest> DestinationHasher::FindDigest(const FileStatus& status) {
   Database::Cursor row =
-      digests_.RunQuery("SELECT digest FROM digests WHERE stamp = ?", EncodeStamp(status));
+      digests_.RunQuery("SELECT digest FROM digests WHERE inode = ? AND stamp = ?", status.inode,
+                        EncodeStamp(status));
   if (!row.ReadRow()) {
     return std::nullopt;
   }
@@ -56,12 +67,10 @@ OldFileSource::OldFileSource(const TransactionOptions& options, const std::strin
     : options_(options),
       hasher_(hasher),
       lone_file_name_(options.is_tree ? "" : GetFileName(target_path)),
-      root_(options.base->OpenDirectory(options.is_tree ? target_path : GetParentPath(target_path))
-                .value_or(nullptr)),
+      root_(OpenRoot(options, target_path)),
       database_(Database::CreateTemporary(R"(
-          CREATE TABLE chunks(key INTEGER PRIMARY KEY, path, position);
-          CREATE TABLE indexed_files(path PRIMARY KEY, size) WITHOUT ROWID;
-          CREATE TABLE file_digests(key INTEGER PRIMARY KEY);
+          CREATE TABLE chunks(key, path, position);
+          CREATE TABLE indexed_files(path, size, key);
           CREATE TABLE unindexed_files(size, path, PRIMARY KEY(size, path)) WITHOUT ROWID)")) {}
 
 Result<Sha256Digest> OldFileSource::IndexFile(const Directory& root, const std::string& path,
@@ -84,9 +93,9 @@ Result<> OldFileSource::IndexOldFiles(const Manifest& manifest, const ChunkReade
   }
   BatchHasher batches(
       {[this](const Entry& file) { return hasher_.OpenReader(*root_, file.path, OpenMode::kRead); },
-       [&](const Entry& file, uint64_t offset, const Segment& segment) {
-         AddSegment(file.path, offset, segment);
-         return visit(offset, segment);
+       [&](const LocatedSegment& located) {
+         AddSegment(located.path, located.offset, located.segment);
+         return visit(located.offset, located.segment);
        },
        [this](const HashedFile& file) {
          if (file.digest && file.reliable_status) {
@@ -108,7 +117,7 @@ Result<> OldFileSource::IndexOldFiles(const Manifest& manifest, const ChunkReade
 void OldFileSource::AddSegment(const std::string& path, uint64_t offset, const Segment& segment) {
   for (const Chunk& chunk : segment.chunks) {
     if (offset + chunk.size >= kMinIndexedFileSize) {
-      database_.RunStatement("REPLACE INTO chunks VALUES(?, ?, ?)", GetKey(chunk.digest), path,
+      database_.RunStatement("INSERT INTO chunks VALUES(?, ?, ?)", GetKey(chunk.digest), path,
                              offset);
     }
     offset += chunk.size;
@@ -117,8 +126,7 @@ void OldFileSource::AddSegment(const std::string& path, uint64_t offset, const S
 
 void OldFileSource::AddFile(const std::string& path, uint64_t size, const Sha256Digest& digest) {
   if (size >= kMinIndexedFileSize) {
-    database_.RunStatement("REPLACE INTO indexed_files VALUES(?, ?)", path, size);
-    database_.RunStatement("REPLACE INTO file_digests VALUES(?)", GetKey(digest));
+    database_.RunStatement("INSERT INTO indexed_files VALUES(?, ?, ?)", path, size, GetKey(digest));
   }
 }
 
@@ -195,8 +203,8 @@ bool OldFileSource::IsUsefulFor(const Entry& file) const {
 }
 
 std::optional<FileRange> OldFileSource::FindChunk(const Chunk& chunk) {
-  Database::Cursor row =
-      database_.RunQuery("SELECT path, position FROM chunks WHERE key = ?", GetKey(chunk.digest));
+  Database::Cursor row = database_.RunQuery(
+      "SELECT path, position FROM chunks WHERE key = ? ORDER BY rowid DESC", GetKey(chunk.digest));
   if (!row.ReadRow()) {
     return std::nullopt;
   }
@@ -213,7 +221,12 @@ bool OldFileSource::IsMostlyMissing(const Segment& segment) {
 }
 
 void OldFileSource::BeginFile(const Entry& file, const Segment& segment) {
-  current_path_ = file.path;
+  // An unchanged tree needs no index.
+  if (!std::exchange(current_path_, file.path)) {
+    database_.RunStatement("CREATE INDEX chunk_keys ON chunks(key)");
+    database_.RunStatement("CREATE INDEX file_paths ON indexed_files(path)");
+    database_.RunStatement("CREATE INDEX file_keys ON indexed_files(key)");
+  }
   old_size_.reset();
   alignment_.reset();
   const std::string path = JoinPath(lone_file_name_, file.path);
@@ -226,7 +239,9 @@ void OldFileSource::BeginFile(const Entry& file, const Segment& segment) {
     }
     return old_size_.has_value();
   };
-  if (!find_old_file() && IndexFile(*root_, path)) {
+  if (!find_old_file() &&
+      root_->GetChildStatus(path).value_or(FileStatus{}).size >= kMinIndexedFileSize &&
+      IndexFile(*root_, path)) {
     find_old_file();
   }
   if (!options_.is_tree || (old_size_ && !IsMostlyMissing(segment))) {
@@ -236,7 +251,7 @@ void OldFileSource::BeginFile(const Entry& file, const Segment& segment) {
     ListFiles(*root_, "", /*depth=*/1);
   }
   // A renamed file has the size of its old copy, or a similar one if it was also edited.
-  while (!database_.RunQuery("SELECT 1 FROM file_digests WHERE key = ?", GetKey(file.digest))
+  while (!database_.RunQuery("SELECT 1 FROM indexed_files WHERE key = ?", GetKey(file.digest))
               .ReadRow() &&
          IndexNearestFile(file.size, /*tolerance=*/0)) {
   }

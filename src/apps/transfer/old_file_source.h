@@ -33,7 +33,7 @@ class DestinationHasher {
   TransferCache& cache_;
   std::string command_id_ = fmt::format("{:x}", file_system_.DrawRandom());
   Database digests_ =
-      Database::CreateTemporary("CREATE TABLE digests(stamp PRIMARY KEY, digest) WITHOUT ROWID");
+      Database::CreateTemporary("CREATE TABLE digests(inode INTEGER PRIMARY KEY, stamp, digest)");
 };
 
 // Finds chunks in the destination's files, in constant memory. It knows the files that the
@@ -83,7 +83,7 @@ class OldFileSource final : public ChunkSource {
   DestinationHasher& hasher_;
   // Empty for a tree.
   const std::string lone_file_name_;
-  // Null if it does not exist.
+  // Null if it does not exist, or is a placeholder.
   const DirectoryPointer root_;
   Database database_;
   bool has_listed_files_ = false;

@@ -28,6 +28,7 @@ Receiver::Receiver(Options options)
   options_.transaction.hash_file = [this](const Directory& root, const std::string& path) {
     return HashFile(root, path);
   };
+  options_.transaction.find_digest = std::bind_front(&DestinationHasher::FindDigest, &hasher_);
 }
 
 Result<> Receiver::OpenTransaction(const std::string& transaction_id) {
@@ -161,11 +162,6 @@ Result<> Receiver::ReceiveManifest(MessageStream& messages) {
 }
 
 Result<Sha256Digest> Receiver::HashFile(const Directory& root, const std::string& path) {
-  if (const Result<FileStatus> status = root.GetChildStatus(path)) {
-    if (const std::optional<Sha256Digest> digest = hasher_.FindDigest(*status)) {
-      return *digest;
-    }
-  }
   const auto count_segment = std::bind_front(&Receiver::CountSegment, this);
   return planning_messages_ != nullptr ? old_files_->IndexFile(root, path, count_segment)
                                        : hasher_.HashFile(root, path, count_segment);

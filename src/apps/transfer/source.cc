@@ -244,9 +244,11 @@ class Source::Scanner {
     return ChunkReader::Open(*source_.file_system_, std::move(handle), cache_);
   }
 
-  Result<> AddSegment(const Entry& file, uint64_t offset, const Segment& segment) {
+  Result<> AddSegment(const LocatedSegment& located) {
     RETURN_IF_ERROR(check_cancellation_());
-    return is_rehashing_ ? Result<>() : snapshot_.segments.AddSegment(file.path, offset, segment);
+    return is_rehashing_
+               ? Result<>()
+               : snapshot_.segments.AddSegment(located.path, located.offset, located.segment);
   }
 
   Result<> FinishFile(HashedFile& file) {

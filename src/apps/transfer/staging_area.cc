@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "io/system.h"
 #include "transfer/file_operations.h"
 #include "transfer/history.h"
 #include "transfer/marker.h"
@@ -14,6 +15,9 @@ namespace {
 // Each keeps a descriptor open.
 constexpr size_t kMaxDonorCount = 8;
 constexpr uint16_t kStagedMode = 0600;
+// A sync starts after this much data, so that the disk works while more arrives.
+constexpr uint64_t kWritebackSize = uint64_t{64} << 20;
+constexpr uint64_t kMinWritebackFileSize = 8192;
 
 Overlap GetOverlap(const std::string& other_path, const std::string& path) {
   if (GetRelativePath(other_path, path)) {
@@ -135,6 +139,7 @@ Result<> StagingArea::RecoverTransactions() {
         }
         return Result<>();
       }));
+  ASSIGN_OR_RETURN(had_files_, HasFiles());
   if (auto donor = home.OpenDirectory(GetOldStagingName(destination_.name))) {
     donors_.push_back(*donor);
   }
@@ -222,7 +227,12 @@ std::string StagingArea::GetName(const Entry& entry) const {
 Result<FilePointer> StagingArea::OpenFile(const Entry& entry) {
   const Directory& directory = transaction_.GetDirectory();
   const std::string name = GetName(entry);
-  RETURN_IF_ERROR(finished_.PutSnapshot(name, std::nullopt));
+  if (Result<FilePointer> file =
+          donors_.empty() ? directory.OpenFile(name, OpenMode::kCreate) : nullptr;
+      file != nullptr && !HasFileError(file, FileError::kExists)) {
+    return file;
+  }
+  RETURN_IF_ERROR(finished_.PutSnapshot(destination_.ToPath(entry.path), std::nullopt));
   ASSIGN_OR_RETURN(auto status, AllowMissing(directory.GetChildStatus(name)));
   for (auto donor = donors_.begin(); !status && donor != donors_.end(); ++donor) {
     if (TakeFile(**donor, name).value_or(false)) {
@@ -289,16 +299,34 @@ Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {
   ASSIGN_OR_RETURN(const FileStatus status, file.GetStatus());
   Snapshot snapshot = Snapshot::FromStatus(status, traits);
   snapshot.digest = ComputeSha256(entry.Encode());
-  return finished_.PutSnapshot(GetName(entry), snapshot);
+  StartWriteback(entry.size);
+  return finished_.PutSnapshot(destination_.ToPath(entry.path), snapshot);
+}
+
+// The commit's own sync reports any error, because its handle is older.
+void StagingArea::StartWriteback(uint64_t file_size) {
+  unsynced_size_ += std::clamp(file_size, kMinWritebackFileSize, kWritebackSize / 8);
+  if (unsynced_size_ < kWritebackSize || is_syncing_ || !destination_.options.is_tree ||
+      !transaction_.GetDirectory().GetVolumeTraits().is_native) {
+    return;
+  }
+  if (const auto directory = transaction_.GetDirectory().OpenDirectory("")) {
+    unsynced_size_ = 0;
+    is_syncing_ = true;
+    sync_thread_ = TryStartThread([this, directory](const std::stop_token&) {
+      static_cast<void>((*directory)->Sync(SyncScope::kVolume));
+      is_syncing_ = false;
+    });
+  }
 }
 
 Result<bool> StagingArea::IsStaged(const Entry& entry) {
-  const Directory& directory = transaction_.GetDirectory();
-  const std::string name = GetName(entry);
-  ASSIGN_OR_RETURN(const auto finished, finished_.FindSnapshot(name));
+  ASSIGN_OR_RETURN(const auto finished, finished_.FindSnapshot(destination_.ToPath(entry.path)));
   if (!finished || finished->digest != ComputeSha256(entry.Encode())) {
     return false;
   }
+  const Directory& directory = transaction_.GetDirectory();
+  const std::string name = GetName(entry);
   ASSIGN_OR_RETURN(const auto status, AllowMissing(directory.GetChildStatus(name)));
   if (!status || status->link_count != 1) {
     return false;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <set>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "transfer/destination.h"
@@ -49,18 +51,22 @@ class StagingArea {
   Result<> ConfirmFiles(const Manifest& manifest) const;
 
   bool MayHaveFile(const Entry& entry) const {
-    return !donors_.empty() || transaction_.GetDirectory().GetChildStatus(GetName(entry));
+    return !donors_.empty() ||
+           (had_files_ && transaction_.GetDirectory().GetChildStatus(GetName(entry)));
   }
   Result<FilePointer> OpenFile(const Entry& entry);
   Result<> FinishFile(const Entry& entry, const File& file);
   // True if the file is as FinishFile() left it for an equal entry.
   Result<bool> IsStaged(const Entry& entry);
   Result<bool> HasFiles() const;
+  // By their paths in the home. The digest is that of the whole Entry.
+  const SnapshotTable& GetFinishedFiles() const { return finished_; }
   // Also deletes partial data of interrupted transactions. Returns true if there was any.
   Result<bool> DeleteUnneededFiles(const std::set<std::string>& needed_names) const;
 
  private:
   std::string GetName(const Entry& entry) const;
+  void StartWriteback(uint64_t file_size);
   // Moves or copies the partial data `name` here, if `source` has it.
   Result<bool> TakeFile(const Directory& source, const std::string& name) const;
   Result<> ReplaceByCopy(const Directory& source, const std::string& name) const;
@@ -68,8 +74,12 @@ class StagingArea {
   const Destination& destination_;
   const TransactionDirectory& transaction_;
   std::vector<DirectoryPointer> donors_;
-  // By staged name. The digest is that of the whole Entry.
+  // As of RecoverTransactions().
+  bool had_files_ = false;
   SnapshotTable finished_;
+  uint64_t unsynced_size_ = 0;
+  std::atomic<bool> is_syncing_ = false;
+  std::jthread sync_thread_;
 };
 
 }  // namespace vantage::transfer

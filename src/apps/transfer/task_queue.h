@@ -1,11 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <future>
 #include <semaphore>
 #include <thread>
 
+#include "base/units.h"
+#include "file_system/activity.h"
 #include "io/system.h"
 
 namespace vantage::transfer {
@@ -15,18 +18,23 @@ inline constexpr size_t kMaxHelperThreadCount = 8;
 inline std::counting_semaphore<kMaxHelperThreadCount> helper_thread_permits(kMaxHelperThreadCount);
 
 // Runs each task on a helper thread, or on the caller's if none is available, and passes the
-// results to `consume` on the caller's thread, in order. The destructor waits for running tasks.
+// results to `consume` on the caller's thread, in order. Their file I/O counts as activity of the
+// caller, which also runs `on_wait` while it waits. The destructor waits for running tasks.
 template <typename T>
 class TaskQueue {
  public:
-  explicit TaskQueue(std::function<Result<>(T result)> consume) : consume_(std::move(consume)) {}
+  explicit TaskQueue(
+      std::function<Result<>(T result)> consume, std::function<void()> on_wait = [] {})
+      : consume_(std::move(consume)), on_wait_(std::move(on_wait)) {}
 
   Result<> AddTask(std::function<T()> function) {
     Result<> status = ConsumeResults(kMaxHelperThreadCount - 1);
     Task& task = tasks_.emplace_back(std::packaged_task<T()>(std::move(function)));
     if (helper_thread_permits.try_acquire()) {
-      task.thread = TryStartThread([&task](const std::stop_token&) {
+      task.thread = TryStartThread([this, &task](const std::stop_token&) {
         LowerThreadPriority();
+        const ActivityObserver observer(
+            [this] { has_activity_.store(true, std::memory_order_relaxed); });
         task.function();
         helper_thread_permits.release();
       });
@@ -55,12 +63,20 @@ class TaskQueue {
   Result<> ConsumeResults(size_t max_remaining_count) {
     Result<> status;
     for (; status && tasks_.size() > max_remaining_count; tasks_.pop_front()) {
+      for (bool is_ready = false; !is_ready; on_wait_()) {
+        is_ready = tasks_.front().result.wait_for(100ms) == std::future_status::ready;
+        if (has_activity_.exchange(false)) {
+          ReportActivity();
+        }
+      }
       status = consume_(tasks_.front().result.get());
     }
     return status;
   }
 
   const std::function<Result<>(T result)> consume_;
+  const std::function<void()> on_wait_;
+  std::atomic<bool> has_activity_ = false;
   std::deque<Task> tasks_;
 };
 

@@ -167,7 +167,8 @@ class FileTransaction final : public Transaction {
   Result<std::optional<Summary>> Commit() override {
     const ActivityObserver observer([this] { ReportProgress(); });
     for (int attempt_count = 1;; ++attempt_count) {
-      const Result<bool> is_committed = RetryWithSpace([this] { return TryCommit(); });
+      const Result<bool> is_committed =
+          RetryWithSpace([&] { return TryCommit(attempt_count == 1); });
       if (is_committed) {
         return *is_committed ? result_ : std::nullopt;
       }
@@ -239,13 +240,19 @@ class FileTransaction final : public Transaction {
       return {};
     }
     ASSIGN_OR_RETURN(const Bytes content, destination_.observed.Encode());
-    return directory_->SaveFile(directory_->GetDirectory(), kObservedName, content);
+    const Sha256Digest digest = ComputeSha256(content);
+    RETURN_IF_ERROR(digest == std::exchange(saved_observation_, std::nullopt)
+                        ? Result<>()
+                        : directory_->SaveFile(directory_->GetDirectory(), kObservedName, content));
+    saved_observation_ = digest;
+    return {};
   }
 
   Result<> CreateDirectory() {
     TransactionRecord record{.is_upload = options_.retention.has_value(),
                              .name = destination_.name,
-                             .member = options_.member};
+                             .member = options_.member,
+                             .staged_directories = {""}};
     const std::string home_path = destination_.GetHomePath();
     ASSIGN_OR_RETURN(record.home_path,
                      record.is_upload ? ResolveSharePath(*options_.base, home_path) : "");
@@ -254,6 +261,9 @@ class FileTransaction final : public Transaction {
                                                            record, is_disk_full_);
                      }));
     staging_.emplace(destination_, *directory_);
+    // A missing file is an empty observation.
+    ASSIGN_OR_RETURN(const Bytes content, SnapshotTable().Encode());
+    saved_observation_ = ComputeSha256(content);
     return {};
   }
 
@@ -312,10 +322,13 @@ class FileTransaction final : public Transaction {
   }
 
   // Returns false if a file is missing.
-  Result<bool> TryCommit() {
+  Result<bool> TryCommit(bool is_first_attempt) {
     RETURN_IF_ERROR(
         directory_->CollectStages(*destination_.home, /*keeps_markers=*/IsRecovering()));
-    ASSIGN_OR_RETURN(plan_, Validate(RehashScope::kNone));
+    // A plan without changes builds no stage, so the validation under the locks suffices.
+    if (!is_first_attempt || !plan_->changes.empty()) {
+      ASSIGN_OR_RETURN(plan_, Validate(RehashScope::kNone));
+    }
     bool is_staged = true;
     RETURN_IF_ERROR(VisitNewEntries(destination_, *manifest_, *plan_, [&](const Entry& entry) {
       return entry.type != EntryType::kFile
@@ -325,7 +338,8 @@ class FileTransaction final : public Transaction {
     if (!is_staged) {
       return false;
     }
-    Committer committer(destination_, *manifest_, *directory_, *plan_);
+    Committer committer(destination_, *manifest_, *directory_, *plan_,
+                        staging_->GetFinishedFiles());
     committer_ = &committer;
     Result<CommitPlan> plan = LockAndValidate(committer).and_then([&](CommitPlan validated) {
       return Apply(committer, validated).map([&] { return std::move(validated); });
@@ -381,7 +395,8 @@ class FileTransaction final : public Transaction {
       return !plan.changes.contains(path) && !plan.marked_directories.contains(path);
     });
     ASSIGN_OR_RETURN(record.version, manifest_->ComputeVersion());
-    RETURN_IF_ERROR(directory_->AddExpectedEntries(plan.displaced));
+    RETURN_IF_ERROR(plan.changes.empty() ? Result<>()
+                                         : directory_->AddExpectedEntries(plan.displaced));
     RETURN_IF_ERROR(SaveObservation());
     Result<> result = committer.ActivateMarkers()
                           .and_then([&] { return directory_->WriteRecord(record); })
@@ -431,8 +446,10 @@ class FileTransaction final : public Transaction {
     RETURN_IF_ERROR(destination_.IsConditional() ? directory_->WriteRecord(record) : Result<>());
     RETURN_IF_ERROR(UpdateMarkers(plan));
     RETURN_IF_ERROR(committer.DeactivateMarkers());
-    RETURN_IF_ERROR(RetryWithSpace(
-        [this] { return directory_->CollectStages(*destination_.home, /*keeps_markers=*/false); }));
+    RETURN_IF_ERROR(RetryWithSpace([&] {
+      return directory_->CollectStages(*destination_.home, /*keeps_markers=*/false,
+                                       options_.retention ? nullptr : &plan.displaced);
+    }));
     RETURN_IF_ERROR(directory_->DeleteStagedFiles());
     // No guarantee depends on these two.
     static_cast<void>(staging_->ConfirmFiles(*manifest_));
@@ -499,6 +516,8 @@ class FileTransaction final : public Transaction {
   FileSystem& file_system_;
   std::string id_;
   bool is_observed_ = false;
+  // The digest of kObservedName in `directory_`, if it is known.
+  std::optional<Sha256Digest> saved_observation_;
   bool is_disk_full_ = false;
   bool has_evicted_partial_data_ = false;
   // These two are set once it is registered.

@@ -48,6 +48,10 @@ struct TransactionOptions {
   std::optional<Duration> retention;
   std::string member;
   FileHasher hash_file;
+  // Returns the digest of the file with `status`, if any change since it was hashed would show
+  // there.
+  std::function<std::optional<Sha256Digest>(const FileStatus& status)> find_digest =
+      [](const FileStatus&) { return std::nullopt; };
 };
 
 // Call Begin() or Resume(), Register(), Plan(), stage the missing files, and call Commit(). After

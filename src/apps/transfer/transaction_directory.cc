@@ -102,9 +102,9 @@ std::string GenerateTransactionId(FileSystem& file_system, FileSystem::Time time
 bool IsTransactionId(std::string_view text) { return IsHexadecimal(text, kIdSize); }
 
 Result<bool> IsExpected(const Directory& parent, const std::string& name, const std::string& path,
-                        const SnapshotTable& expected) {
+                        const SnapshotFinder& find_expected) {
   ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
-  ASSIGN_OR_RETURN(const auto snapshot, expected.FindSnapshot(path));
+  ASSIGN_OR_RETURN(const auto snapshot, find_expected(path));
   ASSIGN_OR_RETURN(bool is_expected, MatchSnapshot(parent, name, status, snapshot, true));
   if (!is_expected || status.type != FileType::kDirectory) {
     return is_expected;
@@ -116,8 +116,8 @@ Result<bool> IsExpected(const Directory& parent, const std::string& name, const 
       // The owner of a lock may have validated this directory at its former path.
       is_expected = GetContainerKind(child->name) != ContainerKind::kLock;
     } else {
-      ASSIGN_OR_RETURN(is_expected,
-                       IsExpected(*directory, child->name, JoinPath(path, child->name), expected));
+      ASSIGN_OR_RETURN(is_expected, IsExpected(*directory, child->name, JoinPath(path, child->name),
+                                               find_expected));
     }
   }
   return is_expected;
@@ -190,7 +190,9 @@ Result<> TransactionDirectory::VisitAll(FileSystem& file_system, const Directory
 
 Result<> TransactionDirectory::SaveFile(const Directory& parent, const std::string& name,
                                         Bytes content, const std::string& path, bool is_synced) {
-  const Result<> result = WriteFile(parent, name, content, is_synced);
+  // A stage is new, and its committer syncs it.
+  const Result<> result = name == kNamesFile ? CreateFile(parent, name, content, is_synced)
+                                             : WriteFile(parent, name, content);
   if (!allows_unsaved_files_ || !HasFileError(result, FileError::kNoSpace)) {
     return result.map([&] { unsaved_files_.erase(JoinPath(path, name)); });
   }
@@ -316,17 +318,18 @@ Result<std::vector<Marker>> TransactionDirectory::RevokeMarkers(const Directory&
   }
 }
 
-Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool keeps_markers) const {
-  Result<bool> result = TryCollectStages(home, keeps_markers);
+Result<bool> TransactionDirectory::CollectStages(const Directory& home, bool keeps_markers,
+                                                 const SnapshotTable* deletable) const {
+  Result<bool> result = TryCollectStages(home, keeps_markers, deletable);
   for (int count = 1; count < kMaxRaceCount && HasFileError(result, FileError::kNotFound);
        ++count) {
-    result = TryCollectStages(home, keeps_markers);
+    result = TryCollectStages(home, keeps_markers, deletable);
   }
   return result;
 }
 
-Result<bool> TransactionDirectory::TryCollectStages(const Directory& home,
-                                                    bool keeps_markers) const {
+Result<bool> TransactionDirectory::TryCollectStages(const Directory& home, bool keeps_markers,
+                                                    const SnapshotTable* deletable) const {
   ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
   const bool syncs_volume = record_.staged_directories.size() > kMaxSingleSyncCount &&
                             directory_->GetVolumeTraits().is_native;
@@ -339,7 +342,7 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home,
       ASSIGN_OR_RETURN(const auto container, (*parent)->OpenDirectory(marker.name));
       ASSIGN_OR_RETURN(const auto stage, container->OpenDirectory(marker.stage_name));
       ASSIGN_OR_RETURN(const FileStatus stage_status, stage->GetStatus());
-      RETURN_IF_ERROR(CollectStage(**parent, path, *stage));
+      RETURN_IF_ERROR(CollectStage(**parent, path, stage, deletable));
       if (!syncs_volume || stage_status.device != status.device) {
         RETURN_IF_ERROR(stage->Sync().and_then([&] { return container->Sync(); }));
       }
@@ -361,7 +364,9 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home,
 }
 
 Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::string& path,
-                                            const Directory& stage) const {
+                                            const DirectoryPointer& stage_pointer,
+                                            const SnapshotTable* deletable) const {
+  const Directory& stage = *stage_pointer;
   ASSIGN_OR_RETURN(const auto entries, stage.ListChildren());
   ASSIGN_OR_RETURN(const Bytes content, LoadFile(stage, kNamesFile, path));
   const auto names = DecodeNames(content).value_or(std::vector<std::string>());
@@ -382,9 +387,13 @@ Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::
       RETURN_IF_ERROR(CollectNewEntry(stage, entry.name, JoinPath(path, name)));
     } else if (suffix != kMovedSuffix || !has_name ||
                !RenameEntry(stage, entry.name, parent, name)) {
-      RETURN_IF_ERROR(
-          CollectOldEntry(stage, entry.name, JoinPath(path, name),
-                          has_name && suffix != kMovedSuffix && suffix != kRevertedSuffix));
+      const std::string old_path = JoinPath(path, name);
+      const bool is_expected = has_name && suffix != kMovedSuffix && suffix != kRevertedSuffix;
+      const bool is_deleted = is_expected && deletable != nullptr &&
+                              RemoveExpected(*file_system_, stage_pointer, entry.name,
+                                             GetDisplacedPath(old_path), *deletable, false) == true;
+      RETURN_IF_ERROR(is_deleted ? Result<>()
+                                 : CollectOldEntry(stage, entry.name, old_path, is_expected));
     }
   }
   return {};

@@ -36,9 +36,11 @@ inline constexpr std::string_view kRevertedSuffix = ".reverted";
 std::string GenerateTransactionId(FileSystem& file_system, FileSystem::Time time);
 bool IsTransactionId(std::string_view text);
 
-// True if the entry `name`, which was displaced from `path`, and everything in it is `expected`.
+using SnapshotFinder = std::function<Result<std::optional<Snapshot>>(const std::string& path)>;
+// True if the entry `name`, which was displaced from `path`, and everything in it is as
+// `find_expected` says.
 Result<bool> IsExpected(const Directory& parent, const std::string& name, const std::string& path,
-                        const SnapshotTable& expected);
+                        const SnapshotFinder& find_expected);
 
 using NameFilter = std::function<bool(const std::string& name)>;
 // Deletes the staged files, or those that `is_needed` rejects. Returns true if there were any.
@@ -104,13 +106,14 @@ class TransactionDirectory {
   // Adds to the snapshots of the entries that may be displaced, and later deleted.
   Result<> AddExpectedEntries(const SnapshotTable& expected);
   // Revokes its locks, and moves the content of its stages here. Their markers stay if
-  // `keeps_markers`. Returns true if any did.
-  Result<bool> CollectStages(const Directory& home, bool keeps_markers) const;
+  // `keeps_markers`. Returns true if any did. Displaced entries that match `deletable` are deleted
+  // instead.
+  Result<bool> CollectStages(const Directory& home, bool keeps_markers,
+                             const SnapshotTable* deletable = nullptr) const;
   Result<bool> DeleteStagedFiles(const NameFilter& is_needed = nullptr) const {
     return transfer::DeleteStagedFiles(*directory_, is_needed);
   }
-  // Deletes the displaced entries that are as expected. Returns true if no other entry remains. No
-  // other function deletes an entry that has been in a destination.
+  // Deletes the displaced entries that are as expected. Returns true if no other entry remains.
   Result<bool> DeleteDisplacedEntries() const;
   // Deletes the directory, unless DeleteDisplacedEntries() returns false.
   Result<bool> Remove();
@@ -132,10 +135,11 @@ class TransactionDirectory {
 
   Result<> ReadRecord();
   Result<std::string> GetLockScope() const;
-  Result<bool> TryCollectStages(const Directory& home, bool keeps_markers) const;
+  Result<bool> TryCollectStages(const Directory& home, bool keeps_markers,
+                                const SnapshotTable* deletable) const;
   Result<std::vector<Marker>> RevokeMarkers(const Directory& parent) const;
   Result<> CollectStage(const Directory& parent, const std::string& path,
-                        const Directory& stage) const;
+                        const DirectoryPointer& stage, const SnapshotTable* deletable) const;
   Result<> CollectNewEntry(const Directory& parent, const std::string& name,
                            const std::string& path) const;
   Result<> CollectOldEntry(const Directory& stage, const std::string& name, const std::string& path,

@@ -4,9 +4,10 @@ namespace vantage::transfer {
 namespace {
 
 // WAL mode would map its index, and a store to that raises SIGBUS on a full copy-on-write disk.
+// A crash within a write can corrupt the file, which is then replaced.
 // `position` is the total size of all rows stored so far, so eviction deletes a range of it.
 constexpr const char* kSetupSql = R"(
-    PRAGMA busy_timeout = 100; PRAGMA synchronous = OFF; PRAGMA journal_mode = PERSIST;
+    PRAGMA busy_timeout = 100; PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY;
     CREATE TABLE IF NOT EXISTS cache(
         position INTEGER PRIMARY KEY, key INTEGER UNIQUE, checksum INTEGER, value BLOB))";
 constexpr int64_t kRowOverheadSize = 64;

@@ -351,9 +351,12 @@ class PosixDirectory final : public PosixHandle<Directory> {
   }
 
   Result<std::vector<DirectoryEntry>> ListChildren() const override {
+    Descriptor descriptor(openat(GetDescriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     // Another user's directory may be readable but not searchable.
-    Descriptor descriptor(open(fmt::format("/proc/self/fd/{}", GetDescriptor()).c_str(),
-                               O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!descriptor.IsOpen()) {
+      descriptor = Descriptor(open(fmt::format("/proc/self/fd/{}", GetDescriptor()).c_str(),
+                                   O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    }
     const std::unique_ptr<DIR, int (*)(DIR*)> stream(
         descriptor.IsOpen() ? fdopendir(descriptor.Get()) : nullptr, closedir);
     if (!stream) {
@@ -524,7 +527,7 @@ class PosixFileSystem final : public FileSystem {
   void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
 
   uint64_t DrawRandom() override {
-    std::random_device device;
+    thread_local std::random_device device;
     return std::uniform_int_distribution<uint64_t>()(device);
   }
 };
