@@ -10,11 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import vantage
 from cluster import VANTAGE, wait_until
 from disks import mount_directory, requires_loop_devices
 from shares import (LARGE_SIZE, PROGRESS_TIMEOUT_S, WITHOUT_CAPABILITIES, Transfer, add_share,
                     allow_group_access, back_up_state, describe_tree, list_paths, make_user_wrapper,
-                    read_texts, requires_root, restart_node, write_random_file, write_texts)
+                    read_texts, requires_root, restart_node, update_share, write_random_file,
+                    write_texts)
 
 requires_fuse = pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")
 
@@ -47,6 +49,42 @@ def test_transfer_waits_for_an_earlier_one_whose_source_lacks_its_directory(tran
         command.finish()
     assert read_texts(transfer.destination) == read_texts(transfer.source) | {
         f"{directory}/asset": "later"}
+
+
+def test_transfer_that_only_waits_creates_nothing(transfer):
+    write_random_file(transfer.source / "asset", LARGE_SIZE)
+    with transfer.start_staging() as command:
+        for destination in ("game", "game/new/symbols"):
+            transfer.run_failing("game", destination, options=["--retry-timeout=0"])
+        command.finish()
+    transfer.assert_copied()
+
+
+def test_waiting_transfers_run_in_the_order_of_their_arrival(transfer):
+    write_random_file(transfer.source / "asset", LARGE_SIZE)
+    with transfer.start_staging() as command, contextlib.ExitStack() as stack:
+        for index in range(4):
+            write_texts(transfer.source_directory / str(index),
+                        {str(name): str(index) for name in range(index, 4)})
+            stack.enter_context(transfer.start_waiting(str(index), "game"))
+            command.advance(100_000)
+        command.finish()
+    assert [(transfer.destination / name).read_text() for name in "0123"] == list("0123")
+
+
+def test_cancelled_waiting_puts_do_not_count_as_a_stalled_share(home, upload):
+    write_versions(upload)
+    with upload.start_staging() as command:
+        for _ in range(3):
+            with contextlib.ExitStack() as stack:
+                for _ in range(25):
+                    process = stack.enter_context(upload.start_waiting("later/game"))
+                    stack.callback(process.wait)
+                    stack.callback(process.kill)
+                    command.advance(100_000)
+        home.run("ls", "london:builds/")
+        command.finish()
+    assert read_texts(upload.destination) == read_texts(upload.source)
 
 
 def test_later_transfer_waits_as_long_as_the_progress_lasts(upload):
@@ -131,12 +169,15 @@ def test_destination_that_appears_meanwhile_is_a_conflict(transfer, path):
         command.assert_conflict(transfer.destination)
 
 
-@pytest.mark.parametrize("path", ["game", "game/data/asset"])
-def test_renamed_destination_is_an_error_and_stays_unchanged(transfer, path):
+@pytest.mark.parametrize("path, has_outage", [("game", False), ("game", True),
+                                              ("game/data/asset", False)])
+def test_renamed_destination_is_an_error_and_stays_unchanged(transfer, path, has_outage):
     write_versions(transfer)
     with transfer.start_staging(paths=[path] * 2) as command:
         archive = transfer.destination.rename(transfer.destination_directory / "archive")
         write_texts(transfer.destination, {"data/asset": "other"})
+        if has_outage:
+            command.disconnect()
         command.finish(expected_code=1)
     assert read_texts(archive) == {"data/asset": "old"}
     assert read_texts(transfer.destination) == {"data/asset": "other"}
@@ -258,6 +299,23 @@ def test_long_delayed_put_replaces_nothing(upload):
         time.sleep(PROGRESS_TIMEOUT_S)
         replacement.assert_conflict(upload.destination)
         creation.finish()
+
+
+def test_long_refused_put_does_not_undo_a_later_one(office, home, share, upload):
+    write_versions(upload)
+    update_share(office, allow_write=["*"])
+    home.config["limits"] = {"max_streams": 1}
+    home.reload()
+    with contextlib.ExitStack() as stack:
+        client = stack.enter_context(vantage.Client(home.socket_path))
+        with client.connect("vantage-share.london"):
+            command = stack.enter_context(upload.start_paused(0))
+            command.remove_limit()
+            assert any("will resume: overloaded" in line for line in command.process.stderr)
+            Transfer("put", office, share, upload.source_directory).run("later/game")
+            time.sleep(PROGRESS_TIMEOUT_S)
+        command.assert_conflict(upload.destination)
+    assert read_texts(upload.destination) == {"data/asset": "later"}
 
 
 def test_get_that_was_suspended_before_its_observation_replaces_nothing(download):
