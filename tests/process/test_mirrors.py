@@ -125,7 +125,7 @@ def test_reload_and_hours_stop_a_transfer_that_later_resumes(home, share, tmp_pa
     wait_until(lambda: len(list_files(copy.parent)) > 4, "the mirror has staged files")
     set_mirror(home, copy, hours=format_hours(2, 3))
     wait_for_state(home, "outside_hours")
-    assert not copy.exists()
+    assert list_paths(copy) == []
 
     set_mirror(home, copy)
     wait_for_state(home, "current")
@@ -147,7 +147,7 @@ def test_end_of_the_hours_stops_an_update(office, home, tmp_path):
     offset = datetime.timedelta(seconds=(int(time.time()) + 5) % 86400)
     home.start(["env", f"TZ=WEST+{offset}"])
     wait_for_state(home, "outside_hours")
-    assert not copy.exists() and home.get_status()["healthy"]
+    assert list_paths(copy) == [] and home.get_status()["healthy"]
 
 
 def test_daemon_stops_during_an_update(home, share, tmp_path):

@@ -130,7 +130,6 @@ class Planner {
   Result<> PlanDirectory(Parent parent, bool has_entry) {
     RETURN_IF_ERROR(EnterDirectory(parent));
     if (parent.is_uncommitted && has_entry) {
-      plan_.new_roots.push_back(parent.path);
       plan_.changes[parent.path].push_back({ChangeKind::kDelete, kUncommittedName});
       RETURN_IF_ERROR(plan_.displaced.PutSnapshot(
           JoinPath(options_.home_path, JoinPath(parent.path, kUncommittedName)),

@@ -44,8 +44,6 @@ struct CommitPlan {
   std::set<std::string> marked_directories;
   // The displaced directories that have a reserved name in them.
   std::set<std::string> displaced_homes;
-  // The directories that get their first commit, and with it the mode of their source.
-  std::vector<std::string> new_roots;
   // Directories to delete once the changes have emptied them, children first.
   std::vector<std::string> emptied_directories;
   // Files that keep their content, but get a new mode or time.

@@ -77,17 +77,16 @@ bool Committer::UsesVolumeSync(const Directory& directory) const {
 }
 
 Result<> Committer::BuildStages() {
-  // Another source may have created the placeholder, and a stage is as public as its directory.
-  for (const std::string& path : plan_.new_roots) {
-    ASSIGN_OR_RETURN(const auto entry, manifest_.FindEntry(path));
-    ASSIGN_OR_RETURN(const DirectoryPointer root, destination_.home->OpenDirectory(path));
-    RETURN_IF_ERROR(root->SetAttributes(kPermissionBits, entry.value().mode | kOwnerBits));
-  }
-  RETURN_IF_ERROR(VisitStages(std::bind_front(&Committer::BuildStage, this)));
-  // This handle is older than the staged data, so it learns of every write error.
+  // This handle is older than the staged data, so it learns of every write error. It does so before
+  // a failing disk gets new directories, whose write errors would make it read-only.
   const Directory& directory = transaction_.GetDirectory();
-  Result<> result = UsesVolumeSync(directory) ? directory.Sync(SyncScope::kVolume) : Result<>();
-  result = result.and_then([this] { return SyncStages(/*includes_content=*/true); });
+  Result<> result = UsesVolumeSync(directory) && !stages_.empty()
+                        ? directory.Sync(SyncScope::kVolume)
+                        : Result<>();
+  if (result) {
+    RETURN_IF_ERROR(VisitStages(std::bind_front(&Committer::BuildStage, this)));
+    result = SyncStages(/*includes_content=*/true);
+  }
   if (!result && !HasFileError(result, FileError::kNotFound)) {
     // The kernel reports a write error once, and keeps the unwritten pages readable.
     static_cast<void>(transaction_.CollectStages(*destination_.home, /*keeps_markers=*/true));
@@ -97,11 +96,16 @@ Result<> Committer::BuildStages() {
 }
 
 Result<> Committer::BuildStage(const Directory& directory, const std::string& path, Stage& stage) {
+  const std::vector<Change>& changes = plan_.changes.at(path);
+  // Another source may have created the placeholder, and a stage is as public as its directory.
+  if (changes.front().name == kUncommittedName) {
+    ASSIGN_OR_RETURN(const auto entry, manifest_.FindEntry(path));
+    RETURN_IF_ERROR(directory.SetAttributes(kPermissionBits, entry.value().mode | kOwnerBits));
+  }
   ASSIGN_OR_RETURN(const auto container,
                    CreateDirectory(directory, stage.container_name, kPublicDirectoryMode));
   ASSIGN_OR_RETURN(const auto content,
                    CreateDirectory(*container, stage.name, kPublicDirectoryMode));
-  const std::vector<Change>& changes = plan_.changes.at(path);
   std::vector<std::string> names;
   std::ranges::transform(changes, std::back_inserter(names), &Change::name);
   RETURN_IF_ERROR(transaction_.SaveFile(*content, kNamesFile, EncodeNames(names), path,

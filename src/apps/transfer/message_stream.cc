@@ -259,7 +259,7 @@ Result<std::optional<Message>> MessageStream::TakeMessage() {
 }
 
 // A peer that fails sends kError and stops reading, so its explanation is in the unread input.
-Error MessageStream::FindPeerError(Error write_error) {
+Error MessageStream::FindPeerError(const Error& write_error) {
   while (true) {
     const Result<std::optional<Message>> message = TakeMessage();
     if (!message || (!*message && !ReadInput(stall_timeout_))) {

@@ -78,7 +78,7 @@ class MessageStream {
   Result<> ReadInput(client::Timeout timeout);
   // Returns the next message that has been read and is not optional.
   Result<std::optional<Message>> TakeMessage();
-  Error FindPeerError(Error write_error);
+  Error FindPeerError(const Error& write_error);
 
   client::Stream& stream_;
   const client::Timeout stall_timeout_;
