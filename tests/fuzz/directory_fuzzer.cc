@@ -19,6 +19,7 @@ std::vector<Bytes> ListSeedInputs() {
   const DirectoryItems items = {{Bytes(3)}, {Bytes(5), Bytes(2)}};
   return {EncodeControlMessage(StatusMessage{}),
           EncodeControlMessage(RecordMessage{Bytes(10)}),
+          EncodeControlMessage(MapPage{{NodeId{1}}, {{.member = NodeId{2}, .rtts = {20ms}}}}),
           EncodeControlMessage(LinkReport{.links = {{NodeId{1}, 20ms}}}),
           EncodeControlMessage(Introduction{}),
           EncodeControlMessage(Attestation{.status = Bytes(4), .signature = Bytes(64)}),

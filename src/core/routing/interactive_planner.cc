@@ -231,9 +231,6 @@ void InteractivePlanner::SwitchRoute(const TrackedCircuit& current, const Tracke
     hold_down_end_ = now + context_.control.DrawInterval(kMeanHoldDown);
   }
   SetRoute(next.route);
-  if (!route_.empty()) {
-    context_.neighbor_selector.AddUsefulRelay(route_.front());
-  }
 }
 
 bool InteractivePlanner::HasFreshProbe(const TrackedCircuit& circuit) const {

@@ -11,12 +11,6 @@ constexpr Duration kQueryTimeout = 3s;
 // A studio's offices and the nearest homes leave a quarter of a report for other links.
 constexpr size_t kReportedOfficeCount = 48;
 constexpr size_t kReportedNearHomeCount = 20;
-// Twice the homes that each home selects.
-constexpr size_t kMaxSubscriberCount = 24;
-// Exceeds the keepalive interval.
-constexpr Duration kMaxSubscriberSilence = 25s;
-constexpr size_t kMaxWaitingQueryCount = 32;
-constexpr Duration kMaxTargetMeasurementAge = 10min;
 // At the estimated rate. A longer train would look like the queue of a full path.
 constexpr Duration kTrainDuration = 30ms;
 // Large enough for the BandwidthEstimator, and within the smallest usable MTU.
@@ -52,24 +46,6 @@ void LinkExchange::QuerySessionPeer(NodeId peer, LinkQuery::Scope scope) {
             });
 }
 
-void LinkExchange::Handle(NodeId peer, const LinkQuery& query) {
-  // An office answers from its tables only, so that its work does not grow with its clients'.
-  if (query.scope == LinkQuery::Scope::kTarget && !context_.is_office &&
-      waiting_queries_.size() < kMaxWaitingQueryCount) {
-    const LinkMap::Measurement* known = links_.FindMeasurement(query.target);
-    if (known == nullptr || known->time + kMaxTargetMeasurementAge < context_.GetNow()) {
-      prober_.Probe(query.target);
-    }
-    if (prober_.IsProbing(query.target)) {
-      waiting_queries_.emplace(query.target, peer);
-      return;
-    }
-  }
-  LinkReport report = CreateReport(query);
-  report.is_at_neighbor_limit = report.is_complete && !context_.is_office && !AdmitSubscriber(peer);
-  context_.Send(peer, report);
-}
-
 void LinkExchange::RequestTrain(NodeId neighbor) {
   const Bandwidth rate =
       context_.FindLink(neighbor).value_or(LinkMetrics()).inbound_bottleneck_bandwidth;
@@ -88,43 +64,15 @@ void LinkExchange::Handle(NodeId peer, const TrainRequest& request) {
   context_.Send(peer, TrainPacket{});
 }
 
-// The homes that started first are in everyone's reports, and would otherwise become hubs.
-bool LinkExchange::AdmitSubscriber(NodeId peer) {
-  if (subscribers_.size() == kMaxSubscriberCount) {
-    std::erase_if(subscribers_, [this](NodeId subscriber) {
-      const std::optional<LinkMetrics> link = context_.FindLink(subscriber);
-      return !link || link->last_receive_time + kMaxSubscriberSilence < context_.GetNow();
-    });
-  }
-  if (subscribers_.size() < kMaxSubscriberCount) {
-    subscribers_.insert(peer);
-  }
-  return subscribers_.contains(peer);
-}
-
-void LinkExchange::HandleProbeResult(NodeId member) {
-  auto query = waiting_queries_.lower_bound({member, NodeId{}});
-  while (query != waiting_queries_.end() && query->first == member) {
-    context_.Send(query->second, CreateReport({LinkQuery::Scope::kTarget, member}));
-    query = waiting_queries_.erase(query);
-  }
-}
-
 LinkReport LinkExchange::CreateReport(const LinkQuery& query) {
-  LinkReport report{.is_complete = query.scope == LinkQuery::Scope::kAllLinks,
+  LinkReport report{.has_links = query.scope == LinkQuery::Scope::kAllLinks,
                     .load = links_.GetOwnLoad()};
   const Bandwidth reserved_rate = reservations_.GetTotalRate(context_.GetNow());
   report.load.uplink.rate += reserved_rate;
   report.load.downlink.rate += reserved_rate;
   reservations_.AddRate(context_.GetNow(), query.reserved_rate);
-  if (report.is_complete) {
+  if (report.has_links) {
     report.links = SelectReportedLinks();
-  } else if (query.scope == LinkQuery::Scope::kTarget) {
-    links_.RecordLink(query.target);
-    const LinkMap::Measurement* measurement = links_.FindMeasurement(query.target);
-    if (measurement != nullptr && measurement->is_reachable) {
-      report.links.push_back(measurement->link);
-    }
   }
   return report;
 }
@@ -137,9 +85,6 @@ std::vector<ReportedLink> LinkExchange::SelectReportedLinks() {
   size_t office_count = 0;
   size_t home_count = 0;
   for (const ReportedLink& link : links_.ListOwnRelayLinks()) {
-    if (links_.IsAtNeighborLimit(link.peer)) {
-      continue;
-    }
     const bool is_near = link.is_office ? ++office_count <= kReportedOfficeCount
                                         : ++home_count <= kReportedNearHomeCount;
     (is_near ? selected : others).push_back(link);

@@ -17,11 +17,8 @@ constexpr Duration kMinSamplingInterval = 1s;
 constexpr Duration kOwnLoadLifetime = 250ms;
 // Spans the first probe of an office and its repetition after the start.
 constexpr Duration kMaxCombinedSampleAge = 30s;
-// The neighbours and the session peers of a home, with room for answers about single targets.
-constexpr size_t kMaxReportCount = 96;
-constexpr size_t kMaxStoredLinkCount = kMaxReportedLinkCount + 16;
-// A home that has declined this node is asked again after this long.
-constexpr Duration kNeighborLimitLifetime = 30min;
+// The rows, the neighbours and the session peers of a home.
+constexpr size_t kMaxReportCount = 128;
 // A link measurement that moves less than this keeps its old values, and the rankings stay valid.
 constexpr double kMinRttChange = 0.01;
 constexpr float kMinLossChange = 0.01F;
@@ -49,7 +46,19 @@ bool IsSimilar(const LinkMap::Measurement& first, const LinkMap::Measurement& se
 
 }  // namespace
 
-const ReportedLink* LinkMap::Report::FindLink(NodeId peer) const {
+std::optional<Bandwidth> GetCapacity(const NodeLoad& load) {
+  const Bandwidth downlink = load.downlink.capacity;
+  if (load.uplink.capacity <= Bandwidth()) {
+    return std::nullopt;
+  }
+  return std::min(load.uplink.capacity, downlink > Bandwidth() ? downlink : Bandwidth::Unlimited());
+}
+
+double HashToFraction(uint64_t salt, NodeId member) {
+  return SeededRandom(SeededRandom(salt)() ^ static_cast<uint64_t>(member)).DrawFraction();
+}
+
+const ReportedLink* FindLink(const std::vector<ReportedLink>& links, NodeId peer) {
   const auto found = std::ranges::lower_bound(links, peer, {}, &ReportedLink::peer);
   return found != links.end() && found->peer == peer ? &*found : nullptr;
 }
@@ -153,29 +162,37 @@ const std::vector<ReportedLink>& LinkMap::ListOwnRelayLinks() {
   return links;
 }
 
-void LinkMap::StoreReport(NodeId reporter, const LinkReport& report) {
+LinkMap::Report& LinkMap::AcquireReport(NodeId reporter) {
   if (reports_.size() >= kMaxReportCount && !reports_.contains(reporter)) {
-    reports_.erase(std::ranges::min_element(
-        reports_, {}, [](const auto& entry) { return entry.second.load_time; }));
+    reports_.erase(std::ranges::min_element(reports_, {}, [](const auto& entry) {
+      return std::max(entry.second.load_time, entry.second.row_time);
+    }));
   }
-  Report& stored = reports_[reporter];
+  return reports_[reporter];
+}
+
+void LinkMap::StoreReport(NodeId reporter, const LinkReport& report) {
+  Report& stored = AcquireReport(reporter);
   stored.load = report.load;
   stored.load_time = context_.GetNow();
-  if (report.is_complete) {
-    stored.is_at_neighbor_limit = report.is_at_neighbor_limit;
-    stored.links.clear();
+  if (report.has_links && report.links.size() <= kMaxReportedLinkCount) {
+    stored.links = report.links;
     stored.links_time = context_.GetNow();
-  } else if (report.links.empty()) {
-    return;
+    std::ranges::stable_sort(stored.links, {}, &ReportedLink::peer);
+    ++version_;
   }
-  ++version_;
-  // New links come first, so they survive both the truncation and the removal of duplicates.
-  stored.links.insert(stored.links.begin(), report.links.begin(), report.links.end());
-  stored.links.resize(std::min(stored.links.size(), kMaxStoredLinkCount));
-  std::ranges::stable_sort(stored.links, {}, &ReportedLink::peer);
-  stored.links.erase(std::ranges::unique(stored.links, {}, &ReportedLink::peer).begin(),
-                     stored.links.end());
-  stored.links.shrink_to_fit();
+}
+
+void LinkMap::StoreRow(NodeId relay, Bandwidth capacity, std::vector<ReportedLink> links) {
+  Report& stored = AcquireReport(relay);
+  stored.row_time = context_.GetNow();
+  if (stored.load_time + kMapRefreshInterval < stored.row_time) {
+    stored.load = {.uplink = {capacity}};
+  }
+  if (stored.links_time + kMapRefreshInterval < stored.row_time && stored.links != links) {
+    stored.links = std::move(links);
+    ++version_;
+  }
 }
 
 const LinkMap::Report* LinkMap::FindReport(NodeId reporter) const {
@@ -185,23 +202,7 @@ const LinkMap::Report* LinkMap::FindReport(NodeId reporter) const {
 
 std::optional<Bandwidth> LinkMap::FindCapacity(NodeId member) const {
   const Report* report = FindReport(member);
-  if (report == nullptr || report->load.uplink.capacity <= Bandwidth()) {
-    return std::nullopt;
-  }
-  const Bandwidth downlink = report->load.downlink.capacity;
-  return std::min(report->load.uplink.capacity,
-                  downlink > Bandwidth() ? downlink : Bandwidth::Unlimited());
-}
-
-bool LinkMap::IsAtNeighborLimit(NodeId member) const {
-  const Report* report = FindReport(member);
-  return report != nullptr && report->is_at_neighbor_limit &&
-         context_.GetNow() < report->links_time + kNeighborLimitLifetime;
-}
-
-bool LinkMap::HasReportedLink(NodeId first, NodeId second) const {
-  const Report* report = FindReport(first);
-  return report != nullptr && report->FindLink(second) != nullptr;
+  return report != nullptr ? GetCapacity(report->load) : std::nullopt;
 }
 
 const NodeLoad& LinkMap::GetOwnLoad() {

@@ -21,8 +21,33 @@ inline Bandwidth GetAssumedCapacity(bool is_office) {
   return is_office ? kAssumedOfficeCapacity : kAssumedHomeCapacity;
 }
 
-// The part of the mesh's graph that this node knows: its own measurements, and the reports of its
-// neighbours and session peers. Both tables have a fixed bound. A change of a table invalidates
+// Once a home has settled, it asks its offices for their reports and rows this often.
+inline constexpr Duration kMapRefreshInterval = 10min;
+
+// The lower of the capacities of the two directions, if known.
+std::optional<Bandwidth> GetCapacity(const NodeLoad& load);
+// Returns a number in [0, 1) that looks random, and is fixed for the two arguments.
+double HashToFraction(uint64_t salt, NodeId member);
+
+// `links` is sorted by peer.
+const ReportedLink* FindLink(const std::vector<ReportedLink>& links, NodeId peer);
+
+// Calls `visit` with each pair of links to the same peer. Both inputs are sorted by peer.
+void JoinLinks(const std::vector<ReportedLink>& left, const std::vector<ReportedLink>& right,
+               const auto& visit) {
+  auto other = right.begin();
+  for (const ReportedLink& link : left) {
+    while (other != right.end() && other->peer < link.peer) {
+      ++other;
+    }
+    if (other != right.end() && other->peer == link.peer) {
+      visit(link, *other);
+    }
+  }
+}
+
+// The part of the mesh's graph that this node knows: its own measurements, the reports of its
+// neighbours and session peers, and rows of the latency map. Both tables have a fixed bound. A change of a table invalidates
 // pointers into it.
 class LinkMap {
  public:
@@ -35,12 +60,11 @@ class LinkMap {
   struct Report {
     // Sorted by peer.
     std::vector<ReportedLink> links;
+    // When the member itself last reported them, and when an office last gave its row.
     Instant links_time = kDistantPast;
-    bool is_at_neighbor_limit = false;
+    Instant row_time = kDistantPast;
     NodeLoad load;
     Instant load_time = kDistantPast;
-
-    const ReportedLink* FindLink(NodeId peer) const;
   };
 
   explicit LinkMap(const ControlContext& context) : context_(context) {}
@@ -66,20 +90,19 @@ class LinkMap {
   void HandleRecordChange(NodeId member) { InvalidateOwnLinks(measurements_.contains(member)); }
 
   void StoreReport(NodeId reporter, const LinkReport& report);
+  // `links` is sorted by peer. What `relay` has recently reported itself takes precedence.
+  void StoreRow(NodeId relay, Bandwidth capacity, std::vector<ReportedLink> links);
   const boost::container::flat_map<NodeId, Report>& GetReports() const { return reports_; }
   const Report* FindReport(NodeId reporter) const;
   // The lower of the capacities that `member` has reported for its two directions.
   std::optional<Bandwidth> FindCapacity(NodeId member) const;
-  // True if `member` has declined this node as a neighbour.
-  bool IsAtNeighborLimit(NodeId member) const;
-  // True if `first` has reported a link to `second`.
-  bool HasReportedLink(NodeId first, NodeId second) const;
 
   // Reads every link, so the result is reused for a moment.
   const NodeLoad& GetOwnLoad();
 
  private:
   void StoreMeasurement(const Measurement& measurement);
+  Report& AcquireReport(NodeId reporter);
   void InvalidateOwnLinks(bool has_changed);
 
   const ControlContext& context_;

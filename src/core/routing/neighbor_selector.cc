@@ -8,11 +8,7 @@ namespace {
 
 constexpr size_t kOfficeMeshSize = 64;
 constexpr size_t kNearOfficeCount = 6;
-constexpr size_t kNearHomeCount = 12;
-// The others are kept for their different paths.
-constexpr size_t kMaxCollocatedHomeCount = kNearHomeCount / 2;
-constexpr size_t kUsefulRelayCount = 8;
-constexpr size_t kProbedOfficeCount = 64;
+constexpr size_t kNearHomeCount = 6;
 constexpr size_t kCandidatesPerRound = 8;
 
 constexpr Duration kMinRoundInterval = 400ms;
@@ -21,9 +17,6 @@ constexpr Duration kMinRetryInterval = 3s;
 constexpr Duration kSelectionDelay = 100ms;
 constexpr Duration kMinQuerySpacing = 30ms;
 constexpr Duration kRemeasurementDelay = 11s;
-constexpr Duration kRemeasurementAge = 10min;
-// Once rounds are rare. Each report costs an office 1 KB, and it has thousands of neighbours.
-constexpr Duration kOfficeReportLifetime = 10min;
 // Even 1.5 times these intervals keeps a NAT mapping of 30 s open.
 constexpr Duration kOfficeKeepaliveInterval = 8s;
 constexpr Duration kCandidateKeepaliveInterval = 15s;
@@ -49,23 +42,15 @@ std::vector<NodeId> SelectNearest(std::vector<ReportedLink> links, size_t count,
   return nearest;
 }
 
-std::vector<NodeId> SelectNearHomes(std::vector<ReportedLink> homes,
-                                    const std::function<bool(NodeId)>& is_incumbent) {
-  const std::vector<NodeId> nearest = SelectNearest(homes, kMaxCollocatedHomeCount, is_incumbent);
-  std::erase_if(homes, [&](const ReportedLink& link) {
-    return link.rtt < kMaxCollocatedRtt && !Contains(nearest, link.peer);
-  });
-  return SelectNearest(homes, kNearHomeCount, is_incumbent);
-}
-
 }  // namespace
 
 NeighborSelector::NeighborSelector(const ControlContext& context, Directory& directory,
-                                   LinkMap& links, RttProber& prober)
+                                   LinkMap& links, RttProber& prober, MapExchange& map)
     : context_(context),
       directory_(directory),
       links_(links),
       prober_(prober),
+      map_(map),
       round_timer_(context.runtime, kMinRoundInterval, kMaxRoundInterval, [this] { RunRound(); }),
       selection_timer_(context.runtime, [this] { SelectNeighbors(); }),
       query_timer_(context.runtime, [this] { QueryOldestReport(); }),
@@ -78,13 +63,6 @@ void NeighborSelector::Start() {
       context_.runtime.GetRandom().DrawInterval(kRemeasurementDelay, 0.3));
   round_timer_.Restart();
   QueryOldestReport();
-}
-
-void NeighborSelector::AddUsefulRelay(NodeId relay) {
-  std::erase(useful_relays_, relay);
-  useful_relays_.push_front(relay);
-  useful_relays_.resize(std::min(useful_relays_.size(), kUsefulRelayCount));
-  ScheduleSelection();
 }
 
 void NeighborSelector::HandleRecordChange(const MemberRecordPtr& previous,
@@ -158,7 +136,7 @@ void NeighborSelector::RunRound() {
   ProbeOldestMeasurement();
   ProbeUnreachableOffices();
   if (!context_.is_office) {
-    ProbeReportedMembers();
+    ProbeReportedMember();
     for (const NodeId peer : context_.neighbors.ListNeighbors()) {
       RequestMissingRecord(peer);
     }
@@ -183,54 +161,26 @@ void NeighborSelector::ProbeOffices() {
     }
   }
   context_.KeepRandom(unmeasured,
-                      kProbedOfficeCount - std::min(measured_count, kProbedOfficeCount));
+                      kMaxMapOfficeCount - std::min(measured_count, kMaxMapOfficeCount));
   for (const NodeId office : unmeasured) {
     prober_.Probe(office);
   }
 }
 
-// Probes one random member, and those that are about as far from a neighbour as this node is, as in
-// Meridian (Wong et al., 2005). Taking a neighbour's nearest instead would lead every new home
-// through the few that are next to its office.
-void NeighborSelector::ProbeReportedMembers() {
-  std::vector<ReportedLink> own_links = links_.ListOwnRelayLinks();
-  std::erase_if(own_links, [](const ReportedLink& link) { return link.is_office; });
-  const Duration radius =
-      own_links.size() < kNearHomeCount ? Duration::max() : own_links[kNearHomeCount - 1].rtt;
-  struct Candidate {
-    NodeId member{};
-    NodeId reporter{};
-    Duration distance{};
-  };
-  std::vector<Candidate> candidates;
-  std::vector<Candidate> unmeasured;
+// A home that reaches no office gets no rows, and finds relays only in its neighbours' reports.
+void NeighborSelector::ProbeReportedMember() {
+  std::vector<std::pair<NodeId, NodeId>> unmeasured;
   for (const auto& [reporter, report] : links_.GetReports()) {
-    const LinkMap::Measurement* first_hop = links_.FindMeasurement(reporter);
-    if (first_hop == nullptr || !first_hop->is_reachable) {
-      continue;
-    }
     for (const ReportedLink& link : report.links) {
-      if (link.peer == context_.self || links_.FindMeasurement(link.peer) != nullptr) {
-        continue;
-      }
-      unmeasured.push_back({link.peer, reporter});
-      // By the triangle inequality, a member is rarely nearer than this difference.
-      const Duration min_rtt = std::chrono::abs(first_hop->link.rtt - link.rtt);
-      if (min_rtt < ApplyIncumbentBonus(radius, true)) {
-        candidates.push_back(
-            {link.peer, reporter, min_rtt + std::min(first_hop->link.rtt, link.rtt) / 4});
+      if (IsSelected(reporter) && link.peer != context_.self &&
+          links_.FindMeasurement(link.peer) == nullptr) {
+        unmeasured.emplace_back(link.peer, reporter);
       }
     }
-  }
-  context_.KeepRandom(candidates, candidates.size());
-  std::ranges::stable_sort(candidates, {}, &Candidate::distance);
-  size_t probe_count = 0;
-  for (size_t index = 0; index < candidates.size() && probe_count < kCandidatesPerRound; ++index) {
-    probe_count += prober_.Probe(candidates[index].member, candidates[index].reporter) ? 1 : 0;
   }
   context_.KeepRandom(unmeasured, 1);
-  for (const Candidate& candidate : unmeasured) {
-    prober_.Probe(candidate.member, candidate.reporter);
+  for (const auto& [member, reporter] : unmeasured) {
+    prober_.Probe(member, reporter);
   }
 }
 
@@ -251,7 +201,7 @@ void NeighborSelector::ProbeOldestMeasurement() {
       oldest = &measurement;
     }
   }
-  if (oldest != nullptr && oldest->time + kRemeasurementAge < context_.GetNow()) {
+  if (oldest != nullptr && oldest->time + kMapRefreshInterval < context_.GetNow()) {
     prober_.Probe(oldest->link.peer);
   }
 }
@@ -324,18 +274,14 @@ void NeighborSelector::SelectNeighbors() {
     select(directory_.GetRendezvousOffices(),
            is_server ? kServerKeepaliveInterval : kOfficeKeepaliveInterval);
     select(SelectNearest(offices, kNearOfficeCount, is_selected), kCandidateKeepaliveInterval);
-    // A home at its neighbour limit is not replaced: the new links would bring others to theirs,
-    // and so on through the mesh.
-    std::vector<NodeId> near_homes = SelectNearHomes(
-        homes, [this](NodeId home) { return IsSelected(home) || links_.IsAtNeighborLimit(home); });
-    std::erase_if(near_homes, [this](NodeId home) { return links_.IsAtNeighborLimit(home); });
-    select(near_homes, kCandidateKeepaliveInterval);
-    std::erase_if(useful_relays_, [this](NodeId relay) {
-      const LinkMap::Measurement* measurement = links_.FindMeasurement(relay);
-      return (measurement != nullptr && !measurement->is_reachable) ||
-             links_.IsAtNeighborLimit(relay);
-    });
-    select(useful_relays_, kCandidateKeepaliveInterval);
+    // The offices limit how many homes they give a relay to, so the others are a last resort.
+    for (ReportedLink& home : homes) {
+      const LinkMap::Report* report = links_.FindReport(home.peer);
+      const bool is_in_map =
+          report != nullptr && context_.GetNow() < report->row_time + (2 * kMapRefreshInterval);
+      home.rtt += is_in_map ? 0s : 10s;
+    }
+    select(SelectNearest(homes, kNearHomeCount, is_selected), kCandidateKeepaliveInterval);
   }
   ApplySelection(intervals);
 }
@@ -364,6 +310,9 @@ void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& interval
 void NeighborSelector::QueryReport(NodeId peer, Neighbor& neighbor) {
   neighbor.query_time = context_.GetNow();
   context_.Send(peer, LinkQuery{});
+  if (Contains(directory_.GetRendezvousOffices(), peer)) {
+    map_.Query(peer);
+  }
 }
 
 // Queries are spread evenly, so that their answers never queue on a narrow downlink. Each neighbour
@@ -381,7 +330,7 @@ void NeighborSelector::QueryOldestReport() {
   const LinkMap::Report* report = links_.FindReport(oldest->first);
   const bool is_current = round_timer_.GetInterval() == kMaxRoundInterval &&
                           context_.IsOffice(oldest->first) && report != nullptr &&
-                          context_.GetNow() < report->links_time + kOfficeReportLifetime;
+                          context_.GetNow() < report->links_time + kMapRefreshInterval;
   if (!is_current && context_.FindLink(oldest->first) &&
       context_.neighbors.TryChargeBackgroundWork(oldest->first)) {
     QueryReport(oldest->first, oldest->second);

@@ -1,27 +1,25 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <vector>
 
 #include "directory/backoff_timer.h"
 #include "directory/directory.h"
 #include "routing/link_map.h"
+#include "routing/map_exchange.h"
 #include "routing/rtt_prober.h"
 
 namespace vantage {
 
 // Keeps links alive to a bounded set of members, and their reports current. An office selects other
-// offices. A home selects its rendezvous offices, the nearest offices and homes, and relays that
-// have proved useful. It finds near homes in its neighbours' reports. Rounds are frequent after the
-// start and then rare.
+// offices. A home selects its rendezvous offices, the nearest offices, and the nearest relays of the
+// latency map. Rounds are frequent after the start and then rare.
 class NeighborSelector {
  public:
   NeighborSelector(const ControlContext& context, Directory& directory, LinkMap& links,
-                   RttProber& prober);
+                   RttProber& prober, MapExchange& map);
 
   void Start();
-  void AddUsefulRelay(NodeId relay);
   bool IsSelected(NodeId member) const { return neighbors_.contains(member); }
 
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
@@ -39,7 +37,7 @@ class NeighborSelector {
   void RequestMissingRecord(NodeId peer);
   void ProbeOffices();
   void RemeasureOffices();
-  void ProbeReportedMembers();
+  void ProbeReportedMember();
   void ProbeOldestMeasurement();
   void ProbeUnreachableOffices();
   void SelectNeighbors();
@@ -53,9 +51,8 @@ class NeighborSelector {
   Directory& directory_;
   LinkMap& links_;
   RttProber& prober_;
+  MapExchange& map_;
   std::map<NodeId, Neighbor> neighbors_;
-  // Most recent first.
-  std::deque<NodeId> useful_relays_;
   BackoffTimer round_timer_;
   Timer selection_timer_;
   Timer query_timer_;

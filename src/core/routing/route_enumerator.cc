@@ -26,20 +26,6 @@ constexpr Duration kUnmeasuredHopRtt = 150ms;
 
 using Basis = RouteEstimate::Basis;
 
-// Calls `visit` with each pair of links to the same peer. Both inputs are sorted by peer.
-void JoinLinks(const std::vector<ReportedLink>& left, const std::vector<ReportedLink>& right,
-               const auto& visit) {
-  auto other = right.begin();
-  for (const ReportedLink& link : left) {
-    while (other != right.end() && other->peer < link.peer) {
-      ++other;
-    }
-    if (other != right.end() && other->peer == link.peer) {
-      visit(link, *other);
-    }
-  }
-}
-
 class RouteEnumerator {
  public:
   RouteEnumerator(const ControlContext& context, LinkMap& links, NodeId peer,
@@ -74,7 +60,7 @@ class RouteEnumerator {
     for (const auto& [reporter, report] : links_.GetReports()) {
       if (reporter == peer_) {
         last_hops_.insert(last_hops_.begin(), report.links.begin(), report.links.end());
-      } else if (const ReportedLink* link = report.FindLink(peer_)) {
+      } else if (const ReportedLink* link = FindLink(report.links, peer_)) {
         last_hops_.push_back({reporter, link->rtt, link->loss});
       }
     }
@@ -171,7 +157,7 @@ class RouteEnumerator {
       };
       for (const ReportedLink& last : last_hops_) {
         if (const ReportedLink* middle =
-                report != nullptr ? report->FindLink(last.peer) : nullptr) {
+                report != nullptr ? FindLink(report->links, last.peer) : nullptr) {
           add(last.peer, middle->rtt, last.rtt);
         } else if (first.is_office && context_.IsOffice(last.peer)) {
           add(last.peer, kUnmeasuredHopRtt, last.rtt);

@@ -9,7 +9,6 @@ namespace {
 
 constexpr std::array<Duration, 4> kRoundIntervals = {2s, 3s, 30s, 3min};
 constexpr size_t kProbesPerRound = 16;
-constexpr size_t kQueriesPerRound = 16;
 // No relay gains enough on a shorter route.
 constexpr Duration kMinSearchRtt = 10ms;
 
@@ -22,7 +21,6 @@ void RouteSearch::Advance() {
     query_time_.reset();
     if (const Duration best_rtt = GetBestRtt(); best_rtt > kMinSearchRtt) {
       ProbePeerNeighbors(best_rtt);
-      QueryOwnNeighbors(best_rtt);
     }
   }
   if (const size_t count = ranker_.GetDegradationCount();
@@ -65,18 +63,6 @@ void RouteSearch::ProbePeerNeighbors(Duration best_rtt) {
     if (probe_count < kProbesPerRound && link.rtt < best_rtt &&
         context_.links.FindMeasurement(link.peer) == nullptr && context_.prober.Probe(link.peer)) {
       ++probe_count;
-    }
-  }
-}
-
-void RouteSearch::QueryOwnNeighbors(Duration best_rtt) {
-  size_t query_count = 0;
-  for (const ReportedLink& link : context_.links.ListOwnRelayLinks()) {
-    if (query_count < kQueriesPerRound && link.rtt < best_rtt && link.peer != peer_ &&
-        context_.control.FindLink(link.peer) && !context_.links.HasReportedLink(link.peer, peer_) &&
-        !context_.links.HasReportedLink(peer_, link.peer)) {
-      ++query_count;
-      context_.control.TrySendInBackground(link.peer, LinkQuery{LinkQuery::Scope::kTarget, peer_});
     }
   }
 }

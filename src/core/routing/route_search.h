@@ -7,8 +7,7 @@
 namespace vantage {
 
 // Fills the gaps in the LinkMap that hide good routes to one peer. It fetches the peer's report,
-// measures the peer's near neighbours from here, asks this node's near neighbours to measure the
-// peer, and starts hole punching.
+// measures the peer's near neighbours from here, and starts hole punching.
 class RouteSearch {
  public:
   RouteSearch(const RoutingContext& context, NodeId peer, RouteRanker& ranker)
@@ -21,7 +20,6 @@ class RouteSearch {
  private:
   Duration GetBestRtt();
   void ProbePeerNeighbors(Duration best_rtt);
-  void QueryOwnNeighbors(Duration best_rtt);
 
   const RoutingContext& context_;
   NodeId peer_;

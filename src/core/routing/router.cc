@@ -10,6 +10,7 @@
 #include "directory/administration.h"
 #include "directory/name_reserver.h"
 #include "routing/address_observer.h"
+#include "routing/neighbor_selector.h"
 #include "routing/path_estimator.h"
 #include "routing/ping_client.h"
 #include "routing/ping_server.h"
@@ -116,6 +117,7 @@ class Router::Components final : public NeighborObserver {
     neighbor_selector.HandleLinkDown(peer);
     directory.HandleLinkChange(peer);
     relay_recovery.HandleLinkDown(peer);
+    map.HandleLinkDown(peer);
     seeds.HandleLinkDown(peer);
     addresses.HandleLinkDown(peer);
   }
@@ -136,7 +138,7 @@ class Router::Components final : public NeighborObserver {
     if (const std::optional<ControlMessage> message = DecodeControlMessage(encoded)) {
       std::visit(
           [&](const auto& alternative) {
-            Dispatch(peer, alternative, directory, directory.GetAttestations(), resolver, exchange,
+            Dispatch(peer, alternative, directory, directory.GetAttestations(), resolver, exchange, map,
                      addresses, hole_puncher, stall_notifier, health, announcer, office_monitor);
           },
           *message);
@@ -157,12 +159,10 @@ class Router::Components final : public NeighborObserver {
   AddressObserver addresses{context, directory.GetOwnRecord()};
   HolePuncher hole_puncher{context};
   LinkMap links{context};
-  RttProber prober{context, links, resolver, [this](NodeId member) {
-                     exchange.HandleProbeResult(member);
-                     neighbor_selector.ScheduleSelection();
-                   }};
-  LinkExchange exchange{context, links, prober, rpc};
-  NeighborSelector neighbor_selector{context, directory, links, prober};
+  RttProber prober{context, links, resolver, [this] { neighbor_selector.ScheduleSelection(); }};
+  LinkExchange exchange{context, links, rpc};
+  MapExchange map{context, links, prober, addresses};
+  NeighborSelector neighbor_selector{context, directory, links, prober, map};
   RelayRecovery relay_recovery{context, links, prober, hole_puncher};
   HopTable hops{context.runtime.GetRandom()};
   ConfirmedBottlenecks bottlenecks;
@@ -170,7 +170,7 @@ class Router::Components final : public NeighborObserver {
   ActionBudgets budgets;
   RelayClaims standby_relays;
   RoutingContext routing{context,      config.tuning,  rpc,         resolver,
-                         links,        prober,         exchange,    neighbor_selector,
+                         links,        prober,         exchange,
                          hole_puncher, relay_recovery, bottlenecks, shortest_reply_rtt,
                          budgets,      standby_relays, directory,   hops};
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
@@ -221,6 +221,9 @@ class Router::Components final : public NeighborObserver {
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current) {
     neighbor_selector.HandleRecordChange(previous, current);
     relay_recovery.HandleRecordChange(previous, current);
+    if (current) {
+      map.HandleRecordChange(*current);
+    }
     if (!previous) {
       prober.HandleRecordAdded(current->GetId());
       route_selector.HandleRecordAdded(current->GetId());

@@ -10,7 +10,6 @@
 #include "routing/hop_table.h"
 #include "routing/link_exchange.h"
 #include "routing/link_map.h"
-#include "routing/neighbor_selector.h"
 #include "routing/relay_claim.h"
 #include "routing/relay_recovery.h"
 #include "routing/rtt_prober.h"
@@ -67,7 +66,6 @@ struct RoutingContext {
   LinkMap& links;
   RttProber& prober;
   LinkExchange& exchange;
-  NeighborSelector& neighbor_selector;
   HolePuncher& hole_puncher;
   RelayRecovery& relay_recovery;
   ConfirmedBottlenecks& bottlenecks;

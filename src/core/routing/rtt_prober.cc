@@ -16,7 +16,7 @@ constexpr size_t kMaxAttemptCount = 3;
 }  // namespace
 
 RttProber::RttProber(const ControlContext& context, LinkMap& links, RecordResolver& resolver,
-                     std::function<void(NodeId)> result_callback)
+                     std::function<void()> result_callback)
     : context_(context),
       links_(links),
       resolver_(resolver),
@@ -68,7 +68,6 @@ void RttProber::Attempt(NodeId member, PendingProbe& probe) {
   if (!context_.IsOffice(member) &&
       !context_.neighbors.TryChargeBackgroundWork(record ? member : probe.reporter)) {
     probes_.erase(member);
-    result_callback_(member);
     return;
   }
   ++probe.attempt_count;
@@ -94,7 +93,7 @@ void RttProber::Finish(NodeId member, std::optional<Duration> rtt) {
   probes_.erase(member);
   links_.RecordProbe(member, rtt);
   links_.RecordLink(member);
-  result_callback_(member);
+  result_callback_();
 }
 
 void RttProber::ScheduleNextProbe() {

@@ -6,6 +6,7 @@ namespace vantage {
 namespace {
 
 constexpr Bandwidth kRateStep = Bandwidth::FromBytesPerSecond(1000);
+constexpr Duration kRttStep = 100us;
 
 }  // namespace
 
@@ -42,7 +43,6 @@ template <>
 struct FieldList<LinkQuery> {
   static void Visit(auto& codec, auto& query) {
     codec.Enumerate(query.scope, LinkQuery::Scope::kAllLinks);
-    codec(query.target);
     codec.Quantize(query.reserved_rate, kRateStep, 3);
   }
 };
@@ -60,7 +60,6 @@ template <>
 struct PackedElement<ReportedLink> {
   static constexpr uint16_t kOfficeFlag = 0x8000;
   static constexpr uint16_t kRttMask = kOfficeFlag - 1;
-  static constexpr Duration kRttStep = 100us;
   static constexpr float kLossStep = 1.0F / 255;
 
   static void Write(const ReportedLink& link, ByteWriter& writer) {
@@ -83,7 +82,7 @@ struct PackedElement<ReportedLink> {
 template <>
 struct FieldList<LinkReport> {
   static void Visit(auto& codec, auto& report) {
-    codec(report.is_complete, report.is_at_neighbor_limit, report.load.uplink, report.load.downlink,
+    codec(report.has_links, report.load.uplink, report.load.downlink,
           report.links);
   }
 };
@@ -179,6 +178,41 @@ Bytes EncodeHealthMessage(const HealthMessage& message) { return EncodeFields(me
 std::optional<HealthMessage> DecodeHealthMessage(ByteView encoded) {
   return DecodeFields<HealthMessage>(encoded);
 }
+
+template <>
+struct PackedElement<NodeId> {
+  static void Write(NodeId id, ByteWriter& writer) { writer.WriteU64(static_cast<uint64_t>(id)); }
+  static NodeId Read(ByteReader& reader) { return NodeId{reader.ReadU64()}; }
+};
+
+template <>
+struct PackedElement<Duration> {
+  static void Write(Duration rtt, ByteWriter& writer) {
+    writer.WriteUnsigned(CountSteps(rtt, kRttStep, GetMaxUnsigned(2)), 2);
+  }
+  static Duration Read(ByteReader& reader) { return reader.ReadU16() * kRttStep; }
+};
+
+template <>
+struct FieldList<MapRow> {
+  static void Visit(auto& codec, auto& row) {
+    codec(row.member);
+    codec.Quantize(row.capacity, kRateStep, 3);
+    codec(row.rtts);
+  }
+};
+
+template <>
+struct FieldList<MapQuery> {
+  static void Visit(auto& codec, auto& query) {
+    codec(query.offices, query.row, query.is_behind_nat);
+  }
+};
+
+template <>
+struct FieldList<MapPage> {
+  static void Visit(auto& codec, auto& page) { codec(page.offices, page.rows); }
+};
 
 Bytes EncodeControlMessage(const ControlMessage& message) { return EncodeFields(message); }
 

@@ -67,11 +67,9 @@ struct UnknownMemberMessage {
 
 // Answered with a LinkReport.
 struct LinkQuery {
-  enum class Scope : uint8_t { kLoadOnly, kTarget, kAllLinks };
+  enum class Scope : uint8_t { kLoadOnly, kAllLinks };
 
   Scope scope = Scope::kAllLinks;
-  // kTarget only. A home that has not measured `target` does so before it answers.
-  NodeId target{};
   // Bulk that the sender is about to relay through the receiver. Later reports count it as load
   // until it can have started, so that simultaneous senders do not all see the same spare capacity.
   Bandwidth reserved_rate;
@@ -111,10 +109,8 @@ struct ReportedLink {
 inline constexpr size_t kMaxReportedLinkCount = 88;
 
 struct LinkReport {
-  // True if `links` replaces the sender's earlier reports, false if it adds to them.
-  bool is_complete = false;
-  // The sender is a home with so many neighbours that the receiver should not stay one.
-  bool is_at_neighbor_limit = false;
+  // False if the report has only the load.
+  bool has_links = false;
   NodeLoad load;
   std::vector<ReportedLink> links;
 
@@ -218,12 +214,44 @@ struct TrainPacket {
   bool operator==(const TrainPacket&) const = default;
 };
 
+// A home's row of the latency map: its round trips to a list of offices.
+struct MapRow {
+  NodeId member{};
+  // The lower of its two directions. Zero if unknown.
+  Bandwidth capacity;
+  // In the order of the list; zero where it has none. Encoded in steps of 0.1 ms, up to 6.5 s.
+  std::vector<Duration> rtts;
+
+  bool operator==(const MapRow&) const = default;
+};
+
+inline constexpr size_t kMaxMapOfficeCount = 64;
+
+// From a home to a rendezvous office, which answers with MapPages.
+struct MapQuery {
+  std::vector<NodeId> offices;
+  // The sender's, whatever its `member` says.
+  MapRow row;
+  bool is_behind_nat = false;
+
+  bool operator==(const MapQuery&) const = default;
+};
+
+// Rows of homes that the receiver may use as relays, for the `offices` of its query.
+struct MapPage {
+  std::vector<NodeId> offices;
+  std::vector<MapRow> rows;
+
+  bool operator==(const MapPage&) const = default;
+};
+
 // The index of an alternative is its type on the wire: append only.
 using ControlMessage =
     std::variant<StatusMessage, RecordMessage, RevocationMessage, LookupMessage,
                  UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction,
                  StallNotice, AttestationRequest, Attestation, Heartbeat, HeartbeatRequest,
-                 StateNotice, StateAcknowledgment, TrainRequest, TrainPacket, HealthReport>;
+                 StateNotice, StateAcknowledgment, TrainRequest, TrainPacket, HealthReport,
+ MapQuery, MapPage>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
 // Returns std::nullopt for a malformed message or one of an unknown type.
