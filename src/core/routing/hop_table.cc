@@ -6,9 +6,8 @@
 namespace vantage {
 namespace {
 
-// The bounds of the mean backoff. The first is about the restart of a relay.
+// About the restart of a relay.
 constexpr Duration kMinBackoff = 3s;
-constexpr Duration kMaxBackoff = 40s;
 // Long enough that the sessions which leave an overloaded hop do not bring the overload back.
 constexpr Duration kBulkBackoff = 2min;
 // A penalty decays to zero in this time, which is also the lifetime of a state.
@@ -39,7 +38,7 @@ const HopState& HopTable::GetState(const Hop& hop) const {
   return found == states_.end() ? kDefaultState : found->second;
 }
 
-void HopTable::RecordFault(Instant now, const Hop& hop, HopFault fault) {
+void HopTable::RecordFault(Instant now, const Hop& hop, HopFault fault, Duration max_backoff) {
   if (!states_.contains(hop)) {
     std::erase_if(states_,
                   [now](const auto& entry) { return now > entry.second.fault_time + kMemory; });
@@ -51,7 +50,7 @@ void HopTable::RecordFault(Instant now, const Hop& hop, HopFault fault) {
   HopState& state = states_[hop];
   state.first_fault_time =
       now > state.retry_time + kMaxBackoff ? now : std::min(state.first_fault_time, now);
-  const Duration backoff = std::clamp((now - state.first_fault_time) / 3, kMinBackoff, kMaxBackoff);
+  const Duration backoff = std::clamp((now - state.first_fault_time) / 3, kMinBackoff, max_backoff);
   state.fault = fault;
   state.fault_time = now;
   state.retry_time =

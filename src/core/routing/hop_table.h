@@ -31,6 +31,8 @@ enum class HopFault : uint8_t {
   kDelay,
   // Bulk queued, or gained nothing.
   kBulkLimit,
+  // Of the hop from a member to itself: it does not answer, or does not relay.
+  kExclusion,
 };
 
 // What the sessions of this node have found wrong with a hop.
@@ -56,6 +58,8 @@ struct HopState {
 // backoff. The end of the backoff permits a test, and only a test that passes removes the penalty.
 class HopTable {
  public:
+  static constexpr Duration kMaxBackoff = 40s;
+
   explicit HopTable(RandomSource& random) : random_(random) {}
 
   // Changes whenever a HopState does.
@@ -64,7 +68,8 @@ class HopTable {
   const HopState& GetState(const Hop& hop) const;
 
   // Starts a backoff, whose mean is a third of the time since the first fault, within bounds.
-  void RecordFault(Instant now, const Hop& hop, HopFault fault);
+  void RecordFault(Instant now, const Hop& hop, HopFault fault, Duration max_backoff = kMaxBackoff);
+  void Forget(const Hop& hop) { states_.erase(hop); }
   // Records HopFault::kDelay, and raises the penalty to `delay`.
   void ChargePenalty(Instant now, const Hop& hop, Duration delay);
   // A test of `hop` has passed.

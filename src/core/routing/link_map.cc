@@ -134,6 +134,16 @@ void LinkMap::StoreMeasurement(const Measurement& measurement) {
 
 void LinkMap::ForgetMeasurement(NodeId peer) { InvalidateOwnLinks(measurements_.erase(peer) > 0); }
 
+void LinkMap::ForgetOldMeasurements(const std::function<bool(NodeId)>& is_needed) {
+  const auto old =
+      std::remove_if(measurements_.begin(), measurements_.end(), [&](const auto& entry) {
+        return entry.second.time + (3 * kMapRefreshInterval) < context_.GetNow() &&
+               !entry.second.link.is_office && !is_needed(entry.first);
+      });
+  InvalidateOwnLinks(old != measurements_.end());
+  measurements_.erase(old, measurements_.end());
+}
+
 void LinkMap::InvalidateOwnLinks(bool has_changed) {
   if (has_changed) {
     ++version_;
@@ -144,6 +154,13 @@ void LinkMap::InvalidateOwnLinks(bool has_changed) {
 const LinkMap::Measurement* LinkMap::FindMeasurement(NodeId peer) const {
   const auto found = measurements_.find(peer);
   return found == measurements_.end() ? nullptr : &found->second;
+}
+
+bool LinkMap::ShareSite(NodeId first, NodeId second) const {
+  const Measurement* left = FindMeasurement(first);
+  const Measurement* right = FindMeasurement(second);
+  return left != nullptr && right != nullptr &&
+         std::chrono::abs(left->link.rtt - right->link.rtt) < kSiteRadius;
 }
 
 const std::vector<ReportedLink>& LinkMap::ListOwnRelayLinks() {

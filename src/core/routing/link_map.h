@@ -13,6 +13,9 @@ namespace vantage {
 // and so those paths' faults and bottlenecks.
 inline constexpr Duration kMaxCollocatedRtt = 10ms;
 
+// Homes whose round trips differ by less on average form a site, and are interchangeable as relays.
+inline constexpr Duration kSiteRadius = 4ms;
+
 // The capacity of a member that has not measured its link: near the low end of its kind.
 inline constexpr Bandwidth kAssumedOfficeCapacity = Bandwidth::FromMbps(100);
 inline constexpr Bandwidth kAssumedHomeCapacity = Bandwidth::FromMbps(10);
@@ -47,8 +50,8 @@ void JoinLinks(const std::vector<ReportedLink>& left, const std::vector<Reported
 }
 
 // The part of the mesh's graph that this node knows: its own measurements, the reports of its
-// neighbours and session peers, and rows of the latency map. Both tables have a fixed bound. A change of a table invalidates
-// pointers into it.
+// neighbours and session peers, and rows of the latency map. Both tables have a fixed bound. A
+// change of a table invalidates pointers into it.
 class LinkMap {
  public:
   struct Measurement {
@@ -80,10 +83,14 @@ class LinkMap {
   // per second.
   void RecordAllLinks();
   void ForgetMeasurement(NodeId peer);
+  // Of the homes that neither the map nor a link has renewed, unless they are `is_needed`.
+  void ForgetOldMeasurements(const std::function<bool(NodeId)>& is_needed);
   const boost::container::flat_map<NodeId, Measurement>& GetMeasurements() const {
     return measurements_;
   }
   const Measurement* FindMeasurement(NodeId peer) const;
+  // True if the two are equally far from this node, as the homes of one site are.
+  bool ShareSite(NodeId first, NodeId second) const;
   // The reachable members that relay, nearest first. Valid until the next change.
   const std::vector<ReportedLink>& ListOwnRelayLinks();
   // Call when a member's record has changed.

@@ -9,12 +9,12 @@ namespace {
 constexpr size_t kOfficeMeshSize = 64;
 constexpr size_t kNearOfficeCount = 6;
 constexpr size_t kNearHomeCount = 6;
-constexpr size_t kCandidatesPerRound = 8;
 
 constexpr Duration kMinRoundInterval = 400ms;
 constexpr Duration kMaxRoundInterval = 60s;
-constexpr Duration kMinRetryInterval = 3s;
 constexpr Duration kSelectionDelay = 100ms;
+// A home that starts has then measured its row.
+constexpr Duration kFirstMapQueryDelay = 1s;
 constexpr Duration kMinQuerySpacing = 30ms;
 constexpr Duration kRemeasurementDelay = 11s;
 // Even 1.5 times these intervals keeps a NAT mapping of 30 s open.
@@ -54,8 +54,7 @@ NeighborSelector::NeighborSelector(const ControlContext& context, Directory& dir
       round_timer_(context.runtime, kMinRoundInterval, kMaxRoundInterval, [this] { RunRound(); }),
       selection_timer_(context.runtime, [this] { SelectNeighbors(); }),
       query_timer_(context.runtime, [this] { QueryOldestReport(); }),
-      remeasurement_timer_(context.runtime, [this] { RemeasureOffices(); }),
-      retry_timer_(context.runtime, [this] { ProbeUnreachableOffices(); }) {}
+      remeasurement_timer_(context.runtime, [this] { RemeasureOffices(); }) {}
 
 void NeighborSelector::Start() {
   ProbeOffices();
@@ -120,10 +119,6 @@ void NeighborSelector::HandleLinkDown(NodeId peer) {
     links_.RecordProbe(peer, std::nullopt);
     prober_.Probe(peer);
   }
-  if (IsSelected(peer) && context_.IsOffice(peer)) {
-    office_failure_time_ = context_.GetNow();
-    retry_timer_.ArmAfter(context_.DrawInterval(kMinRetryInterval));
-  }
 }
 
 void NeighborSelector::ScheduleSelection() {
@@ -134,7 +129,6 @@ void NeighborSelector::RunRound() {
   links_.RecordAllLinks();
   SelectNeighbors();
   ProbeOldestMeasurement();
-  ProbeUnreachableOffices();
   if (!context_.is_office) {
     ProbeReportedMember();
     for (const NodeId peer : context_.neighbors.ListNeighbors()) {
@@ -203,25 +197,6 @@ void NeighborSelector::ProbeOldestMeasurement() {
   }
   if (oldest != nullptr && oldest->time + kMapRefreshInterval < context_.GetNow()) {
     prober_.Probe(oldest->link.peer);
-  }
-}
-
-// Runs in every round, and more often after an office has failed.
-void NeighborSelector::ProbeUnreachableOffices() {
-  std::vector<NodeId> unreachable_offices;
-  for (const auto& [peer, measurement] : links_.GetMeasurements()) {
-    if (measurement.link.is_office && !measurement.is_reachable) {
-      unreachable_offices.push_back(peer);
-    }
-  }
-  const Duration interval =
-      std::max(kMinRetryInterval, (context_.GetNow() - office_failure_time_) / 3);
-  if (!unreachable_offices.empty() && interval < kMaxRoundInterval) {
-    retry_timer_.ArmAfter(context_.DrawInterval(interval));
-  }
-  context_.KeepRandom(unreachable_offices, kCandidatesPerRound);
-  for (const NodeId office : unreachable_offices) {
-    prober_.Probe(office);
   }
 }
 
@@ -295,7 +270,8 @@ void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& interval
     return is_dropped;
   });
   for (const auto& [member, interval] : intervals) {
-    const auto [entry, is_new] = neighbors_.try_emplace(member);
+    const auto [entry, is_new] = neighbors_.try_emplace(
+ member, Neighbor{.next_map_query_time = context_.GetNow() + kFirstMapQueryDelay});
     if (std::exchange(entry->second.keepalive_interval, interval) != interval) {
       context_.neighbors.SetKeepalive(member, interval);
     }
@@ -310,7 +286,10 @@ void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& interval
 void NeighborSelector::QueryReport(NodeId peer, Neighbor& neighbor) {
   neighbor.query_time = context_.GetNow();
   context_.Send(peer, LinkQuery{});
-  if (Contains(directory_.GetRendezvousOffices(), peer)) {
+  // While a whole mesh starts, each answer names other relays to probe, so few are requested.
+  if (Contains(directory_.GetRendezvousOffices(), peer) &&
+      context_.GetNow() >= neighbor.next_map_query_time) {
+    neighbor.next_map_query_time = context_.GetNow() + (4 * round_timer_.GetInterval());
     map_.Query(peer);
   }
 }

@@ -12,8 +12,8 @@
 namespace vantage {
 
 // Keeps links alive to a bounded set of members, and their reports current. An office selects other
-// offices. A home selects its rendezvous offices, the nearest offices, and the nearest relays of the
-// latency map. Rounds are frequent after the start and then rare.
+// offices. A home selects its rendezvous offices, the nearest offices, and the nearest relays of
+// the latency map. Rounds are frequent after the start and then rare.
 class NeighborSelector {
  public:
   NeighborSelector(const ControlContext& context, Directory& directory, LinkMap& links,
@@ -31,6 +31,7 @@ class NeighborSelector {
   struct Neighbor {
     Duration keepalive_interval{};
     Instant query_time = kDistantPast;
+    Instant next_map_query_time = kDistantPast;
   };
 
   void RunRound();
@@ -39,7 +40,6 @@ class NeighborSelector {
   void RemeasureOffices();
   void ProbeReportedMember();
   void ProbeOldestMeasurement();
-  void ProbeUnreachableOffices();
   void SelectNeighbors();
   std::vector<NodeId> SelectRendezvousOffices() const;
   // `intervals` has the keepalive interval of each selected member.
@@ -57,8 +57,6 @@ class NeighborSelector {
   Timer selection_timer_;
   Timer query_timer_;
   Timer remeasurement_timer_;
-  Timer retry_timer_;
-  Instant office_failure_time_ = kDistantPast;
 };
 
 }  // namespace vantage

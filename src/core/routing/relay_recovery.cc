@@ -4,42 +4,20 @@
 #include <vector>
 
 namespace vantage {
-namespace {
 
-// The mean interval is a third of an exclusion's age, within these bounds.
-constexpr Duration kMinRetryInterval = 3s;
-constexpr Duration kMaxRetryInterval = 10min;
-constexpr Duration kScanInterval = 30s;
-// A member with a public record is asked only for this long after it has stopped relaying. The
-// offices spread its next record, but repair the loss of that message only after about 20 s.
-constexpr Duration kPublicRetryTime = 10min;
-// Of the measurement of a home that has never answered. Most of those are behind NAT.
-constexpr Duration kUnreachableLifetime = 10min;
-
-}  // namespace
-
-RelayRecovery::RelayRecovery(const ControlContext& context, LinkMap& links, RttProber& prober,
-                             HolePuncher& hole_puncher)
-    : context_(context),
-      links_(links),
-      prober_(prober),
-      hole_puncher_(hole_puncher),
-      retry_timer_(context.runtime, [this] { RetryDueMembers(); }),
-      scan_timer_(context.runtime, [this] { ScanMeasurements(); }) {}
-
-void RelayRecovery::Start() { scan_timer_.ArmAfter(kScanInterval); }
-
-void RelayRecovery::HandleLinkDown(NodeId peer) {
-  if (IsExcluded(peer)) {
-    AddExclusion(peer);
+// Most homes that have never answered are behind NAT, and only the map brings another probe.
+void RelayRecovery::HandleProbeResult(NodeId member) {
+  const LinkMap::Measurement* measurement = links_.FindMeasurement(member);
+  if (!IsRetrying(member) && measurement != nullptr &&
+      (measurement->link.is_office || measurement->is_reachable)) {
+    RestartBackoff(member);
   }
 }
 
 void RelayRecovery::HandleRecordChange(const MemberRecordPtr& previous,
                                        const MemberRecordPtr& current) {
-  if (previous && current && previous->relay_enabled && !current->relay_enabled &&
-      links_.FindMeasurement(current->GetId()) != nullptr) {
-    AddExclusion(current->GetId());
+  if (previous && current && previous->relay_enabled && !current->relay_enabled) {
+    RestartBackoff(current->GetId());
   }
   // The offices spread only public records to homes.
   if (previous && current && current->GetId() == context_.self && !IsPublic(*current) &&
@@ -53,48 +31,61 @@ void RelayRecovery::HandleRecordChange(const MemberRecordPtr& previous,
 }
 
 void RelayRecovery::HandleReconnection() {
-  for (const auto& [member, exclusion] : exclusions_) {
-    AddExclusion(member);
+  for (const NodeId member : ListRetriedMembers()) {
+    RestartBackoff(member);
   }
 }
 
 void RelayRecovery::HandleMissingRoute() {
-  RemoveEndedExclusions();
-  std::multimap<Instant, NodeId> by_last_retry;
-  for (const auto& [member, exclusion] : exclusions_) {
-    by_last_retry.emplace(exclusion.last_retry_time, member);
-  }
-  for (const auto& [time, member] : by_last_retry) {
+  std::vector<NodeId> members = ListRetriedMembers();
+  std::ranges::stable_sort(members, {}, [this](NodeId id) { return GetState(id).fault_time; });
+  for (const NodeId member : members) {
     if (!prober_.IsProbing(member) && urgent_budget_.TryConsume(context_.GetNow())) {
-      RetryMember(member, exclusions_.at(member));
+      RetryMember(member);
     }
   }
 }
 
+// The offices spread a public record, but repair the loss of that message only after about 20 s. So
+// its member is asked too, for a while.
 bool RelayRecovery::IsExcluded(NodeId member) const {
   const LinkMap::Measurement* measurement = links_.FindMeasurement(member);
   const MemberRecordPtr record = context_.members.FindRecord(member);
-  const auto exclusion = exclusions_.find(member);
-  const bool is_recent = exclusion != exclusions_.end() &&
-                         context_.GetNow() < exclusion->second.start_time + kPublicRetryTime;
+  const bool is_recent =
+      GetState(member).first_fault_time > context_.GetNow() - kMapRefreshInterval;
   return measurement != nullptr && record &&
          (!measurement->is_reachable ||
           (!record->relay_enabled && !context_.is_office && (is_recent || !IsPublic(*record))));
 }
 
-void RelayRecovery::AddExclusion(NodeId member) {
-  const Instant retry_time = context_.GetNow() + kMinRetryInterval;
-  exclusions_[member] = {context_.GetNow(), retry_time};
-  retry_timer_.ArmNoLaterThan(retry_time);
+std::vector<NodeId> RelayRecovery::ListRetriedMembers() {
+  std::vector<NodeId> members;
+  for (const auto& [member, measurement] : links_.GetMeasurements()) {
+    if (IsRetrying(member) && IsExcluded(member)) {
+      members.push_back(member);
+    } else {
+      hops_.Forget({member, member});
+    }
+  }
+  return members;
 }
 
-void RelayRecovery::RemoveEndedExclusions() {
-  std::erase_if(exclusions_, [this](const auto& entry) { return !IsExcluded(entry.first); });
+void RelayRecovery::RestartBackoff(NodeId member) {
+  hops_.Forget({member, member});
+  if (IsExcluded(member)) {
+    ExtendBackoff(member);
+  }
+}
+
+void RelayRecovery::ExtendBackoff(NodeId member) {
+  hops_.RecordFault(context_.GetNow(), {member, member}, HopFault::kExclusion,
+                    context_.IsOffice(member) ? HopTable::kMaxBackoff : kMapRefreshInterval / 2);
+  timer_.ArmNoLaterThan(GetState(member).retry_time);
 }
 
 // Each answer holds the member's record. An introduction also finds a new address, and passes NAT.
-void RelayRecovery::RetryMember(NodeId member, Exclusion& exclusion) {
-  exclusion.last_retry_time = context_.GetNow();
+void RelayRecovery::RetryMember(NodeId member) {
+  ExtendBackoff(member);
   if (context_.FindLink(member)) {
     context_.Send(member, LookupMessage{member});
     return;
@@ -109,40 +100,11 @@ void RelayRecovery::RetryMember(NodeId member, Exclusion& exclusion) {
 }
 
 void RelayRecovery::RetryDueMembers() {
-  const Instant now = context_.GetNow();
-  RemoveEndedExclusions();
-  for (auto& [member, exclusion] : exclusions_) {
-    // The NeighborSelector has the backoff of offices.
-    if (context_.IsOffice(member)) {
-      continue;
+  for (const NodeId member : ListRetriedMembers()) {
+    if (GetState(member).retry_time <= context_.GetNow()) {
+      RetryMember(member);
     }
-    if (exclusion.retry_time <= now) {
-      exclusion.retry_time =
-          now + context_.DrawInterval(std::clamp((now - exclusion.start_time) / 3,
-                                                 kMinRetryInterval, kMaxRetryInterval));
-      RetryMember(member, exclusion);
-    }
-    retry_timer_.ArmNoLaterThan(exclusion.retry_time);
-  }
-}
-
-// Discovery skips the members that have a measurement.
-void RelayRecovery::ScanMeasurements() {
-  scan_timer_.ArmAfter(kScanInterval);
-  std::vector<NodeId> expired;
-  for (const auto& [member, measurement] : links_.GetMeasurements()) {
-    if (exclusions_.contains(member)) {
-      continue;
-    }
-    if ((measurement.is_reachable || measurement.link.is_office) && IsExcluded(member)) {
-      AddExclusion(member);
-    } else if (!measurement.is_reachable &&
-               context_.GetNow() > measurement.time + kUnreachableLifetime) {
-      expired.push_back(member);
-    }
-  }
-  for (const NodeId member : expired) {
-    links_.ForgetMeasurement(member);
+    timer_.ArmNoLaterThan(GetState(member).retry_time);
   }
 }
 

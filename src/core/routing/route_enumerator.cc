@@ -14,9 +14,8 @@ constexpr size_t kMaxHomeRouteCount = 8;
 constexpr size_t kMaxCollocatedRouteCount = 3;
 constexpr size_t kMaxTwoRelayRouteCount = 4;
 constexpr size_t kMaxFallbackRouteCount = 16;
-// Three cities fit in kMaxHomeRouteCount. The spread is that of measurements on busy hosts.
-constexpr size_t kMaxCityRouteCount = 3;
-constexpr Duration kCityRttSpread = 3ms;
+// Three sites fit in kMaxHomeRouteCount.
+constexpr ptrdiff_t kMaxSiteRouteCount = 3;
 // Of the direct path. Covers the difference between two homes' access delays.
 constexpr double kMinParallelFraction = 0.8;
 // Between two homes of one city, with their access delays.
@@ -92,7 +91,7 @@ class RouteEnumerator {
       }
     }
     AddFastest(std::move(office_routes), kMaxOfficeRouteCount);
-    AddFastest(std::move(home_routes), kMaxHomeRouteCount, kMaxCityRouteCount);
+    AddFastest(std::move(home_routes), kMaxHomeRouteCount, /*has_sites=*/true);
     AddFastest(std::move(collocated_routes), kMaxCollocatedRouteCount);
   }
 
@@ -192,8 +191,12 @@ class RouteEnumerator {
 
   bool IsCollocated(Duration first_rtt, Duration last_rtt) const {
     const auto [short_rtt, long_rtt] = std::minmax(first_rtt, last_rtt);
+    // An office has no access delay that could make a home of its city seem farther.
+    const bool is_near_home =
+        first_rtt < last_rtt ? !context_.is_office : !context_.IsOffice(peer_);
     return short_rtt < kMaxCollocatedRtt ||
-           (options_.impaired_direct_rtt && short_rtt < std::min(long_rtt * 2 / 3, kMaxCityRtt) &&
+           (options_.impaired_direct_rtt && is_near_home &&
+            short_rtt < std::min(long_rtt * 2 / 3, kMaxCityRtt) &&
             long_rtt > Scale(*options_.impaired_direct_rtt, kMinParallelFraction));
   }
 
@@ -212,30 +215,31 @@ class RouteEnumerator {
     return std::ranges::binary_search(last_hops_, relay, {}, &ReportedLink::peer);
   }
 
-  // The homes of one city give routes of nearly one round trip, and can fail together. Keeping only
-  // `max_similar_count` of each lets the fastest routes span several cities.
-  void AddFastest(std::vector<RouteEstimate> routes, size_t max_count,
-                  size_t max_similar_count = SIZE_MAX) {
-    const Duration max_offset =
-        options_.impaired_direct_rtt && max_similar_count < max_count ? kCityRttSpread : Duration();
+  // The homes of one site can fail together, so the fastest routes must span several. While the
+  // direct path is impaired, a whole city needs relays, and each session orders a site differently.
+  void AddFastest(std::vector<RouteEstimate> routes, size_t max_count, bool has_sites = false) {
     std::ranges::stable_sort(routes, {}, [&](const RouteEstimate& estimate) {
-      SeededRandom random(options_.salt ^ static_cast<uint64_t>(estimate.route.front()));
-      return std::tuple(estimate.basis, estimate.rtt + Scale(max_offset, random.DrawFraction()));
+      const double offset = has_sites && options_.impaired_direct_rtt
+                                ? HashToFraction(options_.salt, estimate.route.front())
+                                : 0;
+      return std::tuple(estimate.basis, estimate.rtt + Scale(kSiteRadius, offset));
     });
-    std::vector<Duration> counted_rtts;
+    std::vector<const RouteEstimate*> counted;
     for (const RouteEstimate& estimate : routes) {
-      const size_t count = counted_rtts.size();
+      const auto shares_site = [&](const RouteEstimate* other) {
+        return std::chrono::abs(other->rtt - estimate.rtt) < kSiteRadius &&
+               links_.ShareSite(other->route.front(), estimate.route.front());
+      };
       const bool is_exempt = (options_.is_exhaustive && estimate.route.size() == 1) ||
                              options_.has_failed(estimate.route);
       const bool has_room =
-          count < max_count &&
-          (count < max_similar_count ||
-           estimate.rtt > counted_rtts[count - max_similar_count] + kCityRttSpread);
+          counted.size() < max_count &&
+          (!has_sites || std::ranges::count_if(counted, shares_site) < kMaxSiteRouteCount);
       if ((is_exempt || has_room) &&
           std::ranges::count(routes_, estimate.route, &RouteEstimate::route) == 0) {
         routes_.push_back(estimate);
         if (!is_exempt) {
-          counted_rtts.push_back(estimate.rtt);
+          counted.push_back(&estimate);
         }
       }
     }

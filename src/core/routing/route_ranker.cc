@@ -73,7 +73,7 @@ std::optional<Duration> RouteRanker::FindImpairedDirectRtt() {
   min_direct_rtt_ = std::min(min_direct_rtt_, direct->link.rtt);
   const bool is_impaired = (context_.GetNow() < degradation_expiry_ && degraded_route_.empty()) ||
                            direct->link.rtt > min_direct_rtt_ + kNormalQueueDelay ||
-                           costs_.ComputeImpairmentCost({}) > Duration::zero();
+                           GetSharedCost(/*is_collocated=*/true) > Duration::zero();
   return is_impaired ? std::optional(min_direct_rtt_) : std::nullopt;
 }
 
@@ -198,6 +198,19 @@ bool RouteRanker::IsCollocated(const Route& route) const {
 
 Duration RouteRanker::ComputeCost(const Route& route, Duration rtt, double loss) const {
   return costs_.ComputePathCost(route, rtt, loss) + costs_.ComputeLoadCost(route);
+}
+
+// Behind a policer the direct path fails without a penalty, and probes pass on every route.
+Duration RouteRanker::GetSharedCost(bool is_collocated) const {
+  const LinkMap::Measurement* direct =
+      is_collocated ? context_.links.FindMeasurement(peer_) : nullptr;
+  const bool has_had_fault =
+      direct != nullptr && context_.GetNow() - HopTable::kMaxBackoff <
+                               context_.hops.GetState(ListHops({}).front()).fault_time;
+  return is_collocated ? std::max(costs_.ComputeImpairmentCost({}),
+                                  has_had_fault ? direct->link.rtt : Duration()) /
+                             2
+                       : Duration();
 }
 
 void RouteRanker::RecordInteractiveBytes(uint64_t byte_count) {

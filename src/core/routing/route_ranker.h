@@ -60,9 +60,7 @@ class RouteRanker {
   Duration ComputeCost(const Route& route, Duration rtt, double loss) const;
   // What a collocated route is expected to share of the direct path's impairment. It is only a
   // part, because the relay may have another provider.
-  Duration GetSharedCost(bool is_collocated) const {
-    return is_collocated ? costs_.ComputeImpairmentCost({}) / 2 : Duration();
-  }
+  Duration GetSharedCost(bool is_collocated) const;
   // Adds up to 2% to `cost`. The amount is fixed per session and route, and makes each of several
   // near-equal routes win with a probability proportional to its spare capacity.
   Duration Perturb(const Route& route, Duration cost) const;

@@ -51,7 +51,6 @@ class Router::Components final : public NeighborObserver {
     seeds.SetSeeds(config.seeds);
     ReportSeeds();
     neighbor_selector.Start();
-    relay_recovery.Start();
     cleanup_timer_.ArmAfter(context.DrawInterval(kCleanupInterval));
   }
 
@@ -138,8 +137,9 @@ class Router::Components final : public NeighborObserver {
     if (const std::optional<ControlMessage> message = DecodeControlMessage(encoded)) {
       std::visit(
           [&](const auto& alternative) {
-            Dispatch(peer, alternative, directory, directory.GetAttestations(), resolver, exchange, map,
-                     addresses, hole_puncher, stall_notifier, health, announcer, office_monitor);
+            Dispatch(peer, alternative, directory, directory.GetAttestations(), resolver, exchange,
+                     map, addresses, hole_puncher, stall_notifier, health, announcer,
+                     office_monitor);
           },
           *message);
       administration.RecordContact(peer);
@@ -159,20 +159,34 @@ class Router::Components final : public NeighborObserver {
   AddressObserver addresses{context, directory.GetOwnRecord()};
   HolePuncher hole_puncher{context};
   LinkMap links{context};
-  RttProber prober{context, links, resolver, [this] { neighbor_selector.ScheduleSelection(); }};
+  RttProber prober{context, links, resolver, [this](NodeId member) {
+                     relay_recovery.HandleProbeResult(member);
+                     neighbor_selector.ScheduleSelection();
+                   }};
   LinkExchange exchange{context, links, rpc};
   MapExchange map{context, links, prober, addresses};
   NeighborSelector neighbor_selector{context, directory, links, prober, map};
-  RelayRecovery relay_recovery{context, links, prober, hole_puncher};
   HopTable hops{context.runtime.GetRandom()};
+  RelayRecovery relay_recovery{context, links, hops, prober, hole_puncher};
   ConfirmedBottlenecks bottlenecks;
   ShortestReplyRtt shortest_reply_rtt;
   ActionBudgets budgets;
   RelayClaims standby_relays;
-  RoutingContext routing{context,      config.tuning,  rpc,         resolver,
-                         links,        prober,         exchange,
-                         hole_puncher, relay_recovery, bottlenecks, shortest_reply_rtt,
-                         budgets,      standby_relays, directory,   hops};
+  RoutingContext routing{context,
+                         config.tuning,
+                         rpc,
+                         resolver,
+                         links,
+                         prober,
+                         exchange,
+                         hole_puncher,
+                         relay_recovery,
+                         bottlenecks,
+                         shortest_reply_rtt,
+                         budgets,
+                         standby_relays,
+                         directory,
+                         hops};
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
                                  route_selector.HandleStallNotice(responder, office);
                                }};
@@ -240,6 +254,7 @@ class Router::Components final : public NeighborObserver {
     if (context.is_office) {
       return;
     }
+    links.ForgetOldMeasurements([this](NodeId home) { return relay_recovery.IsRetrying(home); });
     std::vector<NodeId> unused;
     for (const auto& [id, record] : context.members.GetRecords()) {
       if (id != context.self && !IsPublic(*record) && links.FindMeasurement(id) == nullptr &&

@@ -16,7 +16,7 @@ constexpr size_t kMaxAttemptCount = 3;
 }  // namespace
 
 RttProber::RttProber(const ControlContext& context, LinkMap& links, RecordResolver& resolver,
-                     std::function<void()> result_callback)
+                     std::function<void(NodeId)> result_callback)
     : context_(context),
       links_(links),
       resolver_(resolver),
@@ -93,7 +93,7 @@ void RttProber::Finish(NodeId member, std::optional<Duration> rtt) {
   probes_.erase(member);
   links_.RecordProbe(member, rtt);
   links_.RecordLink(member);
-  result_callback_();
+  result_callback_(member);
 }
 
 void RttProber::ScheduleNextProbe() {

@@ -14,7 +14,7 @@ class RttProber {
  public:
   // `result_callback` runs after a result has entered `links`.
   RttProber(const ControlContext& context, LinkMap& links, RecordResolver& resolver,
-            std::function<void()> result_callback);
+            std::function<void(NodeId member)> result_callback);
 
   // Fetches the member's record first if necessary: from `reporter`, which spares the offices, or
   // else from an office. Returns false if the member is being probed already or the queue is full.
@@ -42,7 +42,7 @@ class RttProber {
   const ControlContext& context_;
   LinkMap& links_;
   RecordResolver& resolver_;
-  std::function<void()> result_callback_;
+  std::function<void(NodeId member)> result_callback_;
   std::map<NodeId, PendingProbe> probes_;
   Instant next_send_time_ = kDistantPast;
   Timer timer_;

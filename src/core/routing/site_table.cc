@@ -9,8 +9,6 @@
 namespace vantage {
 namespace {
 
-// The mean difference of two rows. A relay of the same site makes a route about this much slower.
-constexpr Duration kSiteRadius = 4ms;
 // Bounds the time of a query. Further rows join the nearest site.
 constexpr size_t kMaxSiteCount = 128;
 // A home that is given a relay sends it up to 160 bit/s of probes and queries. So the three offices
@@ -45,7 +43,8 @@ void SiteTable::Store(Relay relay) {
   Remove(relay.member);
   const auto site = FindSite(relay);
   const NodeId member = relay.member;
-  const Relay* stored = &entries_.emplace(member, Entry{std::move(relay), site}).first->second.relay;
+  const Relay* stored =
+      &entries_.emplace(member, Entry{std::move(relay), site}).first->second.relay;
   const auto is_better = [](const Relay* left, const Relay* right) {
     return std::tie(left->is_behind_nat, right->capacity) <
            std::tie(right->is_behind_nat, left->capacity);
@@ -85,7 +84,7 @@ std::vector<const SiteTable::Relay*> SiteTable::SelectRelays(NodeId home, size_t
   for (const Site& site : sites_) {
     const size_t quota = (max_count / sites_.size()) + 1;
     std::vector<Choice> pool;
-    for (const Relay* relay : site | std::views::take(std::max(site.size() / 4, quota))) {
+    for (const Relay* relay : site | std::views::take(std::max(site.size() / 4, 2 * quota))) {
       const double key = HashToFraction(static_cast<uint64_t>(home), relay->member);
       if (relay->member != home && key < relay->capacity / full_capacity) {
         pool.push_back({relay->is_behind_nat, 0, key, relay});

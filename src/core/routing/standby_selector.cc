@@ -10,6 +10,9 @@ constexpr Duration kTierCost = 10s;
 
 void StandbySelector::Update(const Route& interactive_route, bool has_been_used) {
   interactive_route_ = interactive_route;
+  is_direct_path_impaired_ = !interactive_route.empty() &&
+                             ranker_.GetCostModel().ComputeImpairmentCost({}) > Duration::zero();
+  prefers_home_ = is_direct_path_impaired_ || ranker_.HasHomeRelay(interactive_route);
   SelectStandby();
   // A session that only carries the node's own calls must not take an application's standby.
   const bool claims_relay = standby_ && !standby_->empty() && has_been_used;
@@ -23,9 +26,9 @@ bool StandbySelector::CanBeStandby(const Route& route, bool has_home_relay) cons
 }
 
 // Copies and probes would load a home's narrow link, so a home is the last resort, unless the
-// direct path is impaired: this node's paths to the other offices are then likely to be so too. The
-// sessions of a whole city can fail over together, and would overload the path to its nearest
-// office, so each session of a node prefers a first hop of its own.
+// direct path is impaired or slower than another home: this node's paths to the other offices are
+// then likely to be so too. The sessions of a whole city can fail over together, and would overload
+// the path to its nearest office, so each session of a node prefers a first hop of its own.
 Duration StandbySelector::GetTierCost(const RouteCandidate& candidate) const {
   const Route& route = candidate.route;
   const RouteCostModel& costs = ranker_.GetCostModel();
@@ -33,7 +36,9 @@ Duration StandbySelector::GetTierCost(const RouteCandidate& candidate) const {
     return 3 * kTierCost;
   }
   if (candidate.has_home_relay &&
-      (candidate.is_collocated || costs.ComputeImpairmentCost({}) == Duration::zero())) {
+      (candidate.is_collocated || !prefers_home_ ||
+       (ranker_.HasHomeRelay(interactive_route_) && !is_direct_path_impaired_ &&
+        context_.links.ShareSite(route.front(), interactive_route_.front())))) {
     return 2 * kTierCost;
   }
   const bool is_shared =
@@ -75,16 +80,18 @@ void StandbySelector::SelectStandby() {
     return;
   }
   const RouteCandidate* best = nullptr;
+  Duration best_tier_cost = Duration::max();
   for (const RouteCandidate& candidate : ranker_.ListCandidates()) {
-    if ((best == nullptr || GetTierCost(candidate) < GetTierCost(*best)) && !candidate.is_suspect &&
+    if (best_tier_cost > Duration::zero() && !candidate.is_suspect &&
         CanBeStandby(candidate.route, candidate.has_home_relay) &&
-        !circuits_.SharesFailedRelay(candidate.route)) {
+        GetTierCost(candidate) < best_tier_cost && !circuits_.SharesFailedRelay(candidate.route)) {
       best = &candidate;
+      best_tier_cost = GetTierCost(candidate);
     }
   }
   if (best != nullptr && !is_usable && circuits_.Open(*best) != nullptr) {
     standby_ = best->route;
-  } else if (best != nullptr && best->is_estimated && GetTierCost(*best) + best->cost < threshold) {
+  } else if (best != nullptr && best->is_estimated && best_tier_cost + best->cost < threshold) {
     circuits_.Open(*best);
   }
 }

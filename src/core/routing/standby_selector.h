@@ -28,6 +28,8 @@ class StandbySelector {
   CircuitTable& circuits_;
   RouteRanker& ranker_;
   Route interactive_route_;
+  bool is_direct_path_impaired_ = false;
+  bool prefers_home_ = false;
   std::optional<Route> standby_;
   RelayClaim claim_;
 };

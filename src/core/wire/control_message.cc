@@ -82,8 +82,7 @@ struct PackedElement<ReportedLink> {
 template <>
 struct FieldList<LinkReport> {
   static void Visit(auto& codec, auto& report) {
-    codec(report.has_links, report.load.uplink, report.load.downlink,
-          report.links);
+    codec(report.has_links, report.load.uplink, report.load.downlink, report.links);
   }
 };
 
