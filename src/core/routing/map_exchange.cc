@@ -5,8 +5,8 @@
 namespace vantage {
 namespace {
 
-// About the number of cities around one of 40 offices.
-constexpr size_t kRelayCount = 16;
+// Exceeds the number of cities around most of 40 offices.
+constexpr size_t kRelayCount = 24;
 // Bound the encoding of a page and of each row, without their lists.
 constexpr size_t kPageOverhead = 8;
 constexpr size_t kRowOverhead = 20;
