@@ -38,23 +38,31 @@ const HopState& HopTable::GetState(const Hop& hop) const {
   return found == states_.end() ? kDefaultState : found->second;
 }
 
-void HopTable::RecordFault(Instant now, const Hop& hop, HopFault fault, Duration max_backoff) {
+HopState& HopTable::AcquireState(Instant now, const Hop& hop) {
   if (!states_.contains(hop)) {
-    std::erase_if(states_,
-                  [now](const auto& entry) { return now > entry.second.fault_time + kMemory; });
+    const auto get_time = [](const auto& entry) {
+      return std::max(entry.second.fault_time, entry.second.bulk_retry_time);
+    };
+    std::erase_if(states_, [&](const auto& entry) { return now > get_time(entry) + kMemory; });
     if (states_.size() == kMaxStateCount) {
-      states_.erase(std::ranges::min_element(
-          states_, {}, [](const auto& entry) { return entry.second.fault_time; }));
+      states_.erase(std::ranges::min_element(states_, {}, get_time));
     }
   }
-  HopState& state = states_[hop];
+  return states_[hop];
+}
+
+void HopTable::RecordBulkLimit(Instant now, const Hop& hop) {
+  AcquireState(now, hop).bulk_retry_time = now + random_.DrawInterval(kBulkBackoff);
+}
+
+void HopTable::RecordFault(Instant now, const Hop& hop, HopFault fault, Duration max_backoff) {
+  HopState& state = AcquireState(now, hop);
   state.first_fault_time =
       now > state.retry_time + kMaxBackoff ? now : std::min(state.first_fault_time, now);
   const Duration backoff = std::clamp((now - state.first_fault_time) / 3, kMinBackoff, max_backoff);
   state.fault = fault;
   state.fault_time = now;
-  state.retry_time =
-      now + random_.DrawInterval(fault == HopFault::kBulkLimit ? kBulkBackoff : backoff);
+  state.retry_time = now + random_.DrawInterval(backoff);
   ++version_;
 }
 
@@ -83,7 +91,7 @@ void HopTable::ClearFailure(const Hop& hop) {
   if (state.penalty > Duration::zero()) {
     state.fault = HopFault::kDelay;
   } else {
-    state = {.fault_time = state.fault_time};
+    state = {.fault_time = state.fault_time, .bulk_retry_time = state.bulk_retry_time};
   }
   ++version_;
 }

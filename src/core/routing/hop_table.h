@@ -29,8 +29,6 @@ enum class HopFault : uint8_t {
   kFailure,
   // Requests were slower than on another route.
   kDelay,
-  // Bulk queued, or gained nothing.
-  kBulkLimit,
   // Of the hop from a member to itself: it does not answer, or does not relay.
   kExclusion,
 };
@@ -46,6 +44,8 @@ struct HopState {
   // The delay that requests met at `penalty_time`.
   Duration penalty{};
   Instant penalty_time = kDistantPast;
+  // Bulk has queued or gained nothing, and avoids the hop until then. Requests do not.
+  Instant bulk_retry_time = kDistantPast;
 
   // The decayed `penalty`. It is part of the cost of every route over the hop.
   Duration GetPenalty(Instant now) const;
@@ -69,6 +69,7 @@ class HopTable {
 
   // Starts a backoff, whose mean is a third of the time since the first fault, within bounds.
   void RecordFault(Instant now, const Hop& hop, HopFault fault, Duration max_backoff = kMaxBackoff);
+  void RecordBulkLimit(Instant now, const Hop& hop);
   void Forget(const Hop& hop) { states_.erase(hop); }
   // Records HopFault::kDelay, and raises the penalty to `delay`.
   void ChargePenalty(Instant now, const Hop& hop, Duration delay);
@@ -82,6 +83,8 @@ class HopTable {
   void ResetFailureBackoff(Instant now);
 
  private:
+  HopState& AcquireState(Instant now, const Hop& hop);
+
   RandomSource& random_;
   std::map<Hop, HopState> states_;
   uint64_t version_ = 0;

@@ -61,6 +61,13 @@ TEST_F(HopTableTest, PenaltyOutlastsTheBackoffAndAWorkingCircuit) {
   EXPECT_EQ(table_.GetState(kLastHop).GetPenalty(now_), 0s);
 }
 
+TEST_F(HopTableTest, BulkLimitDoesNotPostponeTheTestOfAPenalty) {
+  table_.ChargePenalty(now_, kLastHop, 100ms);
+  table_.RecordBulkLimit(now_, kLastHop);
+  EXPECT_LT(GetBackoff(kLastHop), 5s);
+  EXPECT_GE(table_.GetState(kLastHop).bulk_retry_time, now_ + 1min);
+}
+
 TEST_F(HopTableTest, NewLinkClearsOnlyTheFailuresOfItsRoutes) {
   constexpr Hop kDirectHop{kSelf, kPeer};
   for (const Hop& hop : {kFirstHop, kLastHop, kDirectHop}) {

@@ -53,6 +53,11 @@ void LinkExchange::RequestTrain(NodeId neighbor) {
   context_.Send(neighbor, TrainRequest{std::max(length, kMinTrainLength)});
 }
 
+void LinkExchange::ExchangeTrains(NodeId neighbor) {
+  Handle(neighbor, TrainRequest{kMinTrainLength});
+  RequestTrain(neighbor);
+}
+
 void LinkExchange::Handle(NodeId peer, const TrainRequest& request) {
   if (!context_.FindLink(peer) || !train_budget_.TryConsume(context_.GetNow())) {
     return;

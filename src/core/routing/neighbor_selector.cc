@@ -45,11 +45,13 @@ std::vector<NodeId> SelectNearest(std::vector<ReportedLink> links, size_t count,
 }  // namespace
 
 NeighborSelector::NeighborSelector(const ControlContext& context, Directory& directory,
-                                   LinkMap& links, RttProber& prober, MapExchange& map)
+                                   LinkMap& links, RttProber& prober, LinkExchange& exchange,
+                                   MapExchange& map)
     : context_(context),
       directory_(directory),
       links_(links),
       prober_(prober),
+      exchange_(exchange),
       map_(map),
       round_timer_(context.runtime, kMinRoundInterval, kMaxRoundInterval, [this] { RunRound(); }),
       selection_timer_(context.runtime, [this] { SelectNeighbors(); }),
@@ -271,7 +273,7 @@ void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& interval
   });
   for (const auto& [member, interval] : intervals) {
     const auto [entry, is_new] = neighbors_.try_emplace(
- member, Neighbor{.next_map_query_time = context_.GetNow() + kFirstMapQueryDelay});
+        member, Neighbor{.next_map_query_time = context_.GetNow() + kFirstMapQueryDelay});
     if (std::exchange(entry->second.keepalive_interval, interval) != interval) {
       context_.neighbors.SetKeepalive(member, interval);
     }
@@ -286,9 +288,18 @@ void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& interval
 void NeighborSelector::QueryReport(NodeId peer, Neighbor& neighbor) {
   neighbor.query_time = context_.GetNow();
   context_.Send(peer, LinkQuery{});
+  const std::vector<NodeId>& offices = directory_.GetRendezvousOffices();
+  if (!Contains(offices, peer)) {
+    return;
+  }
+  const bool is_settled = round_timer_.GetInterval() == kMaxRoundInterval;
+  const NodeLoad& load = links_.GetOwnLoad();
+  if (std::min(load.uplink.capacity, load.downlink.capacity) == Bandwidth() ||
+      (is_settled && peer == offices.front())) {
+    exchange_.ExchangeTrains(peer);
+  }
   // While a whole mesh starts, each answer names other relays to probe, so few are requested.
-  if (Contains(directory_.GetRendezvousOffices(), peer) &&
-      context_.GetNow() >= neighbor.next_map_query_time) {
+  if (context_.GetNow() >= neighbor.next_map_query_time) {
     neighbor.next_map_query_time = context_.GetNow() + (4 * round_timer_.GetInterval());
     map_.Query(peer);
   }

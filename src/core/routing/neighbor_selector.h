@@ -5,6 +5,7 @@
 
 #include "directory/backoff_timer.h"
 #include "directory/directory.h"
+#include "routing/link_exchange.h"
 #include "routing/link_map.h"
 #include "routing/map_exchange.h"
 #include "routing/rtt_prober.h"
@@ -17,7 +18,7 @@ namespace vantage {
 class NeighborSelector {
  public:
   NeighborSelector(const ControlContext& context, Directory& directory, LinkMap& links,
-                   RttProber& prober, MapExchange& map);
+                   RttProber& prober, LinkExchange& exchange, MapExchange& map);
 
   void Start();
   bool IsSelected(NodeId member) const { return neighbors_.contains(member); }
@@ -51,6 +52,7 @@ class NeighborSelector {
   Directory& directory_;
   LinkMap& links_;
   RttProber& prober_;
+  LinkExchange& exchange_;
   MapExchange& map_;
   std::map<NodeId, Neighbor> neighbors_;
   BackoffTimer round_timer_;

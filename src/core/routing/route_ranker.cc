@@ -267,13 +267,13 @@ void RouteRanker::HandleFault() {
 
 // The hop that follows the first relay is part of no other route of this node.
 void RouteRanker::RecordBulkLimit(const Route& route) {
-  context_.hops.RecordFault(context_.GetNow(), ListHops(route)[route.empty() ? 0 : 1],
-                            HopFault::kBulkLimit);
+  context_.hops.RecordBulkLimit(context_.GetNow(), ListHops(route)[route.empty() ? 0 : 1]);
 }
 
 bool RouteRanker::IsClosedToBulk(const Route& route) const {
-  return HasNewPenalty(route) || context_.hops.GetState(ListHops(route)[route.empty() ? 0 : 1])
-                                     .IsBackingOff(context_.GetNow(), HopFault::kBulkLimit);
+  return HasNewPenalty(route) ||
+         context_.GetNow() <
+             context_.hops.GetState(ListHops(route)[route.empty() ? 0 : 1]).bulk_retry_time;
 }
 
 bool RouteRanker::NeedsTest(const Route& route) const {

@@ -165,7 +165,7 @@ class Router::Components final : public NeighborObserver {
                    }};
   LinkExchange exchange{context, links, rpc};
   MapExchange map{context, links, prober, addresses};
-  NeighborSelector neighbor_selector{context, directory, links, prober, map};
+  NeighborSelector neighbor_selector{context, directory, links, prober, exchange, map};
   HopTable hops{context.runtime.GetRandom()};
   RelayRecovery relay_recovery{context, links, hops, prober, hole_puncher};
   ConfirmedBottlenecks bottlenecks;

@@ -46,8 +46,8 @@ void SiteTable::Store(Relay relay) {
   const Relay* stored =
       &entries_.emplace(member, Entry{std::move(relay), site}).first->second.relay;
   const auto is_better = [](const Relay* left, const Relay* right) {
-    return std::tie(left->is_behind_nat, right->capacity) <
-           std::tie(right->is_behind_nat, left->capacity);
+    return std::tie(left->is_behind_nat, right->capacity, left->member) <
+           std::tie(right->is_behind_nat, left->capacity, right->member);
   };
   site->insert(std::ranges::upper_bound(*site, stored, is_better), stored);
 }

@@ -482,7 +482,9 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
   const bool is_relay_full = route.relay_incast_delay > kMaxRelayIncastDelay &&
                              outstanding_bytes > UploadWindow::kMinUploadBytes;
   // No other node can tell which senders share that buffer, so none announces a limit for it.
-  const bool is_first_hop_full = route.has_full_buffer && route.backlog_bytes > 0 &&
+  // A relay that has failed leaves a backlog too, which the standby is about to carry.
+  const bool is_first_hop_full = route.has_full_buffer && !route.is_relay_overdue &&
+                                 route.backlog_bytes > 0 &&
                                  now - backlog_start_time_ >= kMaxFirstHopWait &&
                                  outstanding_bytes > UploadWindow::kMinUploadBytes;
   if (!is_relay_full && !is_first_hop_full &&
