@@ -57,7 +57,7 @@ bool BulkCandidates::StartLoadQuery(const std::vector<Route>& used_routes, Durat
       context_.control.Send(candidate.route.front(), LinkQuery{LinkQuery::Scope::kLoadOnly});
     }
   }
-  return IsQueryingLoad();
+  return !sample_.empty();
 }
 
 const NodeLoad* BulkCandidates::FindFreshLoad(const RouteCandidate& candidate) const {

@@ -26,8 +26,6 @@ class BulkCandidates {
   std::vector<RouteCandidate> FinishLoadQuery(const BulkDemand& demand,
                                               const std::vector<Route>& used_routes,
                                               size_t free_count);
-  bool IsQueryingLoad() const { return !sample_.empty(); }
-  void CancelLoadQuery() { sample_.clear(); }
 
   // False if `candidate` is suspect, unmeasured or rejected, or overlaps one of `used_routes`.
   bool IsEligible(const RouteCandidate& candidate, const std::vector<Route>& used_routes) const;

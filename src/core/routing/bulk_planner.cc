@@ -71,7 +71,10 @@ void BulkPlanner::Update(const Route& interactive_route) {
     return;
   }
   last_active_time_ = now;
-  start_time_ = start_time_.value_or(now);
+  if (std::holds_alternative<Idle>(phase_)) {
+    phase_ = Steady{};
+    start_time_ = now;
+  }
   rtt_ = circuits_.Find(interactive_route)->base_rtt;
   // The longer mean lags behind a transfer that has just started.
   demand_ = {.rate = std::max(rates_.GetRate(kBulkRateWindow), rates_.GetRate(kBulkRateWindow / 2)),
@@ -83,12 +86,14 @@ void BulkPlanner::Update(const Route& interactive_route) {
   RemoveImpairedRoute();
   ShedOverloadedRoute();
   AdmitPendingRoutes();
-  if (IsPull() && !trial_) {
+  if (FindTrial() != nullptr) {
+    EvaluateTrial();
+    return;
+  }
+  if (IsPull()) {
     UpdateLastHop();
   }
-  if (trial_) {
-    EvaluateTrial();
-  } else if (candidates_.IsQueryingLoad()) {
+  if (std::holds_alternative<Querying>(phase_)) {
     if (candidates_.IsLoadQueryComplete()) {
       OpenOfferedRoutes();
     }
@@ -107,17 +112,17 @@ bool BulkPlanner::PrefersDirectPath(const Route& interactive_route) const {
 }
 
 bool BulkPlanner::NeedsCircuit(const Route& route) const {
+  const auto* trial = std::get_if<BulkTrial>(&phase_);
   return Contains(pending_routes_, route) ||
-         (trial_ && Contains(trial_->GetPreviousRoutes(), route));
+         (trial != nullptr && Contains(trial->GetPreviousRoutes(), route));
 }
 
 void BulkPlanner::HandleIdle() {
-  start_time_.reset();
   pending_routes_.clear();
-  candidates_.CancelLoadQuery();
-  if (trial_) {
-    routes_.Assign(std::exchange(trial_, std::nullopt)->GetPreviousRoutes());
+  if (const BulkTrial* trial = FindTrial()) {
+    routes_.Assign(trial->GetPreviousRoutes());
   }
+  phase_ = Idle{};
   if (context_.GetNow() > last_active_time_ + kIdleTimeout) {
     routes_.Assign({});
   }
@@ -129,7 +134,7 @@ void BulkPlanner::HandleRouteFailures(const Route& interactive_route) {
   const Route previous_route = std::exchange(interactive_route_, interactive_route);
   const Instant now = context_.GetNow();
   if (previous_route != interactive_route && ranker_.HasNewPenalty(previous_route)) {
-    trial_.reset();
+    phase_ = Steady{};
     penalty_time_ = next_decision_time_ = now;
     plateau_lifetime_ = kMinPlateauLifetime;
   } else if (failed_route_count_ <= previous_count) {
@@ -145,7 +150,7 @@ void BulkPlanner::RemoveImpairedRoute() {
     if (ranker_.HasNewPenalty(route) ||
         (circuits_.Find(route)->is_collocated && ranker_.HasNewPenalty({}))) {
       routes_.Remove(route);
-      trial_.reset();
+      phase_ = FindTrial() != nullptr ? Steady{} : phase_;
     }
   }
 }
@@ -194,7 +199,7 @@ bool BulkPlanner::IsDecisionDue() const {
                                 now >= decision_time_ + kRateDropInterval;
   const Duration third = kBulkRateWindow / 3;
   return (now >= next_decision_time_ || has_rate_dropped) &&
-         now >= *start_time_ + GetRampTime(rtt_) &&
+         now >= start_time_ + GetRampTime(rtt_) &&
          rates_.GetRate(third) <= rates_.GetRate(2 * third, third) * kLevelGrowthFactor;
 }
 
@@ -210,7 +215,7 @@ void BulkPlanner::SelectRoutes() {
   decision_time_ = now;
   decision_rate_ = demand_.rate;
   next_decision_time_ = now + context_.control.DrawInterval(std::clamp<Duration>(
-                                  (now - std::max(*start_time_, route_failure_time_)) / 3,
+                                  (now - std::max(start_time_, route_failure_time_)) / 3,
                                   kMinDecisionInterval, kMaxDecisionInterval));
 
   LeaveSaturatedOffice();
@@ -229,9 +234,11 @@ void BulkPlanner::SelectRoutes() {
   if (has_needless_route && TryRemoveRoute()) {
     return;
   }
-  if (state_ != AccessState::kFull && !is_on_plateau &&
-      !candidates_.StartLoadQuery(routes_.ListUsed(), rtt_)) {
-    OpenOfferedRoutes();
+  if (state_ != AccessState::kFull && !is_on_plateau) {
+    phase_ = Querying{};
+    if (!candidates_.StartLoadQuery(routes_.ListUsed(), rtt_)) {
+      OpenOfferedRoutes();
+    }
   }
 }
 
@@ -289,6 +296,7 @@ size_t BulkPlanner::CountFreeSlots() const {
 }
 
 void BulkPlanner::OpenOfferedRoutes() {
+  phase_ = Steady{};
   const std::vector<Route> used_routes = routes_.ListUsed();
   const size_t free_count = CountFreeSlots();
   for (const RouteCandidate& candidate : candidates_.FinishLoadQuery(
@@ -320,10 +328,9 @@ void BulkPlanner::AdmitPendingRoutes() {
     if (routes_.IsOverloaded(*circuit)) {
       ranker_.RecordBulkLimit(route);
     } else if (route == nearest_route_) {
-      trial_.emplace(BulkTrial::Kind::kRemoval, routes_.ListUsed(),
-                     rates_.GetRate(kBulkRateWindow));
-      trial_->RestartMeasurement(context_.GetNow(), circuit->base_rtt);
-      trial_->ExpectRamp();
+      BulkTrial& trial = StartTrial(BulkTrial::Kind::kRemoval, rates_.GetRate(kBulkRateWindow));
+      trial.RestartMeasurement(context_.GetNow(), circuit->base_rtt);
+      trial.ExpectRamp();
       routes_.Assign({route});
     } else if (!Contains(routes_.ListUsed(), route)) {
       AddRoute(route);
@@ -335,10 +342,12 @@ void BulkPlanner::AdmitPendingRoutes() {
 // A replacement is on trial too, or sessions behind one bottleneck would exchange relays forever.
 // The limit falls with the rate, which must not displace a route that has only just been added.
 void BulkPlanner::AddRoute(const Route& route) {
-  const bool is_replacement = !trial_ && !route.empty() && CountFreeSlots() == 0;
+  BulkTrial* trial = FindTrial();
+  const bool is_replacement = trial == nullptr && !route.empty() && CountFreeSlots() == 0;
   // The rate from before a penalty says nothing about what the route gains.
-  if (route != preferred_route_ && !trial_ && context_.GetNow() > penalty_time_ + kBulkRateWindow) {
-    trial_.emplace(BulkTrial::Kind::kAddition, routes_.ListUsed(), demand_.rate);
+  if (route != preferred_route_ && trial == nullptr &&
+      context_.GetNow() > penalty_time_ + kBulkRateWindow) {
+    trial = &StartTrial(BulkTrial::Kind::kAddition, demand_.rate);
   }
   if (is_replacement) {
     routes_.Remove(
@@ -346,8 +355,8 @@ void BulkPlanner::AddRoute(const Route& route) {
             .route);
   }
   routes_.Add(route);
-  if (route != preferred_route_ && trial_) {
-    trial_->RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
+  if (route != preferred_route_ && trial != nullptr) {
+    trial->RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
   }
   next_removal_time_ =
       std::max(next_removal_time_, context_.GetNow() + GetRampTime(rtt_) + kBulkRateWindow);
@@ -360,27 +369,29 @@ bool BulkPlanner::TryRemoveRoute() {
       slowest.GetBulkRate(direction_) > demand_.rate * kMaxRemovedShare) {
     return false;
   }
-  trial_.emplace(BulkTrial::Kind::kRemoval, routes_.ListUsed(), rates_.GetRate(kBulkRateWindow));
-  trial_->RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
+  StartTrial(BulkTrial::Kind::kRemoval, rates_.GetRate(kBulkRateWindow))
+      .RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
   routes_.Remove(slowest.route);
   return true;
 }
 
 void BulkPlanner::EvaluateTrial() {
+  const BulkTrial trial = *FindTrial();
   const Instant now = context_.GetNow();
-  const BulkTrial::Outcome outcome = trial_->Evaluate(now, rates_.GetRate(kBulkRateWindow));
-  // Without a valid comparison, every route may be needed.
-  if (outcome == BulkTrial::Outcome::kVoid || routes_.CountFailed() > 0) {
-    if (trial_->IsRemoval()) {
-      routes_.Assign(trial_->GetPreviousRoutes());
-    }
-    trial_.reset();
-    return;
-  }
+  const BulkTrial::Outcome outcome = routes_.CountFailed() > 0
+                                         ? BulkTrial::Outcome::kVoid
+                                         : trial.Evaluate(now, rates_.GetRate(kBulkRateWindow));
   if (outcome == BulkTrial::Outcome::kPending) {
     return;
   }
-  const BulkTrial trial = *std::exchange(trial_, std::nullopt);
+  phase_ = Steady{};
+  // Without a valid comparison, every route may be needed.
+  if (outcome == BulkTrial::Outcome::kVoid) {
+    if (trial.IsRemoval()) {
+      routes_.Assign(trial.GetPreviousRoutes());
+    }
+    return;
+  }
   // A removed route was needless if this node's link is still full, whatever the rate's noise.
   const bool is_still_full = trial.IsRemoval() && GetLocalLoad().fair_rate > Bandwidth() &&
                              ClassifyLocalLink() == AccessState::kFull;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "routing/bulk_candidates.h"
@@ -31,6 +32,18 @@ class BulkPlanner final : public BulkPolicy {
   bool NeedsProbes(const Route& route) const override { return Contains(pending_routes_, route); }
 
  private:
+  // No bulk flows. Leads to Steady, and every other state leads here.
+  struct Idle {};
+  // Waits for the next decision, which leads to Querying, or to the BulkTrial of a removal.
+  struct Steady {};
+  // Waits for the load of relays. Leads to Steady with pending routes, which start a BulkTrial.
+  struct Querying {};
+  using Phase = std::variant<Idle, Steady, Querying, BulkTrial>;
+
+  BulkTrial* FindTrial() { return std::get_if<BulkTrial>(&phase_); }
+  BulkTrial& StartTrial(BulkTrial::Kind kind, Bandwidth rate) {
+    return phase_.emplace<BulkTrial>(kind, routes_.ListUsed(), rate);
+  }
   bool IsPull() const { return direction_ == BulkDirection::kPull; }
   bool PrefersDirectPath(const Route& interactive_route) const;
   void HandleIdle();
@@ -71,7 +84,7 @@ class BulkPlanner final : public BulkPolicy {
   std::optional<Route> nearest_route_;
   BulkRateHistory rates_;
   std::vector<Route> pending_routes_;
-  std::optional<BulkTrial> trial_;
+  Phase phase_;
 
   // As of the last Update(). Bulk takes `preferred_route_` where a relay gains it nothing.
   Route interactive_route_;
@@ -79,8 +92,8 @@ class BulkPlanner final : public BulkPolicy {
   Duration rtt_{};
   BulkDemand demand_;
   size_t failed_route_count_ = 0;
-  // Set while bulk flows.
-  std::optional<Instant> start_time_;
+  // The end of the last Idle.
+  Instant start_time_;
   Instant last_active_time_ = kDistantPast;
 
   // As of the last decision. The state is that of the fuller endpoint.

@@ -86,6 +86,7 @@ void CircuitTable::Refresh() {
   stream_count_ = metrics.stream_count;
   last_activity_time_ = metrics.last_activity_time;
   is_endpoint_overloaded_ = metrics.is_endpoint_overloaded;
+  is_peer_overloaded_ = metrics.is_peer_overloaded;
   route_limits_ = metrics.route_limits;
   roles_ = metrics.roles;
   const auto find_metrics = [&](const TrackedCircuit& circuit) {
@@ -235,8 +236,8 @@ bool CircuitTable::HasRoomForCopies() const {
   return has_room(receive_rate_, receive_capacity_) && has_room(send_rate_, send_capacity_);
 }
 
-bool CircuitTable::IsEndpointOverloaded() const {
-  return is_endpoint_overloaded_ ||
+bool CircuitTable::HasPeerAnnouncedOverload() const {
+  return is_peer_overloaded_ ||
          context_.control.neighbors.HasPeerAnnouncedOverload(session_.GetPeer());
 }
 
@@ -361,8 +362,9 @@ const TrackedCircuit* CircuitTable::Open(const RouteCandidate& candidate,
   // A standby that fails again and again must not load a shared office without limit.
   const bool is_free = circuits_.empty() ||
                        (HasSharedOffice() ? opened_count_ : circuits_.size()) < kFreeCircuitCount;
-  return is_free || ((promises_large_gain ? !IsEndpointOverloaded() : TryChargeBackgroundWork()) &&
-                     budget.TryConsume(context_.GetNow()))
+  return is_free ||
+                 ((promises_large_gain ? !HasPeerAnnouncedOverload() : TryChargeBackgroundWork()) &&
+                  budget.TryConsume(context_.GetNow()))
              ? OpenWithoutBudget(candidate)
              : nullptr;
 }

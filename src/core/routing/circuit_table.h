@@ -101,7 +101,11 @@ class CircuitTable {
   }
   bool TryChargeRetry() { return context_.control.neighbors.TryChargeRetry(session_.GetPeer()); }
   // An endpoint's access link or CPU is overloaded, which no change of route avoids.
-  bool IsEndpointOverloaded() const;
+  bool IsEndpointOverloaded() const {
+    return is_endpoint_overloaded_ || HasPeerAnnouncedOverload();
+  }
+  // The same for the peer alone. This node takes paths that narrow together for its own link.
+  bool HasPeerAnnouncedOverload() const;
   // False once the session has been silent for so long that nothing waits for a route.
   bool IsActive() const;
   // True if the endpoints' access links can carry the session's requests twice.
@@ -125,6 +129,7 @@ class CircuitTable {
   // The hop that is most likely to cause the excess delay of `circuit`.
   Hop FindSlowestHop(const TrackedCircuit& circuit) const;
 
+  void ExpectRouteChange(Instant time) { session_.ExpectRouteChange(time); }
   void Probe(const TrackedCircuit& circuit) { session_.ProbeCircuit(circuit.number); }
   // Charges `delay` to the slowest hop of the circuit on `route`.
   void ChargePenalty(const Route& route, Duration delay);
@@ -174,6 +179,7 @@ class CircuitTable {
   Instant capacity_time_ = kDistantPast;
   // As of the last Refresh().
   bool is_endpoint_overloaded_ = false;
+  bool is_peer_overloaded_ = false;
   RouteLimits route_limits_;
   CircuitRoles roles_;
   // When an endpoint was last overloaded or down, which explains any hidden delay.

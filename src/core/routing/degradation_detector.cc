@@ -13,13 +13,16 @@ constexpr int kMinWinCount = 2;
 // A change of route is expected to cost its detour and the margin for about this long.
 constexpr Duration kDetourHorizon = 2s;
 constexpr Duration kDetourMargin = 10ms;
+// Covers a comparison that finds a winner. One that finds none must not keep lifting the limit.
+constexpr Duration kRouteChangeTime = 1200ms;
 
 }  // namespace
 
 void DegradationDetector::Update(const TrackedCircuit& current) {
   const Instant now = context_.GetNow();
   if (current.excess_delay == Duration::zero() || !circuits_.IsActive() ||
-      circuits_.IsEndpointOverloaded() || (comparison_ && comparison_->route != current.route)) {
+      circuits_.HasPeerAnnouncedOverload() ||
+      (comparison_ && comparison_->route != current.route)) {
     comparison_.reset();
     return;
   }
@@ -27,6 +30,10 @@ void DegradationDetector::Update(const TrackedCircuit& current) {
     comparison_ = {.route = current.route,
                    .start_time = now,
                    .horizon = context_.control.DrawInterval(kDetourHorizon)};
+    if (now - HopTable::kMaxBackoff > std::exchange(comparison_time_, now) &&
+        ranker_.ListCandidates().size() > 1) {
+      circuits_.ExpectRouteChange(now + kRouteChangeTime);
+    }
     StartRound(current);
     return;
   }

@@ -54,6 +54,8 @@ class DegradationDetector {
   CircuitTable& circuits_;
   RouteRanker& ranker_;
   std::optional<Comparison> comparison_;
+  // When the last one started.
+  Instant comparison_time_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -171,7 +171,7 @@ class Router::Components final : public NeighborObserver {
   ConfirmedBottlenecks bottlenecks;
   ShortestReplyRtt shortest_reply_rtt;
   ActionBudgets budgets;
-  RelayClaims standby_relays;
+  std::multiset<NodeId> standby_relays;
   RoutingContext routing{context,
                          config.tuning,
                          rpc,

@@ -10,7 +10,6 @@
 #include "routing/hop_table.h"
 #include "routing/link_exchange.h"
 #include "routing/link_map.h"
-#include "routing/relay_claim.h"
 #include "routing/relay_recovery.h"
 #include "routing/rtt_prober.h"
 
@@ -71,8 +70,8 @@ struct RoutingContext {
   ConfirmedBottlenecks& bottlenecks;
   ShortestReplyRtt& shortest_reply_rtt;
   ActionBudgets& budgets;
-  // The first relays of the sessions' standbys.
-  RelayClaims& standby_relays;
+  // Has one element for each session whose standby starts with that relay.
+  std::multiset<NodeId>& standby_relays;
   const Directory& directory;
   HopTable& hops;
 

@@ -13,10 +13,18 @@ void StandbySelector::Update(const Route& interactive_route, bool has_been_used)
   is_direct_path_impaired_ = !interactive_route.empty() &&
                              ranker_.GetCostModel().ComputeImpairmentCost({}) > Duration::zero();
   prefers_home_ = is_direct_path_impaired_ || ranker_.HasHomeRelay(interactive_route);
+  ReleaseClaim();
   SelectStandby();
   // A session that only carries the node's own calls must not take an application's standby.
-  const bool claims_relay = standby_ && !standby_->empty() && has_been_used;
-  claim_.Set(claims_relay ? std::optional(standby_->front()) : std::nullopt);
+  if (standby_ && !standby_->empty() && has_been_used) {
+    claim_ = context_.standby_relays.insert(standby_->front());
+  }
+}
+
+void StandbySelector::ReleaseClaim() {
+  if (const auto claim = std::exchange(claim_, std::nullopt)) {
+    context_.standby_relays.erase(*claim);
+  }
 }
 
 // A near home shares the faults of the direct path.
@@ -41,8 +49,8 @@ Duration StandbySelector::GetTierCost(const RouteCandidate& candidate) const {
         context_.links.ShareSite(route.front(), interactive_route_.front())))) {
     return 2 * kTierCost;
   }
-  const bool is_shared =
-      !route.empty() && !candidate.has_home_relay && claim_.IsHeldByOthers(route.front());
+  const bool is_shared = !route.empty() && !candidate.has_home_relay &&
+                         context_.standby_relays.contains(route.front());
   return candidate.is_estimated && !is_shared ? Duration::zero() : kTierCost;
 }
 

@@ -10,7 +10,10 @@ namespace vantage {
 class StandbySelector {
  public:
   StandbySelector(const RoutingContext& context, CircuitTable& circuits, RouteRanker& ranker)
-      : context_(context), circuits_(circuits), ranker_(ranker), claim_(context.standby_relays) {}
+      : context_(context), circuits_(circuits), ranker_(ranker) {}
+  StandbySelector(const StandbySelector&) = delete;
+  StandbySelector& operator=(const StandbySelector&) = delete;
+  ~StandbySelector() { ReleaseClaim(); }
 
   // Opens the circuits that it needs. `has_been_used` is true once an application has used the
   // session.
@@ -23,6 +26,7 @@ class StandbySelector {
   // Added to a route's cost when standbys are compared.
   Duration GetTierCost(const RouteCandidate& candidate) const;
   void SelectStandby();
+  void ReleaseClaim();
 
   const RoutingContext& context_;
   CircuitTable& circuits_;
@@ -31,7 +35,7 @@ class StandbySelector {
   bool is_direct_path_impaired_ = false;
   bool prefers_home_ = false;
   std::optional<Route> standby_;
-  RelayClaim claim_;
+  std::optional<std::multiset<NodeId>::iterator> claim_;
 };
 
 }  // namespace vantage

@@ -68,6 +68,7 @@ PeerAvailability OpenerSession::GetAvailability() const {
 
 SessionMetrics OpenerSession::GetMetrics() const {
   SessionMetrics metrics = GetSessionMetrics();
+  metrics.is_peer_overloaded = GetAdmission().IsPeerOverloaded();
   if (!metrics.is_endpoint_overloaded) {
     metrics.route_limits = {.is_outbound_limited = GetAdmission().IsOverloaded() ||
                                                    GetAdmission().GetWait() > kMaxBacklogWait,

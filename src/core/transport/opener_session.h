@@ -40,6 +40,7 @@ class OpenerSession final : public Session, public RoutedSession {
   void RemoveCircuit(CircuitNumber number) override;
   void SetRoles(const CircuitRoles& roles) override;
   void ProbeCircuit(CircuitNumber number) override;
+  void ExpectRouteChange(Instant time) override { GetAdmission().ExpectRouteChange(time); }
   void Abort(const Error& error) override;
 
  private:

@@ -76,7 +76,8 @@ struct SessionMetrics {
   bool is_stalled = false;
   // An endpoint's access link or CPU causes refusals, as it would on any route.
   bool is_endpoint_overloaded = false;
-  // Only in RoutedSession::GetMetrics().
+  // Only in RoutedSession::GetMetrics(). The first is true if that endpoint is the peer.
+  bool is_peer_overloaded = false;
   RouteLimits route_limits;
   size_t stream_count = 0;
   // When a stream was last opened, or one of its frames sent or received. Now, if one waits.
@@ -105,6 +106,8 @@ class RoutedSession {
   virtual void SetRoles(const CircuitRoles& roles) = 0;
   // Refreshes the circuit's metrics. Circuits with a role are probed regularly without this.
   virtual void ProbeCircuit(CircuitNumber number) = 0;
+  // Until `time`, new streams wait instead of being refused for the limit of their route.
+  virtual void ExpectRouteChange(Instant time) = 0;
   // Fails every stream with `error` and closes the session after the current event.
   virtual void Abort(const Error& error) = 0;
 };

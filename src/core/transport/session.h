@@ -74,6 +74,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Returns those of `assigned` that work, and the interactive circuit in place of any others.
   std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
   void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
+  SessionAdmission& GetAdmission() { return admission_; }
   const SessionAdmission& GetAdmission() const { return admission_; }
   bool HasWaitingData() const;
   // Returns a suffix for an error message if a hop's MTU is too small, or else an empty string.

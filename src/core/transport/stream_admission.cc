@@ -466,7 +466,10 @@ void SessionAdmission::ReportRefusals(Duration min_interval) {
 
 Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
   const Instant now = GetNow();
-  if (!throttle_.AdmitStream(now, route.base_rtt, node_.context_.runtime.GetRandom())) {
+  const bool awaits_route =
+      now < route_change_time_ && throttle_.GetLimit().bottleneck == Bottleneck::kRoute;
+  if (!awaits_route &&
+      !throttle_.AdmitStream(now, route.base_rtt, node_.context_.runtime.GetRandom())) {
     if (IsGapped() && throttle_.GetLimit().open_gap > kGapReportInterval) {
       ReportRefusals(kGapReportInterval);
     }
@@ -524,7 +527,8 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
   }
   const AdmissionController::Sample sample = SampleRoute(route);
   route_.AddArrival(now, arrival, sample);
-  if ((is_opener_ || !route_.IsInGracePeriod(now)) && !route_.TryAdmit(now, sample)) {
+  if ((is_opener_ ? now >= route_change_time_ : !route_.IsInGracePeriod(now)) &&
+      !route_.TryAdmit(now, sample)) {
     return MakeRefusal(route_.GetOpenLimit(now));
   }
   // Refusals for the limit of one bottleneck are no demand on the next.
@@ -563,9 +567,8 @@ bool SessionAdmission::IsGapped() const {
   return fraction > 0 && fraction < 1;
 }
 
-bool SessionAdmission::IsEndpointOverloaded() const {
-  return node_.GetOpenLimit().IsLimiting() ||
-         (GetOpenFraction({}) < 1 && throttle_.GetLimit().bottleneck != Bottleneck::kRoute);
+bool SessionAdmission::IsPeerOverloaded() const {
+  return GetOpenFraction({}) < 1 && throttle_.GetLimit().bottleneck != Bottleneck::kRoute;
 }
 
 bool SessionAdmission::IsCongested(Duration incast_delay) const {

@@ -124,6 +124,8 @@ class SessionAdmission {
 
   // The first relay of the interactive circuit, or std::nullopt on the direct path.
   void SetRelay(std::optional<NodeId> relay_id);
+  // See RoutedSession.
+  void ExpectRouteChange(Instant time) { route_change_time_ = time; }
   // The capacity and the queue of the former route do not limit the next.
   void HandleRouteChange() { route_ = AdmissionController(Bottleneck::kRoute); }
   // Call for each acknowledgment of interactive packets on that circuit.
@@ -146,7 +148,10 @@ class SessionAdmission {
   // At the opener: the part of its new streams that the responder is expected to accept.
   double GetOpenFraction(Duration rtt) const { return throttle_.GetOpenFraction(GetNow(), rtt); }
   // At the opener: an access link or a CPU causes refusals, as it would on any route.
-  bool IsEndpointOverloaded() const;
+  bool IsEndpointOverloaded() const {
+    return node_.GetOpenLimit().IsLimiting() || IsPeerOverloaded();
+  }
+  bool IsPeerOverloaded() const;
   // The longest recent wait of the opener's uploads behind those of others, or zero. Its
   // acknowledgments wait with them.
   Duration GetUploadWait() const;
@@ -183,6 +188,7 @@ class SessionAdmission {
   double sent_bytes_ = 0;
   RateMeter send_rate_{300ms};
   Instant backlog_start_time_;
+  Instant route_change_time_ = kDistantPast;
   // At the opener.
   OpenThrottle throttle_;
   UploadWindow upload_window_;

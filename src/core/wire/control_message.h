@@ -251,7 +251,7 @@ using ControlMessage =
                  UnknownMemberMessage, LinkQuery, LinkReport, IntroductionRequest, Introduction,
                  StallNotice, AttestationRequest, Attestation, Heartbeat, HeartbeatRequest,
                  StateNotice, StateAcknowledgment, TrainRequest, TrainPacket, HealthReport,
- MapQuery, MapPage>;
+                 MapQuery, MapPage>;
 
 Bytes EncodeControlMessage(const ControlMessage& message);
 // Returns std::nullopt for a malformed message or one of an unknown type.
