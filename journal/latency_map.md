@@ -1,0 +1,1 @@
+# A latency map of sites
