@@ -442,7 +442,8 @@ TEST(OfficeLeaseTest, RestartDoesNotExtendTheLease) {
 TEST(OfficeLeaseTest, OverrideLastsForOneLeaseAndARevocationForGood) {
   CatchUpMesh mesh(1, 2, kMaxIsolation);
   mesh.Kill("office-1");
-  mesh.simulator.RunFor(kMaxIsolation);
+  // A packet that was in flight may have renewed the lease.
+  mesh.simulator.RunFor(kMaxIsolation + 1s);
   ASSERT_FALSE(mesh.AcceptsStreams("office-0", "home-0"));
   WakeRouter(mesh.simulator, "office-0").GetDirectory().GetCatchUpMonitor().ForceReady();
   mesh.simulator.RunFor(kMaxIsolation - 1s);
