@@ -53,9 +53,14 @@ void LinkExchange::RequestTrain(NodeId neighbor) {
   context_.Send(neighbor, TrainRequest{std::max(length, kMinTrainLength)});
 }
 
-void LinkExchange::ExchangeTrains(NodeId neighbor) {
-  Handle(neighbor, TrainRequest{kMinTrainLength});
-  RequestTrain(neighbor);
+void LinkExchange::MeasureCapacity(NodeId neighbor, bool is_renewal) {
+  const NodeLoad load = links_.GetOwnLoad();
+  if (is_renewal || load.uplink.capacity == Bandwidth()) {
+    Handle(neighbor, TrainRequest{kMinTrainLength});
+  }
+  if (is_renewal || load.downlink.capacity == Bandwidth()) {
+    RequestTrain(neighbor);
+  }
 }
 
 void LinkExchange::Handle(NodeId peer, const TrainRequest& request) {

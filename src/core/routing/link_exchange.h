@@ -20,8 +20,8 @@ class LinkExchange {
   // Renews the inbound bandwidth estimate of the link to `neighbor`. Otherwise only traffic does,
   // which a low estimate keeps away from that link.
   void RequestTrain(NodeId neighbor);
-  // The same in both directions. An idle home knows its capacity in no other way.
-  void ExchangeTrains(NodeId neighbor);
+  // Exchanges a train in each direction whose capacity is unknown, as it is at an idle home.
+  void MeasureCapacity(NodeId neighbor, bool is_renewal);
 
   void Handle(NodeId peer, const LinkQuery& query) { context_.Send(peer, CreateReport(query)); }
   void Handle(NodeId peer, const LinkReport& report) { links_.StoreReport(peer, report); }
