@@ -293,7 +293,8 @@ void NeighborSelector::QueryReport(NodeId peer, Neighbor& neighbor) {
   if (is_first_query || !Contains(offices, peer)) {
     return;
   }
-  exchange_.MeasureCapacity(peer, /*is_renewal=*/peer == offices.front() && round_timer_.GetInterval() == kMaxRoundInterval);
+  exchange_.MeasureCapacity(peer, /*is_renewal=*/peer == offices.front() &&
+                                      round_timer_.GetInterval() == kMaxRoundInterval);
   // Meanwhile each answer names other relays to probe, so few are requested.
   if (context_.GetNow() >= neighbor.next_map_query_time) {
     neighbor.next_map_query_time = context_.GetNow() + (4 * round_timer_.GetInterval());
