@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "network/report.h"
+#include "network/test_scenarios.h"
 #include "simulator/workload_runner.h"
 
 namespace vantage::testbed {
@@ -38,6 +39,12 @@ inline double GetMedian(const std::vector<Metrics>& runs,
   std::ranges::transform(runs, std::back_inserter(values), get_value);
   std::ranges::sort(values);
   return values[values.size() / 2];
+}
+
+inline std::vector<Metrics> RunScenarioSeeds(const std::string& tables, const std::string& times) {
+  return RunSeeds(5, [&](uint64_t seed) {
+    return WorkloadRunner(MakeTestScenario(tables, times, {.seed = seed})).Run();
+  });
 }
 
 inline void ExpectNoFailure(const Metrics& metrics) {

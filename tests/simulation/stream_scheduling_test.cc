@@ -113,12 +113,6 @@ TEST(LargeReplyTest, RepliesAreSlowWithoutPreemption) {
   EXPECT_GT(GetLabel(metrics, "250k").floor_ratio.p95, 1.5);
 }
 
-std::vector<Metrics> RunScenarioSeeds(const std::string& tables, const std::string& times) {
-  return RunSeeds(5, [&](uint64_t seed) {
-    return WorkloadRunner(MakeTestScenario(tables, times, {.seed = seed})).Run();
-  });
-}
-
 double GetLargeReplyRatio(const Metrics& metrics) {
   return GetLabel(metrics, "large").floor_ratio.p95;
 }

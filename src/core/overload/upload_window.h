@@ -19,6 +19,9 @@ class UploadWindow {
   // The responder has announced an incast that queues for `delay`. A short queue forms by chance
   // below the capacity, and says nothing about a burst that follows it.
   void HandleIncast(Instant now, Duration delay) {
+    if (delay <= kMaxChanceDelay && now - kLifetime < route_change_time_) {
+      return;
+    }
     announcement_time_ = now;
     expiry_ = std::max(expiry_, now + (delay > kMaxChanceDelay ? kLifetime : kMaxAnnouncementGap));
   }
@@ -27,6 +30,9 @@ class UploadWindow {
   void HandleRouteFault(Instant now) {
     expiry_ = now > announcement_time_ + kMaxAnnouncementGap ? kDistantPast : expiry_;
   }
+
+  // The backlog of a failover causes a short queue too.
+  void HandleRouteChange(Instant now) { route_change_time_ = now; }
 
   // Call once for each new stream. `outstanding_bytes` are unsent or unacknowledged.
   bool TryAdmit(Instant now, double outstanding_bytes, Bandwidth delivery_rate) {
@@ -63,6 +69,7 @@ class UploadWindow {
   static constexpr double kMaxCost = 1.5;
 
   Instant announcement_time_ = kDistantPast;
+  Instant route_change_time_ = kDistantPast;
   Instant expiry_ = kDistantPast;
   // Counts streams instead of bytes.
   RateMeter open_rate_{4s};

@@ -358,13 +358,15 @@ void BulkPlanner::AddRoute(const Route& route) {
   if (route != preferred_route_ && trial != nullptr) {
     trial->RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
   }
-  next_removal_time_ =
-      std::max(next_removal_time_, context_.GetNow() + GetRampTime(rtt_) + kBulkRateWindow);
+  ramp_end_time_ = context_.GetNow() + GetRampTime(rtt_) + kBulkRateWindow;
 }
 
 bool BulkPlanner::TryRemoveRoute() {
   const TrackedCircuit& slowest = routes_.FindSlowest(preferred_route_);
-  if (routes_.GetAssigned().size() < 2 || context_.GetNow() < next_removal_time_ ||
+  // If the route's return has not restored the rate, its removal was not what lowered it.
+  const bool is_backing_off = context_.GetNow() < next_removal_time_ &&
+                              demand_.rate > failed_removal_rate_ * kMinSteadyFraction;
+  if (routes_.GetAssigned().size() < 2 || is_backing_off || context_.GetNow() < ramp_end_time_ ||
       routes_.CountFailed() > 0 ||
       slowest.GetBulkRate(direction_) > demand_.rate * kMaxRemovedShare) {
     return false;
@@ -410,6 +412,8 @@ void BulkPlanner::EvaluateTrial() {
   if (is_success == trial.IsRemoval()) {
     RecordPlateau();
   } else if (trial.IsRemoval()) {
+    ramp_end_time_ = now + GetRampTime(rtt_) + kBulkRateWindow;
+    failed_removal_rate_ = trial.GetPreviousRate();
     next_removal_time_ = now + context_.control.DrawInterval(removal_backoff_);
     removal_backoff_ = std::min(kBackoffFactor * removal_backoff_, kMaxBackoff);
   } else {

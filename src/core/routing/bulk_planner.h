@@ -106,7 +106,10 @@ class BulkPlanner final : public BulkPolicy {
   Instant load_query_time_ = kDistantPast;
   Instant next_decision_time_ = kDistantPast;
   Instant next_shedding_time_ = kDistantPast;
+  // Of the last route that was added or restored.
+  Instant ramp_end_time_ = kDistantPast;
   Instant next_removal_time_ = kDistantPast;
+  Bandwidth failed_removal_rate_;
   Duration removal_backoff_;
   // More routes gained nothing at `plateau_rate_`, and are not tried near it until this time.
   Instant plateau_expiry_ = kDistantPast;

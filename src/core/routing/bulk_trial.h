@@ -35,6 +35,7 @@ class BulkTrial {
 
   bool NeedsLargeEffect() const { return needs_large_effect_; }
   bool IsRemoval() const { return kind_ == Kind::kRemoval; }
+  Bandwidth GetPreviousRate() const { return previous_rate_; }
   const std::vector<Route>& GetPreviousRoutes() const { return previous_routes_; }
 
  private:

@@ -127,7 +127,10 @@ class SessionAdmission {
   // See RoutedSession.
   void ExpectRouteChange(Instant time) { route_change_time_ = time; }
   // The capacity and the queue of the former route do not limit the next.
-  void HandleRouteChange() { route_ = AdmissionController(Bottleneck::kRoute); }
+  void HandleRouteChange() {
+    route_ = AdmissionController(Bottleneck::kRoute);
+    upload_window_.HandleRouteChange(GetNow());
+  }
   // Call for each acknowledgment of interactive packets on that circuit.
   void HandleAck(const Delivery& delivery);
 
