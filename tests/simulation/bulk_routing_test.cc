@@ -168,7 +168,7 @@ TEST(BulkRoutingTest, PullsThatShareANarrowPathDoNotKeepItsQueueFull) {
                         "rate_per_s = 5\nrequest_bytes = 200\nresponse_bytes = 100") +
           FormatTraffic("interactive", "home-*", "office",
                         "rate_per_s = 0.5\nrequest_bytes = 200\nresponse_bytes = 10000"),
-      kTiming);
+      std::string(kTiming));
   EXPECT_LT(GetMedian(runs, [](const Metrics& run) { return run.labels.at(0).excess_ms.p95; }),
             100);
 }

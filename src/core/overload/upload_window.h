@@ -19,11 +19,8 @@ class UploadWindow {
   // The responder has announced an incast that queues for `delay`. A short queue forms by chance
   // below the capacity, and says nothing about a burst that follows it.
   void HandleIncast(Instant now, Duration delay) {
-    if (delay <= kMaxChanceDelay && now - kLifetime < route_change_time_) {
-      return;
-    }
     announcement_time_ = now;
-    expiry_ = std::max(expiry_, now + (delay > kMaxChanceDelay ? kLifetime : kMaxAnnouncementGap));
+    expiry_ = delay > kMaxChanceDelay ? now + kLifetime : expiry_;
   }
   // The route has stopped answering or has changed. That explains the outstanding bytes, unless the
   // responder is still repeating its announcement.
@@ -46,7 +43,9 @@ class UploadWindow {
     }
     allowance_ = std::min(
         max_allowance_, allowance_ + open_rate.GetBytesIn(now - std::exchange(refill_time_, now)));
-    if (fits || now >= expiry_) {
+    const bool has_short_queue =
+        now < announcement_time_ + kMaxAnnouncementGap && now > route_change_time_ + kLifetime;
+    if (fits || (now >= expiry_ && !has_short_queue)) {
       allowance_ = max_allowance_;
     } else if (allowance_ >= cost) {
       allowance_ -= cost;
