@@ -5,12 +5,15 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
 from cluster import wait_until
-from shares import (WITHOUT_CAPABILITIES, add_share, list_files, list_paths, read_texts,
-                    update_share, write_build, write_texts)
+from policies import apply_policy
+from shares import (WITHOUT_CAPABILITIES, add_share, allow_group_access, is_public, list_files,
+                    list_paths, make_user_wrapper, read_texts, requires_root, update_share,
+                    write_build, write_texts)
 
 
 def set_mirror(node, path, source="london:builds/latest", **keys):
@@ -201,3 +204,37 @@ def test_mirror_may_not_contain_the_state_directory(home, tmp_path, path):
     set_mirror(home, path)
     home.write_config()
     assert "could replace it" in home.run("config", "check", expected_code=2).stderr
+
+
+def test_mirror_of_a_policy_follows_no_symlink_below_its_directory(office, home, share, tmp_path):
+    texts = publish_build(share, "1", {"a": "1"})
+    for name in ("allowed", "outside"):
+        (tmp_path / name).mkdir()
+    link = tmp_path / "allowed/games"
+    link.symlink_to("../outside")
+    home.config["policy"] = {"mirror_directory": str(tmp_path / "allowed")}
+    home.reload()
+    apply_policy(office, '[[rule]]\nmembers = ["*"]\n'
+                         'mirror = [{from = "london:builds/latest", path = "games/latest"}]\n')
+    wait_until(lambda: "games" in home.get_status()["health"], "the mirror fails")
+    assert list_paths(tmp_path / "outside") == []
+    link.unlink()
+    wait_for_texts(link / "latest", texts)
+
+
+@requires_root
+def test_mirror_runs_as_the_user_of_the_package(office, home, tmp_path):
+    texts = publish_build(add_share(office, tmp_path / "share"), "1", {"deep/a": "1"})
+    parent = tmp_path / "srv"
+    parent.mkdir()
+    allow_group_access(tmp_path)
+    subprocess.run(["chown", "-R", "65534", parent, home.state_directory], check=True)
+    copy = set_mirror(home, parent / "builds/latest")
+    office.start()
+    # As in the unit: no home directory, no new privileges and a read-only /usr and /etc.
+    script = 'for path in /usr /etc; do mount --bind -o ro $path $path; done; exec "$@"'
+    home.start(["unshare", "--mount", "sh", "-ec", script, "sh", "env", "-i", "/usr/bin/setpriv",
+                "--no-new-privs", *make_user_wrapper(65534)[1:]])
+    wait_for_state(home, "current")
+    assert read_texts(copy) == texts and is_public(copy / "deep/a", parent)
+    assert (copy / "deep/a").stat().st_uid == 65534

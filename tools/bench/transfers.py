@@ -24,13 +24,15 @@ TIMEOUT_EXIT_CODE = 124
 WARM_UP_SIZE = 50_000_000
 
 
-def make_rsync_command(testbed: Testbed, source: Path, destination: Path) -> Command:
+def make_rsync_command(testbed: Testbed, source: Path, destination: Path,
+                       *options: str) -> Command:
     network = testbed.network
     ssh = (f"ssh -q -F /dev/null -i {network.directory}/ssh.keys/key -p {TUNNEL_SERVER_PORT} "
            "-oBatchMode=yes -oStrictHostKeyChecking=no -oUserKnownHostsFile=/dev/null")
     remote = f"{getpass.getuser()}@{network.get_address(testbed.server)}:{source}/"
     return network.wrap_command(
-        testbed.client, ["rsync", "--archive", "--delete", "--rsh", ssh, remote, destination])
+        testbed.client,
+        ["rsync", "--archive", "--delete", *options, "--rsh", ssh, remote, destination])
 
 
 def time_command(command: Command, timeout_s: float) -> float:
@@ -71,20 +73,27 @@ def run_workload(testbed: Testbed, name: str, options: argparse.Namespace) -> No
     old_tree, destination = (testbed.network.get_node_directory(testbed.client) / directory_name
                              for directory_name in ("old", "destination"))
     workload.write_trees(source, old_tree, options.bulk_mb * 1_000_000)
+    for path in [] if options.same_times else list_files(old_tree):
+        os.utime(path, (0, 0))
     size = sum(path.stat().st_size for path in list_files(source))
+    get_options, rsync_options = [], []
+    if options.beside and workload.edit_file:
+        get_options.append(f"--reuse={old_tree}")
+        rsync_options.append(f"--link-dest={old_tree}")
+    if options.max_rate_mbit:
+        get_options.append(f"--max-rate-mbit={options.max_rate_mbit}")
+        rsync_options.append(f"--bwlimit={options.max_rate_mbit * 125}KB")
     commands: dict[str, Command] = {"get": testbed.make_command(
-        "get", "--quiet", "--delete", f"{testbed.server}:files/{name}", destination)}
+        "get", "--quiet", "--delete", *get_options, f"{testbed.server}:files/{name}", destination)}
     if not options.no_rsync:
-        commands["rsync"] = make_rsync_command(testbed, source, destination)
+        commands["rsync"] = make_rsync_command(testbed, source, destination, *rsync_options)
     for _ in range(options.repeats):
         if not workload.edit_file:
             report_run(testbed, f"{name} stream",
                        lambda: time_fetch(testbed.fetch_by_forward, size), options.lookups)
         for program, command in commands.items():
-            if workload.edit_file:
+            if workload.edit_file and not options.beside:
                 shutil.copytree(old_tree, destination, copy_function=os.link)
-                for path in list_files(destination):
-                    os.utime(path, (0, 0))
             elapsed_s = report_run(testbed, f"{name} {program}",
                                    lambda: time_command(command, options.time_limit),
                                    options.lookups)
@@ -101,6 +110,11 @@ def main() -> None:
                         help=f"default: {' '.join(WORKLOADS)}")
     parser.add_argument("--time-limit", type=float, default=300, help="seconds for each transfer")
     parser.add_argument("--tcp", default="bbr", help="rsync's congestion control")
+    parser.add_argument("--beside", action="store_true",
+                        help="write an update beside the old tree, with --reuse and --link-dest")
+    parser.add_argument("--same-times", action="store_true",
+                        help="unchanged files keep their times, so that rsync does not read them")
+    parser.add_argument("--max-rate-mbit", type=int, help="for get and for rsync")
     parser.add_argument("--no-rsync", action="store_true")
     parser.add_argument("--lookups", action="store_true",
                         help="time 10 KB requests meanwhile, which adds their traffic")
