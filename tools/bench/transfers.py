@@ -73,8 +73,12 @@ def run_workload(testbed: Testbed, name: str, options: argparse.Namespace) -> No
     old_tree, destination = (testbed.network.get_node_directory(testbed.client) / directory_name
                              for directory_name in ("old", "destination"))
     workload.write_trees(source, old_tree, options.bulk_mb * 1_000_000)
-    for path in [] if options.same_times else list_files(old_tree):
-        os.utime(path, (0, 0))
+    for path in list_files(old_tree):
+        # rsync would skip a file that was rewritten within the second of its creation.
+        new_path = source / path.relative_to(old_tree)
+        if not (options.same_times and new_path.exists()
+                and new_path.stat().st_mtime_ns == path.stat().st_mtime_ns):
+            os.utime(path, (0, 0))
     size = sum(path.stat().st_size for path in list_files(source))
     get_options, rsync_options = [], []
     if options.beside and workload.edit_file:

@@ -19,13 +19,13 @@ constexpr Duration kLimitedWindowTime = 500ms;
 
 Result<> OriginSource::FetchChunks(ChunkRequest& request) {
   if (request.chunk_mask == 0 && old_files_ == nullptr) {
-    return {};
+    return ReceiveAvailableChunks();
   }
   Need need{request.located.segment.ComputeDigest(), request.chunk_mask};
   // The alignment of later deltas depends on this call even if no chunk is needed.
   PendingRequest pending{request, OfferDeltaBasis(request, need.signature)};
   if (request.chunk_mask == 0) {
-    return {};
+    return ReceiveAvailableChunks();
   }
   // A signature serves a whole segment, and its deltas are small.
   if (!messages_.GetRateLimiter() || pending.delta_basis || is_pushed_) {
@@ -91,23 +91,47 @@ std::optional<DeltaBasis> OriginSource::OfferDeltaBasis(const ChunkRequest& requ
 }
 
 Result<> OriginSource::ReceiveOldestRequest() {
-  const PendingRequest pending = std::move(window_.front());
-  window_.pop_front();
-  window_size_ -= pending.byte_count;
-  window_piece_count_ -= pending.delta_basis ? pending.delta_basis->GetPieceCount() : 0;
+  for (const size_t request_count = window_.size(); window_.size() == request_count;) {
+    ASSIGN_OR_RETURN(const Message message, messages_.Receive());
+    RETURN_IF_ERROR(HandleMessage(message));
+  }
+  return {};
+}
+
+// Otherwise the sender would stop at the stream's flow control until all local data is copied.
+Result<> OriginSource::ReceiveAvailableChunks() {
+  while (!window_.empty()) {
+    messages_.TryFlush(/*is_complete=*/true);
+    ASSIGN_OR_RETURN(const std::optional<Message> message, messages_.TryReceive());
+    if (!message) {
+      break;
+    }
+    RETURN_IF_ERROR(HandleMessage(*message));
+  }
+  return {};
+}
+
+Result<> OriginSource::HandleMessage(const Message& message) {
+  PendingRequest& pending = window_.front();
+  uint64_t& chunk_mask = pending.request.chunk_mask;
   const uint64_t start_count = progress_.finished_byte_count;
-  RETURN_IF_ERROR(VisitChunks(pending.request.located, pending.request.chunk_mask,
+  RETURN_IF_ERROR(VisitChunks(pending.request.located, uint64_t{1} << std::countr_zero(chunk_mask),
                               [&](size_t, uint64_t offset, const Chunk& chunk) {
-                                return ReceiveChunk(pending, offset, chunk);
+                                return ReceiveChunk(pending, offset, chunk, message);
                               }));
   reported_byte_count_ += progress_.finished_byte_count - start_count;
+  chunk_mask &= chunk_mask - 1;
+  if (chunk_mask == 0) {
+    window_size_ -= pending.byte_count;
+    window_piece_count_ -= pending.delta_basis ? pending.delta_basis->GetPieceCount() : 0;
+    window_.pop_front();
+  }
   return {};
 }
 
 Result<> OriginSource::ReceiveChunk(const PendingRequest& pending, uint64_t offset,
-                                    const Chunk& chunk) {
+                                    const Chunk& chunk, const Message& message) {
   IncomingFile& file = *pending.request.file;
-  ASSIGN_OR_RETURN(const Message message, messages_.Receive());
   if (message.type == MessageType::kChunkError && !file.GetEntry().path.empty()) {
     return file.Fail(AsText(message.payload));
   }

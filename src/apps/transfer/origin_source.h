@@ -33,7 +33,12 @@ class OriginSource final : public ChunkSource {
   std::optional<DeltaBasis> OfferDeltaBasis(const ChunkRequest& request, Signature& signature);
   Result<> SendNeed(Need need, PendingRequest pending);
   Result<> ReceiveOldestRequest();
-  Result<> ReceiveChunk(const PendingRequest& pending, uint64_t offset, const Chunk& chunk);
+  // Does not wait.
+  Result<> ReceiveAvailableChunks();
+  // `message` answers the oldest requested chunk.
+  Result<> HandleMessage(const Message& message);
+  Result<> ReceiveChunk(const PendingRequest& pending, uint64_t offset, const Chunk& chunk,
+                        const Message& message);
 
   MessageStream& messages_;
   OldFileSource* const old_files_;
