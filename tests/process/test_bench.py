@@ -116,11 +116,11 @@ def test_baseline_carries_the_workload_on_its_route(tmp_path, system):
 
 
 def write_release(directory):
-    """Three homes fetch 2 MB, and one of them is killed before it starts."""
+    """Three homes fetch 2 MB, and one is killed meanwhile. The timeout exceeds run_bench()'s."""
     file = write_scenario(
-        directory, make_node("home", count=3), make_node("office", "office"),
-        make_path("home", "office", 20), ("event", {"at_s": 0, "action": "kill", "node": "home-2"}),
-        settle_s=5, duration_s=200)
+        directory, make_node("home", count=2), make_node("home-slow", site="home", down_mbit=1),
+        make_node("office", "office"), make_path("home", "office", 20),
+        ("event", {"at_s": 3, "action": "kill", "node": "home-slow"}), settle_s=5, duration_s=1000)
     file.write_text(file.read_text() + '\n[release]\norigin = "office"\nsize_mb = 2\n'
                     'file_count = 20\n[[release.fetch]]\nfrom = "home-*"\nstart_s = 1\n')
     return file
@@ -135,7 +135,6 @@ def test_release_ends_with_the_last_verified_copy(tmp_path, system):
     assert (fetch["time_s"]["count"], fetch["failed_count"]) == (2, 0)
     assert fetch["bound_ratio"] > 1
     assert release["origin_copy_count"] > 1
-    assert release["end_s"] < 200
 
 
 @requires_emulator

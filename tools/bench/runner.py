@@ -51,7 +51,8 @@ class EventPlayer:
             "poll_events", time_ns=DISTANT_PAST_NS, counters=[])["next_time_ns"]
 
     def has_pending_events(self) -> bool:
-        return self._next_time_ns is not None
+        return (self._next_time_ns is not None
+                and self._next_time_ns <= self._network.scenario.duration_s * 1e9)
 
     def play_until(self, time_ns: int) -> None:
         while self._next_time_ns is not None and self._next_time_ns <= time_ns:
