@@ -287,3 +287,13 @@ def test_serving_leaves_a_fifth_of_the_quota(cluster, office, home, reader, buil
         office.send_signal(signal.SIGCONT)
         assert finish_get(process, reader, build)["peer_bytes"] <= 1_600_000
     assert home.get_status()["relayed_bytes_this_month"] < 1_900_000
+
+
+def test_rate_limit_covers_the_peers_and_the_origin_together(cluster, office, home, reader, build):
+    cluster.start()
+    run_get(home, build)
+    wait_until(lambda: get_version_count(home) == 1, "the daemon holds the version")
+    summary = run_get(reader, build, *SLOW)
+    assert summary["peer_bytes"] > 0
+    # At most a megabyte is requested ahead of the limit.
+    assert summary["transferred_bytes"] < 1.5e6 * summary["elapsed_s"] + FILE_SIZE
