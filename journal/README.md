@@ -79,6 +79,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Transfers as transactions](transfer_transactions.md)
 - [A version is the root of a Merkle manifest](transfer_manifest.md)
 - [A transfer is one version of a tree](transfer_versions.md)
+- [Mirrors, `any:`, `--reuse` and rate limits](mirrors.md)
 - [File transfer](file_transfer.md) (0.1.0)
 - [Running the daemon in an imperfect environment](daemon_operation.md)
 - [A program for older distributions](portable_build.md) (0.3.0)
