@@ -238,3 +238,21 @@ def test_mirror_runs_as_the_user_of_the_package(office, home, tmp_path):
     wait_for_state(home, "current")
     assert read_texts(copy) == texts and is_public(copy / "deep/a", parent)
     assert (copy / "deep/a").stat().st_uid == 65534
+
+
+def test_mirrors_of_a_whole_share_and_of_a_file_use_peers(cluster, office, home, tmp_path):
+    share = write_build(add_share(office, tmp_path / "share", allow=["*"]))
+    paris = cluster.add_node("paris", "office")
+    paris_share = set_mirror(paris, add_share(paris, tmp_path / "paris"), "london:builds",
+                             delete=True)
+    cluster.start()
+    wait_until(lambda: paris.get_status()["peer_distribution"]["version_count"], "paris can serve")
+    wait_for_texts(set_mirror(home, tmp_path / "copy", "london:builds", max_rate_mbit=50),
+                   read_texts(share))
+    assert paris.get_status()["peer_distribution"]["served_bytes"] > 0
+
+    file = set_mirror(home, tmp_path / "file", "paris:builds/0")
+    wait_for_state(home, "current")
+    (share / "0").write_text("new")
+    wait_until(lambda: file.read_bytes() == b"new", "the change passes both mirrors")
+    assert read_texts(paris_share) == read_texts(share)

@@ -39,7 +39,7 @@ Result<> LocalCopy::RecordMatch(const SourceIdentity& identity) const {
 Result<> LocalCopy::MarkIfUnfilled() const {
   ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
   const Result<DirectoryPointer> directory = base->OpenDirectory(GetTransferPath());
-  if (!directory || IsExistingPath(record_path_)) {
+  if (!directory) {
     return {};
   }
   ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, (*directory)->ListChildren());

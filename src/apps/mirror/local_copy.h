@@ -19,7 +19,7 @@ class LocalCopy {
   bool Matches(const SourceIdentity& identity) const;
   // Call it after a transfer of `identity` without failures.
   Result<> RecordMatch(const SourceIdentity& identity) const;
-  // Marks an empty directory that no transfer has filled yet as incomplete. Otherwise a share would
+  // Marks an empty directory as incomplete until the next transfer. Otherwise a share would
   // offer it as a version, and a reader's --delete would remove everything.
   Result<> MarkIfUnfilled() const;
 
