@@ -4,6 +4,7 @@ install(TARGETS vantage)
 install(FILES vantage.service vantage-hosts.path vantage-hosts.service
         DESTINATION lib/systemd/system)
 install(FILES 30-vantage.conf DESTINATION lib/sysctl.d)
+install(FILES vantage-modules.conf RENAME vantage.conf DESTINATION lib/modules-load.d)
 install(FILES vantage.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES vantage.bash RENAME vantage
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)

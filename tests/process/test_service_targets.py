@@ -343,7 +343,7 @@ def test_packaged_settings_free_the_ports_of_closed_connections_to_a_lan_target(
     office.add_service("echo", (HOME_ADDRESS, 5000))
     with create_hosts() as (office_host, server_host), \
             serve_on(server_host, (HOME_ADDRESS, 5000), echo):
-        for name, value in re.findall(r"^net\.ipv4\.(\w+) = (.*)$", settings, re.MULTILINE):
+        for name, value in re.findall(r"^net\.ipv4\.(\w+) = (\d+)$", settings, re.MULTILINE):
             set_ipv4_setting(office_host, name, value)
         office.start(office_host.wrapper)
         set_port_range(office_host, 50000, 50000 + port_count - 1)

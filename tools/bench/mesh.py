@@ -12,6 +12,7 @@ from bench.network import Network
 from bench.programs import VANTAGE, BenchError, Command, Json, run_checked
 
 MESH_PORT = 7400
+TCP_PORT = 443
 FIRST_FORWARD_PORT = 9000
 MAX_SEED_COUNT = 8
 
@@ -26,6 +27,8 @@ class Mesh:
 
     def __init__(self, network: Network, binary: Path = VANTAGE) -> None:
         self.network = network
+        # Whether the offices take links over TCP.
+        self.has_tcp = any(node.udp_limit_mbit >= 0 for node in network.scenario.nodes.values())
         self._binary = binary
         self._tables: dict[str, list[str]] = defaultdict(list)
         self._forward_counts: dict[str, int] = defaultdict(int)
@@ -70,6 +73,9 @@ class Mesh:
                                                min(len(self._offices), MAX_SEED_COUNT))
             header = format_keys(state_dir="state", listen=self._get_mesh_address(node),
                                  seeds=[self._get_mesh_address(seed) for seed in seeds])
+            if self.has_tcp and node in self._offices:
+                header += format_keys(listen_tcp=f"{self.network.get_address(node)}:"
+                                                 f"{self.network.get_port(node, TCP_PORT)}")
             config_file = self.get_config_file(node)
             config_file.write_text(header + "".join(self._tables[node]) + extra_config)
             self.network.add_daemon(node, "vantage", [self._binary, "run", "--config", config_file])

@@ -32,6 +32,13 @@ NAT_TRANSLATIONS = {
     "port-restricted": "udp sport 7400 masquerade to :17400",
     "symmetric": "meta l4proto udp masquerade fully-random",
 }
+# Unlike an output hook, the egress hook does not tell the sender of a drop.
+UDP_LIMIT_RULES = """add table netdev udp_limit
+delete table netdev udp_limit
+table netdev udp_limit {{
+  chain inbound {{ type filter hook ingress device wan0 priority 0; meta l4proto udp {action}; }}
+  chain outbound {{ type filter hook egress device wan0 priority 0; meta l4proto udp {action}; }}
+}}"""
 
 
 def can_emulate() -> bool:
@@ -213,6 +220,8 @@ class EmulatedNetwork(Network):
                 self.run_command(node, ["nft", NAT_RULES.format(translation=translation)])
                 self.run_command(
                     node, ["sysctl", "net.netfilter.nf_conntrack_udp_timeout_stream=30"])
+            if scenario.nodes[node].udp_limit_mbit >= 0:
+                self.limit_udp(node, scenario.nodes[node].udp_limit_mbit)
             if qdisc and scenario.nodes[node].burst_bytes:
                 for command in list_setup_commands(qdisc, scenario.nodes[node]):
                     self.run_command(node, command)
@@ -272,6 +281,13 @@ class EmulatedNetwork(Network):
         for node in self.local_nodes:
             self.run_command(node, ["sysctl", "net.ipv4.tcp_rmem=4096 131072 67108864",
                                     "net.ipv4.tcp_wmem=4096 16384 67108864"])
+
+    def limit_udp(self, node: str, limit_mbit: float | None) -> None:
+        """Police the node's UDP in each direction. 0 blocks it, and None removes the limit."""
+        action = "accept" if limit_mbit is None else "drop"
+        if limit_mbit:
+            action = f"limit rate over {round(limit_mbit * 125_000)} bytes/second drop"
+        self.run_command(node, ["nft", UDP_LIMIT_RULES.format(action=action)])
 
     def create_socket(self, node: str, kind: socket.SocketKind) -> socket.socket:
         """Return an IPv4 socket of this process that belongs to the node's namespace."""

@@ -22,6 +22,7 @@ class Node:
     site: int
     site_has_bottleneck: bool
     nat: str
+    udp_limit_mbit: float  # Negative if there is none.
     up_mbit: float
     down_mbit: float
     up_buffer_bytes: int

@@ -100,6 +100,7 @@ json::object DescribeNode(const Scenario& scenario, NodeIndex index, bool site_h
           {"site", node.site},
           {"site_has_bottleneck", site_has_bottleneck},
           {"nat", kNatNames.at(static_cast<size_t>(node.nat))},
+          {"udp_limit_mbit", node.udp_limit_mbit.value_or(-1)},
           {"up_mbit", node.uplink.rate.ToMbps()},
           {"down_mbit", node.downlink.rate.ToMbps()},
           {"up_buffer_bytes", std::llround(node.uplink.buffer_bytes)},

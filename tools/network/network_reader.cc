@@ -168,6 +168,9 @@ class NetworkReader {
     node.mtu = table.ReadCount("mtu", kMtu, node.mtu);
     node.nat = static_cast<NatKind>(
         table.ReadChoice("nat", ChoiceNames{"none", "port-restricted", "symmetric"}, "none"));
+    if (table.Has("udp_limit_mbit")) {
+      node.udp_limit_mbit = table.ReadNumber("udp_limit_mbit", {0, 10'000});
+    }
     node.jitter_reorders = table.ReadFlag("jitter_reorders", false);
     node.wifi = ReadWifi(table);
     const std::optional<VariationSpec> variation = ReadVariation(table);

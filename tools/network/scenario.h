@@ -77,6 +77,8 @@ struct NodeSpec {
   double loss = 0;      // Probability.
   uint32_t mtu = 1500;  // Larger IP packets are dropped silently.
   NatKind nat = NatKind::kNone;
+  // A firewall's limit on UDP in each direction. Only the test bed applies it.
+  std::optional<double> udp_limit_mbit;
 };
 
 struct EventSpec;

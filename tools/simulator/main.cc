@@ -245,8 +245,14 @@ int RunProgram(int argc, char** argv) {
   const Result<Scenario> scenario =
       arguments.random_seed ? ParseScenario(generated, "--random", arguments.overrides)
                             : LoadScenario(arguments.scenario_file, arguments.overrides);
-  const Result<int> exit_code =
-      scenario.and_then([&](const Scenario& value) { return RunScenario(arguments, value); });
+  const Result<int> exit_code = scenario.and_then([&](const Scenario& value) -> Result<int> {
+    if (std::ranges::any_of(value.nodes,
+                            [](const NodeSpec& node) { return node.udp_limit_mbit.has_value(); })) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "udp_limit_mbit needs TCP, which only ./dev bench has");
+    }
+    return RunScenario(arguments, value);
+  });
   if (!exit_code) {
     fmt::print(stderr, "vantage-sim: {}\n", exit_code.error().message);
   }

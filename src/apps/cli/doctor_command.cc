@@ -211,8 +211,16 @@ class Doctor {
     AddCheck("udp", link_count > 0 ? Severity::kOk : isolation,
              fmt::format("{} links are up, {} of them to offices", link_count,
                          GetNumber(network, "linked_office_count")),
-             "List a running office in seeds, and let firewalls pass UDP; there is no TCP "
-             "fallback.");
+             "List a running office in seeds, and let firewalls pass UDP, or TCP to the office's "
+             "listen_tcp.");
+    for (const json::value& link : status.at("links").as_array()) {
+      if (status.at("role") == "home" && GetText(link, "transport") == "tcp") {
+        AddCheck("udp", Severity::kWarning,
+                 fmt::format("the link to {} uses TCP, because UDP is blocked or throttled",
+                             GetText(link, "peer")),
+                 "Requests are faster on a network that passes UDP.");
+      }
+    }
     if (GetNumber(status.at("counters"), "incompatible_datagrams") > 0) {
       AddCheck("version", Severity::kWarning,
                "a node with an incompatible protocol version made contact",

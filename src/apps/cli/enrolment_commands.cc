@@ -97,6 +97,7 @@ struct JoinOptions {
   std::string token;
   std::string name;
   std::string mirror_directory;
+  std::vector<std::string> resolver_domains;
 };
 
 Result<std::string> ChooseName(const JoinOptions& options, const JoinToken& token) {
@@ -124,6 +125,14 @@ uint16_t ChooseMeshPort() {
   return kDefaultMeshPort;
 }
 
+std::string FormatResolverTable(const JoinOptions& options) {
+  if (options.resolver_domains.empty()) {
+    return "";
+  }
+  return fmt::format("\n[resolver]\ndomains = {}\n",
+                     boost::json::serialize(ToJsonArray(options.resolver_domains)));
+}
+
 std::string FormatPolicyTable(const JoinOptions& options) {
   if (options.mirror_directory.empty()) {
     return "";
@@ -138,13 +147,14 @@ std::string FormatConfig(const JoinToken& token, std::string_view state_director
   return fmt::format(
       "state_dir = \"{}\"\n"
       "listen = \"0.0.0.0:{}\"\n"
-      "seeds = {}\n\n"
+      "seeds = {}\n{}\n"
       "# Offers a service of the mesh at a local port:\n"
       "# [[forward]]\n"
       "# listen = \"127.0.0.1:9000\"\n"
       "# to = \"SERVICE.{}\"\n",
       state_directory, ChooseMeshPort(),
-      boost::json::serialize(ToJsonArray(token.addresses, &HostPort::ToString)), token.office);
+      boost::json::serialize(ToJsonArray(token.addresses, &HostPort::ToString)),
+      token.tcp_port != 0 ? fmt::format("seed_tcp_port = {}\n", token.tcp_port) : "", token.office);
 }
 
 Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
@@ -160,6 +170,10 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
                      "{} exists; set policy.mirror_directory there instead of --mirror-directory",
                      config_path);
   }
+  if (has_config && !options.resolver_domains.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} exists; set resolver.domains there instead of --resolve", config_path);
+  }
   const bool is_system_node = config_path == kDefaultConfigPath;
   const std::string state_directory =
       is_system_node ? std::string(kSystemStateDirectory) : *name + "-state";
@@ -167,6 +181,7 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
   const Result<> written =
       has_config ? Result<>()
                  : CreatePublicFile(config_path, AsBytes(FormatConfig(*token, state_directory) +
+                                                         FormatResolverTable(options) +
                                                          FormatPolicyTable(options)));
   const Result<> joined =
       written.and_then([&] { return LoadConfig(config_path); }).and_then([&](const Config& config) {
@@ -228,6 +243,8 @@ void AddEnrolmentCommands(Command root, Command ca) {
       .AddOption("--name", join_options->name, "The member's name; default: the host name")
       .AddOption("--mirror-directory", join_options->mirror_directory,
                  "The existing directory in which the mesh's policy may keep mirrors")
+      .AddRepeatedOption("--resolve", join_options->resolver_domains,
+                         "A domain in which the offices' host names lead into the mesh; repeatable")
       .SetAction([root, join_options] { return RunJoin(*join_options, root.GetConfigPath()); });
 }
 

@@ -37,7 +37,9 @@ std::string FormatAccess(const json::value& access, const std::string& direction
 void PrintLinks(const json::array& links) {
   Rows rows = {{"LINK", "ADDRESS", "RTT", "QUEUE OUT/IN", "LOSS OUT/IN", "MBIT/S OUT/IN", "LIMIT"}};
   for (const json::value& link : links) {
-    rows.push_back({std::string(GetText(link, "peer")), std::string(GetText(link, "address")),
+    rows.push_back({std::string(GetText(link, "peer")),
+                    fmt::format("{}{}", GetText(link, "address"),
+                                GetText(link, "transport") == "tcp" ? " (TCP)" : ""),
                     FormatMilliseconds(link, "rtt_ms"), FormatQueueing(link), FormatLoss(link),
                     fmt::format("{:.1f} / {:.1f}", GetNumber(link, "send_mbit"),
                                 GetNumber(link, "receive_mbit")),

@@ -55,6 +55,13 @@ bool CoversAddress(const SocketAddress& wildcard, const SocketAddress& address) 
          (wildcard.IsIpv4() == address.IsIpv4() || (address.IsIpv4() && IsDualStackDefault()));
 }
 
+// The wildcard of `listen` and `listen_tcp` always covers both address families.
+std::vector<SocketAddress> ListBoundAddresses(const SocketAddress& address) {
+  return IsUnspecified(address) ? std::vector{SocketAddress::FromIpv4(INADDR_ANY, address.port),
+                                              SocketAddress{.port = address.port}}
+                                : std::vector{address};
+}
+
 Result<std::string> ParseServiceName(std::string_view text) {
   Result<std::string> name = NormalizeName(text);
   if (name && name->starts_with(kReservedServicePrefix)) {
@@ -135,8 +142,9 @@ class ConfigParser {
   ConfigParser(const toml::table& document, std::filesystem::path path, ShareCheck share_check,
                std::vector<std::string>& errors)
       : root_(document, "",
-              {"state_dir", "socket", "listen", "seeds", "service", "share", "mirror", "forward",
-               "proxy", "resolver", "metrics", "relay", "limits", "policy", "tuning"},
+              {"state_dir", "socket", "listen", "listen_tcp", "seeds", "seed_tcp_port", "service",
+               "share", "mirror", "forward", "proxy", "resolver", "metrics", "relay", "limits",
+               "policy", "tuning"},
               errors),
         path_(std::move(path)),
         share_check_(share_check) {}
@@ -169,17 +177,13 @@ class ConfigParser {
     }
     config_.listen = root_.ReadString("listen", ParseListenAddress)
                          .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultMeshPort));
-    // The mesh socket's wildcard always covers both address families.
-    const uint16_t port = config_.listen.port;
-    listen_addresses_[{Protocol::kUdp, port}] =
-        IsUnspecified(config_.listen)
-            ? std::vector{SocketAddress::FromIpv4(INADDR_ANY, port), SocketAddress{.port = port}}
-            : std::vector{config_.listen};
+    listen_addresses_[{Protocol::kUdp, config_.listen.port}] = ListBoundAddresses(config_.listen);
     config_.seeds = root_.ReadStringArray("seeds", HostPort::Parse);
     if (config_.seeds.size() > kMaxSeedCount) {
       root_.AddError("seeds", fmt::format("{} seeds exceed the limit of {}", config_.seeds.size(),
                                           kMaxSeedCount));
     }
+    ReadTcpKeys();
     ReadServices();
     ReadShares();
     ReadMirrors();
@@ -264,6 +268,16 @@ class ConfigParser {
   static std::optional<Duration> ReadStallTimeout(TableReader& table) {
     const std::optional<double> seconds = table.ReadNumber("stall_timeout_s", 1, 86'400);
     return seconds ? std::optional(FromSeconds(*seconds)) : std::nullopt;
+  }
+
+  void ReadTcpKeys() {
+    config_.seed_tcp_port =
+        static_cast<uint16_t>(root_.ReadInteger("seed_tcp_port", 1, 65'535).value_or(0));
+    config_.listen_tcp = root_.ReadString("listen_tcp", ParseListenAddress);
+    if (config_.listen_tcp) {
+      listen_addresses_[{Protocol::kTcp, config_.listen_tcp->port}] =
+          ListBoundAddresses(*config_.listen_tcp);
+    }
   }
 
   void ReadServices() {

@@ -111,6 +111,8 @@ struct Config {
   SocketAddress listen;
   std::optional<SocketAddress> listen_tcp;
   std::vector<HostPort> seeds;
+  // Zero if absent.
+  uint16_t seed_tcp_port = 0;
   std::vector<ServiceConfig> services;
   std::vector<ShareConfig> shares;
   std::vector<MirrorConfig> mirrors;

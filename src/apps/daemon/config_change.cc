@@ -32,6 +32,7 @@ Result<> KeepStartupKeys(const Config& running, Config& loaded) {
   keep_key("state_dir", &Config::state_directory);
   keep_key("socket", &Config::socket_path);
   keep_key("listen", &Config::listen);
+  keep_key("listen_tcp", &Config::listen_tcp);
   keep_key("tuning", &Config::tuning);
   if (!changed_keys.empty()) {
     return MakeError(ErrorCode::kIo, "the change of {} needs a restart",
@@ -64,6 +65,9 @@ void EndRemovedAccess(const Config& previous, const Config& current, StreamHost&
 }
 
 Result<> CheckRole(const Config& config, Role role) {
+  if (role != Role::kOffice && config.listen_tcp) {
+    return MakeError(ErrorCode::kInvalidArgument, "only an office may have listen_tcp");
+  }
   for (const ServiceConfig& service : config.services) {
     if (role != Role::kOffice && !service.hostnames.empty()) {
       return MakeError(ErrorCode::kInvalidArgument,
@@ -75,7 +79,7 @@ Result<> CheckRole(const Config& config, Role role) {
 }
 
 Result<> CheckListenAddresses(const Config& config) {
-  std::vector<SocketAddress> addresses = {config.listen,
+  std::vector<SocketAddress> addresses = {config.listen, config.listen_tcp.value_or(config.listen),
                                           config.proxy_listen.value_or(config.listen),
                                           config.metrics_listen.value_or(config.listen)};
   std::ranges::transform(config.forwards, std::back_inserter(addresses), &ForwardConfig::listen);

@@ -33,8 +33,10 @@
 #include "daemon/stop_watchdog.h"
 #include "daemon/support_service.h"
 #include "daemon/systemd_notifier.h"
+#include "daemon/tcp_ports.h"
 #include "daemon/transfer_commands.h"
 #include "gateway/gateway.h"
+#include "gateway/local_resolver.h"
 #include "identity/state_directory.h"
 #include "io/dns_lookup.h"
 #include "io/huge_page_heap.h"
@@ -68,6 +70,7 @@ constexpr Duration kResetTimeout = 500ms;
 constexpr Duration kTransferStopTimeout = 500ms;
 // Descriptors that forwards and services leave for commands, clients, files and DNS.
 constexpr size_t kMaxReservedDescriptorCount = 512;
+constexpr size_t kMaxTunnelCount = 16'384;
 // The heap is trimmed once stream memory has fallen by half and by this much.
 constexpr size_t kMinTrimSize = size_t{4} << 20;
 constexpr size_t kApproximateStreamSize = 1024;
@@ -90,13 +93,17 @@ class Daemon {
             loop_, std::move(socket), identity_.certificate.role,
             [this](Instant receive_time, const AddressPair& address, MutableByteView datagram) {
               HandleDatagram(receive_time, address, datagram);
-            }),
+            },
+            [this](const SocketAddress& remote) { return ListTcpPorts(GetView(), remote); }),
         local_addresses_(ListLocalAddresses(config_.listen)) {}
 
   Result<> Run() {
     stop_watchdog_.StartThread();
     DnsLookup::ReserveThread();
     seeds_.SetSeeds(config_.seeds);
+    if (Result<> result = ListenForTunnels(); !result) {
+      return result;
+    }
     node_.emplace(loop_.GetRuntime(), sockets_.GetSink(), state_store_, handshake_workers_,
                   identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());
     node_->GetStreams().SetClosedFailureObserver(
@@ -143,8 +150,20 @@ class Daemon {
  private:
   enum class Phase : uint8_t { kRunning, kDraining, kStopping, kResetting };
 
+  // Each has two descriptors.
+  size_t GetMaxTunnelCount() const {
+    return config_.listen_tcp ? std::min(RaiseDescriptorLimit() / 8, kMaxTunnelCount) : 0;
+  }
+
+  Result<> ListenForTunnels() {
+    return CheckRole(config_, identity_.certificate.role).and_then([this] {
+      return config_.listen_tcp ? sockets_.ListenTcp(*config_.listen_tcp, GetMaxTunnelCount())
+                                : Result<>();
+    });
+  }
+
   Result<> StartServers() {
-    const size_t descriptor_limit = RaiseDescriptorLimit();
+    const size_t descriptor_limit = RaiseDescriptorLimit() - (2 * GetMaxTunnelCount());
     gateway_.emplace(
         loop_, node_->GetStreams(), node_->GetHosts(), *services_, state_store_,
         connection_failures_,
@@ -265,6 +284,7 @@ class Daemon {
                       .has_unresolved_seed = seeds_.HasUnresolvedSeed(),
                       .local_addresses = local_addresses_,
                       .host_table = BuildHostTable(config_.services),
+                      .tcp_port = config_.listen_tcp.value_or(SocketAddress()).port,
                       .relay_enabled = config_.relay.enabled,
                       .relay_max_rate = config_.relay.max_rate,
                       .relay_monthly_quota = config_.relay.monthly_quota_bytes,
@@ -370,6 +390,7 @@ class Daemon {
     const bool is_valid = status.has_value();
     if (is_valid) {
       status = ApplyConfig(std::move(*config));
+      gateway_->GetResolver().RecheckHosts();
     }
     if (status) {
       reload_error_.clear();

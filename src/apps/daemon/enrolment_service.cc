@@ -248,7 +248,8 @@ void EnrolmentService::CreateInvitation(const json::object& request, const Contr
         .secret = secret,
         .office = identity_.certificate.name,
         .name = invitation.terms.name,
-        .addresses = invitation.addresses.empty() ? ListDefaultAddresses() : invitation.addresses};
+        .addresses = invitation.addresses.empty() ? ListDefaultAddresses() : invitation.addresses,
+        .tcp_port = daemon_.config.listen_tcp.value_or(SocketAddress()).port};
     const std::string id = FormatInvitationId(GetInvitationId(secret));
     spdlog::info("created invitation {}", id);
     return json::object{{"token", token.ToString()},

@@ -42,6 +42,7 @@ json::object DescribeLink(const LinkMetrics& link, const Router& router) {
   constexpr std::array kLimitNames = {"none", "path", "uplink", "peer_downlink", "other_traffic"};
   return {{"peer", router.GetMemberName(link.peer)},
           {"address", link.address.remote.ToString()},
+          {"transport", link.is_tcp ? "tcp" : "udp"},
           {"base_rtt_ms", ToMilliseconds(link.outbound.base_rtt)},
           {"rtt_ms", ToMilliseconds(link.smoothed_rtt)},
           {"jitter_ms", ToMilliseconds(link.jitter)},

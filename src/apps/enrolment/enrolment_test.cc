@@ -123,7 +123,7 @@ struct EnrolmentTest : testing::Test {
 };
 
 TEST(JoinTokenTest, SurvivesLineBreaksAndDetectsEveryTypo) {
-  const JoinToken token{{{1}}, {2}, "london", "home-17", {{"example.com", 7400}, {"::1", 1}}};
+  const JoinToken token{{{1}}, {2}, "london", "home-17", {{"example.com", 7400}, {"::1", 1}}, 8443};
   const std::string text = token.ToString();
   EXPECT_EQ(
       JoinToken::Parse(fmt::format(" {}\r\n{}\n", text.substr(0, 70), text.substr(70))).value(),

@@ -11,6 +11,8 @@
 #include "enrolment/messages.h"
 #include "io/host_resolver.h"
 #include "io/mesh_socket.h"
+#include "io/tcp_tunnels.h"
+#include "link/tcp_fallback.h"
 
 namespace vantage {
 namespace {
@@ -27,10 +29,8 @@ class JoinClient {
       : token_(token),
         key_(key),
         request_{.office = GetNodeId(token.office), .name = name, .key = key.GetVerifyingKey()},
-        socket_(loop_, std::move(socket),
-                [this](Instant, const AddressPair& address, ByteView datagram) {
-                  HandleDatagram(address.remote, datagram);
-                }) {
+        socket_(loop_, std::move(socket), MakeReceiver()) {
+    tunnels_.SetHandler(sink_);
     for (const HostPort& address : token.addresses) {
       resolvers_.emplace_back(loop_, address.host, address.port, [this] { SendRequests(); });
     }
@@ -45,6 +45,7 @@ class JoinClient {
     SendRequests();
     loop_.Run([&] {
       runtime.RunExpiredTimers();
+      sink_.Flush();
       if (result_) {
         loop_.Stop();
       }
@@ -54,12 +55,20 @@ class JoinClient {
   }
 
  private:
+  MeshSocket::Receiver MakeReceiver() {
+    return [this](Instant, AddressPair address, ByteView datagram) {
+      if (!sink_.HandleDatagram(address, datagram)) {
+        HandleDatagram(address.remote, datagram);
+      }
+    };
+  }
+
   void SendRequests() {
     const Bytes datagram =
         SealEnrolmentMessage(cipher_, JoinRequest::Sign(token_.secret, request_));
     for (const HostResolver& resolver : resolvers_) {
       for (const SocketAddress& address : resolver.GetAddresses()) {
-        socket_.SendCopy({.remote = address}, datagram);
+        sink_.SendCopy({.remote = address}, datagram);
       }
     }
     std::set<SocketAddress> signers;
@@ -67,9 +76,9 @@ class JoinClient {
       signers.insert(addresses.begin(), addresses.end());
     }
     for (const SocketAddress& address : signers) {
-      socket_.SendCopy({.remote = address}, datagram);
+      sink_.SendCopy({.remote = address}, datagram);
     }
-    socket_.Flush();
+    sink_.Flush();
     retransmission_timer_.ArmAfter(kRetransmissionInterval);
   }
 
@@ -120,7 +129,8 @@ class JoinClient {
     std::vector<std::string> addresses;
     std::ranges::transform(token_.addresses, std::back_inserter(addresses), &HostPort::ToString);
     return MakeError(ErrorCode::kUnreachable,
-                     "office {} did not answer at {}; check that it runs and that UDP passes",
+                     "office {} did not answer at {}; check that it runs, and that UDP passes or "
+                     "it has listen_tcp",
                      token_.office, fmt::join(addresses, ", "));
   }
 
@@ -130,6 +140,10 @@ class JoinClient {
   SigningKey key_;
   JoinRequest request_;
   MeshSocket socket_;
+  TcpTunnels tunnels_{loop_, MakeReceiver()};
+  TcpFallback sink_{loop_.GetRuntime(), socket_, tunnels_, [this](const SocketAddress& remote) {
+                      return GuessTcpPorts(remote, {token_.tcp_port});
+                    }};
   std::list<HostResolver> resolvers_;
   // The signers that each office that cannot sign last named.
   std::map<SocketAddress, std::vector<SocketAddress>> referrals_;

@@ -46,6 +46,7 @@ Result<JoinToken> JoinToken::Parse(std::string_view text) {
       reader.Invalidate();
     }
   }
+  token.tcp_port = reader.PeekRemaining().size() > kChecksumSize ? reader.ReadU16() : 0;
   const uint64_t checksum = reader.ReadU64();
   if (!reader.IsComplete() ||
       checksum != ComputeFingerprint(ByteView(bytes).first(bytes.size() - kChecksumSize))) {
@@ -66,6 +67,9 @@ std::string JoinToken::ToString() const {
   writer.WriteU8(static_cast<uint8_t>(addresses.size()));
   for (const HostPort& address : addresses) {
     writer.WriteText(address.ToString());
+  }
+  if (tcp_port != 0) {
+    writer.WriteU16(tcp_port);
   }
   writer.WriteU64(ComputeFingerprint(bytes));
   std::vector<char> text(sodium_base64_encoded_len(bytes.size(), kEncoding));

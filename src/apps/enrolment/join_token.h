@@ -22,6 +22,8 @@ struct JoinToken {
   std::string name;
   // Includes the office's. They become the new member's seeds.
   std::vector<HostPort> addresses;
+  // The port of the office's `listen_tcp`, or zero.
+  uint16_t tcp_port = 0;
 
   // Ignores white space, which mail and chat programs insert.
   static Result<JoinToken> Parse(std::string_view text);

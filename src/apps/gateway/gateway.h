@@ -41,7 +41,7 @@ class Gateway {
   size_t GetSocketCount() const { return context_.socket_count; }
   size_t GetMaxSocketCount() const { return context_.max_socket_count; }
   const FailureLog& GetFailures() const { return context_.failures; }
-  const LocalResolver& GetResolver() const { return *resolver_; }
+  LocalResolver& GetResolver() const { return *resolver_; }
 
  private:
   void EndRemovedPolicyForwards(const Config& config);

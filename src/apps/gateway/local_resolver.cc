@@ -53,9 +53,6 @@ Result<> LocalResolver::Configure(const Config& config) {
   if (config_ && !addresses_) {
     addresses_.emplace(state_store_);
   }
-  for (Host& host : hosts_ | std::views::values) {
-    host.ports.clear();
-  }
   UpdateHosts();
   if (!config_ || !config_->listen || dns_socket_) {
     return {};
@@ -64,6 +61,13 @@ Result<> LocalResolver::Configure(const Config& config) {
     dns_socket_.emplace(context_.loop, std::move(socket), [this](Readiness) { AnswerQueries(); });
     dns_socket_->Wait(Readiness::kReadable);
   });
+}
+
+void LocalResolver::RecheckHosts() {
+  for (Host& host : hosts_ | std::views::values) {
+    host.ports.clear();
+  }
+  UpdateHosts();
 }
 
 void LocalResolver::UpdateHosts() {

@@ -35,8 +35,10 @@ class LocalResolver {
 
   LocalResolver(GatewayContext& context, StateStore& state_store);
 
-  // Also tries again the names whose ports were in use. Fails if the DNS port is.
+  // Fails if the DNS port is in use.
   Result<> Configure(const Config& config);
+  // Call after a reload. Applies `domains` to the present names, and retries the ports in use.
+  void RecheckHosts();
   // Call when the HostDirectory changes.
   void UpdateHosts();
   // Closes the listening TCP sockets, for good.

@@ -24,12 +24,16 @@ struct SocketAddress {
   auto operator<=>(const SocketAddress&) const = default;
 };
 
+// Names a tunnel, which carries datagrams over TCP, on one node. Zero names none.
+using TunnelId = uint32_t;
+
 // The two ends of a datagram, as seen from this node.
 struct AddressPair {
   SocketAddress remote;
   // The address that the peer dialled, which replies must leave from. Unspecified lets the host
   // choose.
   IpAddress local{};
+  TunnelId tunnel = 0;
 
   auto operator<=>(const AddressPair&) const = default;
 };

@@ -9,6 +9,8 @@
 
 namespace vantage {
 
+class TcpFallback;
+
 // The UDP payload of a 1,500-byte IPv4 packet. No node sends more.
 inline constexpr size_t kMaxDatagramSize = 1472;
 
@@ -32,6 +34,8 @@ class DatagramSink {
   // Returns an upper bound on how long the datagrams of time `send_time` stayed in the host, if
   // that was unusually long.
   virtual Duration GetSendDelay(Instant /*send_time*/) const { return {}; }
+  // Null if all datagrams use UDP.
+  virtual TcpFallback* GetTcpFallback() { return nullptr; }
 
   // Sends a datagram of at most kMaxDatagramSize bytes that was built elsewhere.
   void SendCopy(const AddressPair& address, ByteView datagram) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "crypto/packet_protector.h"
+#include "link/tcp_fallback.h"
 #include "wire/circuit_packet.h"
 #include "wire/log_scale.h"
 
@@ -90,6 +91,7 @@ PreemptionToken Link::ComputePreemptionToken(Direction direction) const {
 
 Instant Link::GetReleaseTime(Priority priority) {
   const Instant now = context_.runtime.GetNow();
+  UpdateTransport();
   if (IsDown() && !IsPaced(priority)) {
     // A packet that waited here could never time out. Probes keep to the allowance.
     return now;
@@ -99,6 +101,9 @@ Instant Link::GetReleaseTime(Priority priority) {
   }
   if (IsPaced(priority) && IsHoldingBulk()) {
     return kDistantFuture;
+  }
+  if (tunnel_ != 0) {
+    return GetTunnelReleaseTime(priority);
   }
   if (!context_.tuning.link_control) {
     return now;
@@ -174,6 +179,7 @@ size_t Link::SendPacket(PacketSource& source) {
 }
 
 OutgoingPayload Link::StartPacket(size_t max_payload_size) {
+  UpdateTransport();
   return {ByteWriter(context_.sink.GetBuffer().subspan(LinkHeader::kSize, max_payload_size))};
 }
 
@@ -221,8 +227,7 @@ size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
       payload.urgency == ReportUrgency::kPrompt) {
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
   }
-  const size_t ip_size =
-      context_.SendDatagram(address_, GetAccountingPriority(priority), writer.GetSize());
+  const size_t ip_size = TransmitPacket(priority, payload.kind, writer.GetSize());
   path_.HandlePacketSent(priority, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
   if (payload.urgency >= ReportUrgency::kPrompt) {
@@ -307,10 +312,12 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   if (has_moved) {
     StartAddressValidation();
   }
+  UpdateTransport();
   path_.GetMtu().HandlePacketReceived(datagram.size(),
                                       header.payload_kind == PayloadKind::kPadding);
-  const Duration queue_delay = path_.HandlePacketReceived(
-      receive_time, header, sequence, GetIpSize(address.remote, datagram.size()));
+  const Duration queue_delay =
+      path_.HandlePacketReceived(receive_time, header, sequence,
+                                 GetIpSize(address.remote, datagram.size()), address.tunnel != 0);
   // After a drop in capacity, every millisecond that the sender does not know queues many more.
   const bool has_delay_jumped =
       header.urgency == ReportUrgency::kPrompt && header.demand != 0 &&
@@ -323,6 +330,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   if (header.has_report) {
     HandleReport(report);
   }
+  ReportUdpLosses();
   const Duration own_queue_delay = header.is_competing ? Duration() : queue_delay;
   const LinkController& controller = path_.GetPacer().GetController();
   owner_.GetPeerLoad().SetQueueDelay(
@@ -381,6 +389,9 @@ void Link::HandleReport(const DelayReport& report) {
     has_been_up_ = true;
     is_unknown_at_peer_ = false;
   }
+  if (tunnel_ != 0 && !validation_sequence_) {
+    context_.tcp->GetTunnels().ConfirmMember(tunnel_);
+  }
   probe_count_ = 0;
   for (const Bytes& lost_payload : hop_repair_.TakeLostPayloads(report, *sequence)) {
     OutgoingPayload payload = StartPacket(kMaxDatagramSize - kOverhead);
@@ -411,7 +422,8 @@ void Link::HandleUnknownAtPeer() {
 }
 
 Instant Link::GetReportDeadline() const {
-  return unanswered_since_ + path_.GetRtt().GetUpperBound() + kPromptReportDelay;
+  return unanswered_since_ + path_.GetRtt().GetUpperBound() + kPromptReportDelay +
+         GetRetransmissionDelay();
 }
 
 Instant Link::GetProbeDeadline() const { return GetReportDeadline() + GetLimits().liveness_margin; }
@@ -429,6 +441,9 @@ void Link::HandleLivenessTimer() {
   }
   owner_.GetPeerLoad().ChargeRetry();
   probe_count_ = std::min(probe_count_ + 1, kMaxProbeCount + 1);
+  if (probe_count_ > 1 && CanDialTcp()) {
+    context_.tcp->HandleSilence(address_.remote);
+  }
   SendProbe();
   if (IsDown()) {
     // The next packet that the link sends restarts the timer.

@@ -103,6 +103,8 @@ class Link {
   Instant GetLastReceiveTime() const { return last_receive_time_; }
 
   bool IsUp() const { return is_up_; }
+  // Added to timeouts: over TCP, a packet waits for the retransmission of those before it.
+  Duration GetRetransmissionDelay() const;
   // The link is not up, or a report is overdue.
   bool IsHoldingBulk() const;
   // Probes have timed out, or the peer lacks the link.
@@ -127,6 +129,12 @@ class Link {
   void HandleReportTimer();
   void HandleReport(const DelayReport& report);
   void StartAddressValidation();
+  // Starts the path's measurements afresh if the link has moved between UDP and TCP.
+  void UpdateTransport();
+  Instant GetTunnelReleaseTime(Priority priority);
+  size_t TransmitPacket(Priority priority, PayloadKind kind, size_t size);
+  void ReportUdpLosses();
+  bool CanDialTcp() const;
 
   LinkLimits GetLimits() const { return owner_.GetPeerLoad().GetLinkLimits(); }
   Instant GetWindowReleaseTime(Priority priority) const;
@@ -142,6 +150,8 @@ class Link {
   Owner& owner_;
   LinkId id_;
   AddressPair address_;
+  // The tunnel that packets are sent through, or zero.
+  TunnelId tunnel_ = 0;
   std::shared_ptr<const Certificate> peer_certificate_;
   DhPublicKey peer_setup_key_;
   LinkMac send_mac_;

@@ -37,13 +37,20 @@ struct LinkContext {
   // Until then, offices that have not announced their load count as shared, because another is.
   Instant shared_office_expiry = tuning.large_mesh ? kDistantFuture : kDistantPast;
 
+  TcpFallback* tcp = sink.GetTcpFallback();
+
   bool KnowsSharedOffice() const { return runtime.GetNow() < shared_office_expiry; }
 
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
   size_t SendDatagram(const AddressPair& address, Priority priority, size_t size) {
-    const size_t ip_size = GetIpSize(address.remote, size);
     sink.SendDatagram(address, size);
-    uplink.HandlePacketSent(runtime.GetNow(), priority, ip_size);
+    return CountDatagram(address, priority, size, /*is_shaped=*/true);
+  }
+  size_t CountDatagram(const AddressPair& address, Priority priority, size_t size, bool is_shaped) {
+    const size_t ip_size = GetIpSize(address.remote, size);
+    if (is_shaped) {
+      uplink.HandlePacketSent(runtime.GetNow(), priority, ip_size);
+    }
     ++counters.datagrams_sent;
     counters.bytes_sent += ip_size;
     return ip_size;

@@ -29,12 +29,19 @@ constexpr Duration kMaxIncastDelay = 400ms;
 constexpr double kFeedbackFraction = 0.25;
 // From this rate, a system call per packet would cost more than wrong trains do.
 constexpr Bandwidth kMinUnconditionalGsoRate = Bandwidth::FromMbps(300);
+// A policer drops without a queue.
+constexpr Duration kMaxPolicerDelay = 10ms;
+// A tunnel counts as full for this long after it has refused a packet.
+constexpr Duration kFullTunnelMemory = 500ms;
+// What a tunnel that is not full is assumed to carry, unless it carries half of that already.
+constexpr Bandwidth kMinTunnelRate = Bandwidth::FromMbps(20);
 
 }  // namespace
 
-LinkPath::LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence)
+LinkPath::LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence, bool is_tcp)
     : context_(context),
       link_id_(link_id),
+      is_tcp_(is_tcp),
       pacer_(context.runtime),
       first_unreported_(first_sequence) {}
 
@@ -187,8 +194,25 @@ bool LinkPath::ShowsBlackHole(const DelayReport& report, uint64_t first_sequence
   return lost_count >= kBlackHoleLossCount;
 }
 
+// A packet that is reported as lost has only been overtaken on the other lane.
+void LinkPath::HandleTcpFeedback(const SentPacket& packet, std::optional<Duration> delay) {
+  const Instant now = context_.runtime.GetNow();
+  if (delay) {
+    mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, false);
+    model_.delays.AddSample(now, Direction::kOutbound, {packet.send_time, *delay, packet.ip_size},
+                            false, false);
+  }
+}
+
 void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
                               std::optional<Duration> delay) {
+  if (is_tcp_) {
+    HandleTcpFeedback(packet, delay);
+    return;
+  }
+  if (!delay && pacer_.GetController().GetQueueDelay() < kMaxPolicerDelay) {
+    ++unqueued_loss_counts_[static_cast<size_t>(Direction::kOutbound)];
+  }
   const Instant now = context_.runtime.GetNow();
   if (gso_fallback_.AddFeedback(packet.send_time, packet.datagram_size, packet.is_gso, !delay)) {
     model_.outbound_loss = {};
@@ -255,7 +279,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
 }
 
 Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& header,
-                                        uint64_t sequence, size_t ip_size) {
+                                        uint64_t sequence, size_t ip_size, bool is_from_tcp) {
   const Instant now = context_.runtime.GetNow();
   const Duration delay =
       ExpandTimestampDifference(ToTimestamp(receive_time) - header.timestamp,
@@ -273,6 +297,12 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   }
 
   const DelaySample sample{Instant(header.timestamp * kTimestampTick), delay, ip_size};
+  if (is_tcp_ || is_from_tcp) {
+    if (is_tcp_) {
+      model_.delays.AddSample(now, Direction::kInbound, sample, false, false);
+    }
+    return {};
+  }
   const Duration queue_delay =
       model_.delays.AddSample(now, Direction::kInbound, sample, sequence == expected, follows_loss);
   inbound_queue_delay_ += (queue_delay - inbound_queue_delay_) / 8;
@@ -322,7 +352,11 @@ size_t LinkPath::GetReportSize() const {
 DelayReport LinkPath::TakeReport() {
   DelayReport report = report_builder_.TakeReport(context_.runtime.GetNow());
   for (const uint16_t offset : report.offsets) {
-    inbound_loss_.AddPacket(offset == DelayReport::kMissing);
+    const bool is_lost = offset == DelayReport::kMissing && !is_tcp_;
+    inbound_loss_.AddPacket(is_lost);
+    if (is_lost && inbound_queue_delay_ < kMaxPolicerDelay) {
+      ++unqueued_loss_counts_[static_cast<size_t>(Direction::kInbound)];
+    }
   }
   // Packets lost on the way never load the downlink.
   report.rate_limit = context_.downlink.GetRateLimit(context_.runtime.GetNow(), downlink_share_) /
@@ -345,6 +379,9 @@ Bandwidth LinkPath::GetBottleneckBandwidth(Direction direction) const {
 }
 
 LossStatistics LinkPath::GetOutboundLoss() const {
+  if (is_tcp_) {
+    return {};
+  }
   const LossStatistics measured = model_.outbound_loss.GetStatistics();
   double overflow_rate = 0;
   if (model_.outbound_buffer.GetDepth()) {
@@ -371,6 +408,9 @@ bool LinkPath::IsLargeUrgentPacketQueued() const {
 SendLimit LinkPath::GetSendLimit() const {
   const Instant now = context_.runtime.GetNow();
   const LinkController& controller = pacer_.GetController();
+  if (is_tcp_) {
+    return now < full_tunnel_time_ + kFullTunnelMemory ? SendLimit::kPath : SendLimit::kNone;
+  }
   if (controller.IsCompeting()) {
     return SendLimit::kCompetingTraffic;
   }
@@ -387,7 +427,13 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
   const Bandwidth send_rate = send_rate_.GetRate(now);
 
   Bandwidth available_rate = send_rate / (bulk_weight + 1);
-  if (GetSendLimit() == SendLimit::kNone) {
+  Bandwidth allowed_rate = controller.GetRate();
+  if (is_tcp_) {
+    const bool is_full = GetSendLimit() != SendLimit::kNone;
+    allowed_rate =
+        is_full ? std::max(send_rate, allowed_rate / 10) : std::max(send_rate * 2, kMinTunnelRate);
+    available_rate = std::max(available_rate, allowed_rate - send_rate);
+  } else if (GetSendLimit() == SendLimit::kNone) {
     const Bandwidth capacity =
         std::min(std::max(GetBottleneckBandwidth(Direction::kOutbound), controller.GetRate()),
                  controller.GetReceiverLimit());
@@ -402,7 +448,7 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
   return {.base_rtt = model_.delays.GetBaseRtt().value_or(Duration()),
           .queue_delay = controller.GetQueueDelay(),
           .loss = GetOutboundLoss(),
-          .allowed_rate = controller.GetRate(),
+          .allowed_rate = allowed_rate,
           .available_rate = available_rate,
           .max_datagram_size = static_cast<uint16_t>(
               mtu_.GetInsufficientSize().value_or(mtu_.GetMaxDatagramSize()))};
@@ -420,6 +466,7 @@ LinkMetrics LinkPath::GetMetrics(double bulk_weight) const {
           .send_rate = send_rate_.GetRate(now),
           .receive_rate = receive_rate_.GetRate(now),
           .send_limit = GetSendLimit(),
+          .is_tcp = is_tcp_,
           .receives_batches = now - last_batch_time_ < 1s};
 }
 

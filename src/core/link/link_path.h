@@ -21,8 +21,9 @@ namespace vantage {
 // and the node's uplink shaper and downlink allocator.
 class LinkPath {
  public:
-  // `first_sequence` is the number of the first packet that the link sends.
-  LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence);
+  // `first_sequence` is the number of the first packet that the link sends. With `is_tcp`, the path
+  // measures only the base delay and the round trip: TCP hides loss, and turns it into delay.
+  LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence, bool is_tcp = false);
 
   uint64_t GetSentBytes() const { return sent_bytes_; }
   uint64_t GetNextSequence() const { return first_unreported_ + sent_packets_.size(); }
@@ -43,12 +44,19 @@ class LinkPath {
 
   // Returns the packet's queueing delay.
   Duration HandlePacketReceived(Instant receive_time, const LinkHeader& header, uint64_t sequence,
-                                size_t ip_size);
+                                size_t ip_size, bool is_from_tcp);
   ReportBuilder& GetReportBuilder() { return report_builder_; }
   size_t GetUnreportedCount() const { return report_builder_.GetPacketCount(); }
   // For both, GetUnreportedCount() must be positive.
   size_t GetReportSize() const;
   DelayReport TakeReport();
+
+  // The tunnel has no room for a waiting packet.
+  void HandleFullTunnel() { full_tunnel_time_ = context_.runtime.GetNow(); }
+  // Returns the UDP packets lost since the last call while the path had no queue.
+  size_t TakeUnqueuedLossCount(Direction direction) {
+    return std::exchange(unqueued_loss_counts_[static_cast<size_t>(direction)], 0);
+  }
 
   LinkPacer& GetPacer() { return pacer_; }
   const LinkPacer& GetPacer() const { return pacer_; }
@@ -97,6 +105,7 @@ class LinkPath {
   bool ShowsBlackHole(const DelayReport& report, uint64_t first_sequence) const;
   void HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
                       std::optional<Duration> delay);
+  void HandleTcpFeedback(const SentPacket& packet, std::optional<Duration> delay);
   void DropOldestPacket();
   Duration GetReportedIncastDelay() const;
   SampledLink DescribeForUplink();
@@ -104,6 +113,10 @@ class LinkPath {
 
   LinkContext& context_;
   LinkId link_id_;
+  bool is_tcp_;
+  // By direction.
+  std::array<uint16_t, 2> unqueued_loss_counts_{};
+  Instant full_tunnel_time_ = kDistantPast;
   PathModel model_;
 
   LinkPacer pacer_;

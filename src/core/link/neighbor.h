@@ -39,6 +39,9 @@ class Neighbor final : public EgressPort, private Link::Owner {
   Duration GetPeerIncastDelay() const {
     return active_link_ != nullptr ? active_link_->GetPath().GetPeerIncastDelay() : Duration();
   }
+  Duration GetRetransmissionDelay() const {
+    return active_link_ != nullptr ? active_link_->GetRetransmissionDelay() : Duration();
+  }
   // Null if there is no link.
   const Link* GetActiveLink() const { return active_link_; }
   // Requires a link.

@@ -45,6 +45,7 @@ struct LinkMetrics {
   Bandwidth send_rate;
   Bandwidth receive_rate;
   SendLimit send_limit = SendLimit::kNone;
+  bool is_tcp = false;
   // Bulk has recently arrived from a source that is short of CPU time.
   bool receives_batches = false;
 };

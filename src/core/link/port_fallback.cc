@@ -31,6 +31,13 @@ constexpr Duration kMaxReturnInterval = 10min;
 
 }  // namespace
 
+void SendEchoRequest(DatagramSink& sink, const SocketAddress& remote, uint64_t nonce) {
+  ByteWriter writer(sink.GetBuffer());
+  WriteSetupHeader(SetupType::kEchoRequest, writer);
+  writer.WriteU64(nonce);
+  sink.SendDatagram({remote}, writer.GetSize());
+}
+
 PortFallback::PortFallback(Runtime& runtime, DatagramSink& listen_socket, SocketFactory open_socket)
     : runtime_(runtime),
       listen_socket_(listen_socket),
@@ -145,10 +152,7 @@ void PortFallback::SelectSocket(SocketId socket, Peer& peer) {
 
 void PortFallback::SendEchoRequest(SocketId socket, const SocketAddress& remote, const Peer& peer) {
   DatagramSink& sink = socket == kListenSocket ? listen_socket_ : *sockets_.at(socket).sink;
-  ByteWriter writer(sink.GetBuffer());
-  WriteSetupHeader(SetupType::kEchoRequest, writer);
-  writer.WriteU64(peer.nonce);
-  sink.SendDatagram({remote}, writer.GetSize());
+  vantage::SendEchoRequest(sink, remote, peer.nonce);
 }
 
 void PortFallback::CallEachSocket(void (DatagramSink::*method)()) {

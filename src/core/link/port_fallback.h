@@ -9,6 +9,8 @@
 
 namespace vantage {
 
+void SendEchoRequest(DatagramSink& sink, const SocketAddress& remote, uint64_t nonce);
+
 // Sends to a peer from another UDP port while only that port gets answers.
 //
 // A NAT can hold a broken mapping for one pair of ports, and every retry renews it. So while a peer

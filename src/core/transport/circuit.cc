@@ -262,9 +262,11 @@ LossRecovery::Margins Circuit::GetMargins() const {
   const SessionLimits limits = owner_.GetLimits();
   const bool has_bulk = GetBytesInFlight(Priority::kBulk) > 0;
   const bool has_large_message = GetBytesInFlight(Priority::kLargeMessage) > 0;
-  return {.retransmission = limits.retransmission_margin,
-          .health = ignores_lateness_ ? std::min(limits.health_margin, kBaseHealthMargin)
-                                      : limits.health_margin,
+  const Duration tcp_margin = next_hop_->GetRetransmissionDelay();
+  return {.retransmission = limits.retransmission_margin + tcp_margin,
+          .health = (ignores_lateness_ ? std::min(limits.health_margin, kBaseHealthMargin)
+                                       : limits.health_margin) +
+                    tcp_margin,
           .peer_queue_delay = next_hop_->GetPeerIncastDelay(),
           .alternative_bulk_rtt = has_bulk ? owner_.GetAlternativeRtt(*this, Priority::kBulk) : 1h,
           .alternative_large_message_rtt =

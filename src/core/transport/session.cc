@@ -379,7 +379,8 @@ Result<> Session::AdmitStream() {
     const Link* link = interactive_->GetNextHop().GetActiveLink();
     const bool is_relayed = !interactive_->GetIdentity().route.empty();
     route = {
-        interactive_->GetQueueDelay(),
+        std::max(Duration(), interactive_->GetQueueDelay() -
+                                 interactive_->GetNextHop().GetRetransmissionDelay()),
         interactive_->GetMinRtt(),
         interactive_->GetBytesInFlight(Priority::kInteractive),
         std::max(relay_wait, peer_->GetPeerIncastDelay()),

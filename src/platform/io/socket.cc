@@ -57,6 +57,14 @@ void SetTcpOptions(int socket, const SocketAddress& address) {
   }
 }
 
+Descriptor OpenWideAreaSocket(const SocketAddress& address) {
+  Descriptor result(socket(GetFamily(address), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (result.IsOpen()) {
+    SetTcpOptions(result.Get(), address);
+  }
+  return result;
+}
+
 bool Bind(int socket, const SocketAddress& address) {
   const NativeAddress native = NativeAddress::From(address, GetFamily(address));
   return bind(socket, &native.generic, native.GetSize()) == 0;
@@ -65,16 +73,6 @@ bool Bind(int socket, const SocketAddress& address) {
 bool Connect(int socket, const SocketAddress& address) {
   const NativeAddress native = NativeAddress::From(address, GetFamily(address));
   return connect(socket, &native.generic, native.GetSize()) == 0;
-}
-
-// Returns std::nullopt before a connection is established, and after it has closed or failed.
-std::optional<SocketAddress> GetPeerAddress(int socket) {
-  NativeAddress peer{};
-  socklen_t size = sizeof(peer);
-  if (getpeername(socket, &peer.generic, &size) != 0) {
-    return std::nullopt;
-  }
-  return ToSocketAddress(peer.generic);
 }
 
 // If no server has the target's port, the kernel may choose it as the source port, and `socket`
@@ -139,6 +137,41 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
                      target.ToString());
   }
   return MakeSocketError("connect to", target);
+}
+
+Result<Descriptor> ListenWideAreaTcp(const SocketAddress& address) {
+  SocketAddress bind_address =
+      IsUnspecified(address) ? SocketAddress{.port = address.port} : address;
+  Descriptor listener = OpenWideAreaSocket(bind_address);
+  if (!listener.IsOpen()) {
+    // The kernel may have no IPv6.
+    bind_address = address;
+    listener = OpenWideAreaSocket(address);
+  }
+  SetSocketOption(listener.Get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  SetSocketOption(listener.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  SetSocketOption(listener.Get(), IPPROTO_IP, IP_FREEBIND, 1);
+  if (Bind(listener.Get(), bind_address) && listen(listener.Get(), kListenBacklog) == 0) {
+    return listener;
+  }
+  return MakeSocketError("listen on TCP", address);
+}
+
+Result<Descriptor> ConnectWideAreaTcp(const SocketAddress& target) {
+  Descriptor connection = OpenWideAreaSocket(target);
+  if (connection.IsOpen() && (Connect(connection.Get(), target) || errno == EINPROGRESS)) {
+    return connection;
+  }
+  return MakeSocketError("connect to", target);
+}
+
+std::optional<SocketAddress> GetPeerAddress(int socket) {
+  NativeAddress peer{};
+  socklen_t size = sizeof(peer);
+  if (getpeername(socket, &peer.generic, &size) != 0) {
+    return std::nullopt;
+  }
+  return ToSocketAddress(peer.generic);
 }
 
 Result<bool> PollConnection(int socket, const SocketAddress& target) {

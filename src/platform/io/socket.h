@@ -22,6 +22,12 @@ Result<Descriptor> ListenTcp(const SocketAddress& address);
 // handshake, which saves a segment and a wake-up of the server.
 Result<Descriptor> ConnectTcp(const SocketAddress& target,
                               const std::optional<SocketAddress>& source, bool will_send = false);
+// As the two above, but with buffers that grow for a long path. Either unspecified address listens
+// on IPv4 and IPv6.
+Result<Descriptor> ListenWideAreaTcp(const SocketAddress& address);
+Result<Descriptor> ConnectWideAreaTcp(const SocketAddress& target);
+// Returns std::nullopt before a connection is established, and after it has closed or failed.
+std::optional<SocketAddress> GetPeerAddress(int socket);
 // Returns true once the connection that ConnectTcp() started is established, even if the server
 // has since replied and reset it.
 Result<bool> PollConnection(int socket, const SocketAddress& target);

@@ -14,6 +14,7 @@ from bench.programs import VANTAGE
 from bench.session.display import measure_display
 from bench.session.multiplexed import measure_http2, measure_ssh
 from bench.session.replies import measure_replies
+from bench.session.smb import measure_smb
 from bench.session.testbed import (APPLICATION_PORT, HTTP2_PORT, HTTP_PORT, SECOND_OFFICE_JOBS,
                                    TCP_VARIANTS, Conditions, Measurement, Testbed, open_network)
 from bench.session.vnc import measure_vnc
@@ -33,6 +34,7 @@ CASES = {
     "vnc": Case(measure_vnc, APPLICATION_PORT, 60, "interactive"),
     "replies": Case(measure_replies, HTTP_PORT, 60, "bbr"),
     "http2": Case(measure_http2, HTTP2_PORT, 60, "bbr"),
+    "smb": Case(measure_smb, APPLICATION_PORT, 40, "bbr"),
     "ssh": Case(measure_ssh, APPLICATION_PORT, 60, "bbr"),
 }
 

@@ -1,0 +1,30 @@
+#include "daemon/tcp_ports.h"
+
+#include <algorithm>
+
+#include "daemon/seed_list.h"
+#include "directory/directory.h"
+#include "link/tcp_fallback.h"
+#include "node/node.h"
+#include "routing/router.h"
+
+namespace vantage {
+
+std::vector<uint16_t> ListTcpPorts(const DaemonView& daemon, const SocketAddress& remote) {
+  const Replica& replica = daemon.node.GetRouter().GetDirectory().GetReplica();
+  uint16_t record_port = 0;
+  for (const NodeId office : replica.GetOffices()) {
+    const MemberRecordPtr record = daemon.node.GetMembers().FindRecord(office);
+    const std::optional<LinkMetrics> link = daemon.node.GetNeighbors().GetLinkMetrics(office);
+    if (Contains(record->addresses, remote) || (link && link->address.remote == remote)) {
+      record_port = std::max(record_port, record->tcp_port);
+    }
+  }
+  // A seed's record may be old. A node without records knows only seeds and its join address.
+  if (Contains(daemon.seeds.GetAddresses(), remote) || replica.GetOffices().empty()) {
+    return GuessTcpPorts(remote, {record_port, daemon.config.seed_tcp_port});
+  }
+  return record_port != 0 ? std::vector{record_port} : std::vector<uint16_t>();
+}
+
+}  // namespace vantage

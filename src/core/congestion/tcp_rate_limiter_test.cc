@@ -1,0 +1,53 @@
+#include "congestion/tcp_rate_limiter.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace vantage {
+namespace {
+
+constexpr Duration kMinRtt = 40ms;
+
+struct Outcome {
+  double utilization = 0;
+  Duration mean_queue{};
+};
+
+// A fluid model of a sender that exceeds the capacity by a quarter until a round trip is queued.
+Outcome RunBottleneck(Duration foreign_queue) {
+  constexpr int kStepCount = 1500;
+  const Bandwidth capacity = Bandwidth::FromMbps(50);
+  TcpRateLimiter limiter;
+  Bandwidth cap = Bandwidth::Unlimited();
+  Duration queue{};
+  double delivered_bytes = 0;
+  Outcome outcome;
+  for (int step = 0; step < kStepCount; ++step) {
+    // The sender sees each step's result one step later.
+    const TcpRateLimiter::Sample sample{kMinRtt + queue + foreign_queue, kMinRtt,
+                                        static_cast<uint64_t>(delivered_bytes)};
+    const Duration work = queue + Scale(kMinRtt, std::min(cap.ToMbps() / capacity.ToMbps(), 1.25));
+    delivered_bytes += capacity.GetBytesIn(std::min(work, kMinRtt));
+    queue = std::clamp(work - kMinRtt, Duration(), kMinRtt);
+    outcome.mean_queue += queue / kStepCount;
+    cap = limiter.AddSample(Instant(step * kMinRtt), sample);
+  }
+  outcome.utilization = delivered_bytes / capacity.GetBytesIn(kStepCount * kMinRtt);
+  return outcome;
+}
+
+TEST(TcpRateLimiterTest, KeepsItsOwnQueueShort) {
+  const Outcome outcome = RunBottleneck(0ms);
+  EXPECT_GT(outcome.utilization, 0.93);
+  EXPECT_LT(outcome.mean_queue, 8ms);
+}
+
+TEST(TcpRateLimiterTest, DoesNotYieldToAQueueThatItCannotDrain) {
+  for (const Duration queue : {12ms, 200ms}) {
+    EXPECT_GT(RunBottleneck(queue).utilization, 0.93);
+  }
+}
+
+}  // namespace
+}  // namespace vantage

@@ -1,0 +1,70 @@
+// The parts of a Link that concern TCP. See journal/tcp_links.md.
+
+#include <memory>
+
+#include "link/link.h"
+#include "link/tcp_fallback.h"
+
+namespace vantage {
+namespace {
+
+// Linux's lowest retransmission timeout, which a lost segment without successors waits for.
+constexpr Duration kMinTcpTimeout = 200ms;
+
+}  // namespace
+
+bool Link::CanDialTcp() const {
+  return context_.tcp != nullptr && context_.tcp->IsDialling() &&
+         peer_certificate_->role == Role::kOffice;
+}
+
+Duration Link::GetRetransmissionDelay() const {
+  return tunnel_ != 0 ? kMinTcpTimeout + path_.GetRtt().GetSmoothed() : Duration();
+}
+
+void Link::UpdateTransport() {
+  const TunnelId tunnel = context_.tcp != nullptr ? context_.tcp->FindTunnel(address_) : 0;
+  if ((std::exchange(tunnel_, tunnel) != 0) != (tunnel != 0)) {
+    const uint64_t sequence = path_.GetNextSequence();
+    std::destroy_at(&path_);
+    std::construct_at(&path_, context_, id_, sequence, /*is_tcp=*/tunnel != 0);
+    jitter_probe_count_ = 0;
+  }
+}
+
+// TCP's own congestion control sets the rate. Behind a silent peer, requests must leave and time
+// out, so that their circuits fail over.
+Instant Link::GetTunnelReleaseTime(Priority priority) {
+  const Instant now = context_.runtime.GetNow();
+  if (priority == Priority::kUrgent || (!IsPaced(priority) && IsPeerSilent())) {
+    return now;
+  }
+  const std::optional<Instant> retry_time = context_.tcp->GetTunnels().GetBlockedUntil(
+      tunnel_, IsPaced(priority) ? Lane::kBulk : Lane::kInteractive);
+  if (retry_time) {
+    path_.HandleFullTunnel();
+  }
+  return retry_time.value_or(now);
+}
+
+// What a home has measured of its uplink may be a policer's limit on UDP alone.
+size_t Link::TransmitPacket(Priority priority, PayloadKind kind, size_t size) {
+  if (tunnel_ == 0) {
+    return context_.SendDatagram(address_, GetAccountingPriority(priority), size);
+  }
+  const bool is_bulk = IsPaced(priority) || kind == PayloadKind::kCircuitBulk;
+  context_.tcp->SendOnLane(address_, size, is_bulk ? Lane::kBulk : Lane::kInteractive);
+  return context_.CountDatagram(address_, GetAccountingPriority(priority), size,
+                                /*is_shaped=*/!context_.tcp->IsDialling());
+}
+
+void Link::ReportUdpLosses() {
+  for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+    if (const size_t count = path_.TakeUnqueuedLossCount(direction); count > 0 && CanDialTcp()) {
+      context_.tcp->HandleUdpLosses(address_.remote, count,
+                                    path_.GetBottleneckBandwidth(direction));
+    }
+  }
+}
+
+}  // namespace vantage

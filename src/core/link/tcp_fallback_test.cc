@@ -1,0 +1,129 @@
+#include "link/tcp_fallback.h"
+
+#include <gtest/gtest.h>
+
+#include <utility>
+
+#include "wire/link_packet.h"
+
+namespace vantage {
+namespace {
+
+const SocketAddress kOffice = SocketAddress::FromIpv4(0x0a'00'00'01, 7400);
+
+// A home whose link sends a packet in each round trip of 100 ms, and reports a lack of answers.
+class TcpFallbackTest : public testing::Test, public DatagramSink, public TunnelSockets {
+ protected:
+  MutableByteView GetBuffer() override { return buffer; }
+  void SendDatagram(const AddressPair& /*address*/, size_t size) override {
+    const ByteView datagram = GetBuffer().first(size);
+    if (passes_echo && !IsLinkPacket(datagram)) {
+      Bytes& reply = echo_replies.emplace_back(CopyBytes(datagram));
+      reply[0] = static_cast<uint8_t>(SetupType::kEchoReply);
+    }
+    is_answered = is_answered || (passes_packets && IsLinkPacket(datagram));
+  }
+
+  TunnelId OpenTunnel(const SocketAddress& address) override {
+    tunnels[++dial_count] = {address.port, 0};
+    return dial_count;
+  }
+  void CloseTunnel(TunnelId tunnel) override { tunnels.erase(tunnel); }
+  void ConfirmMember(TunnelId /*tunnel*/) override {}
+  std::optional<Instant> GetBlockedUntil(TunnelId /*tunnel*/, Lane /*lane*/) const override {
+    return std::nullopt;
+  }
+  void SendDatagram(TunnelId tunnel, Lane /*lane*/, ByteView /*datagram*/) override {
+    is_answered = is_answered || tunnel > last_broken_tunnel;
+  }
+  void Flush() override {}
+
+  // Returns the time without answers.
+  Duration RunFor(Duration duration) {
+    Duration silence{};
+    for (Duration time{}; time < duration; time += 100ms) {
+      runtime.SetTime(runtime.GetNow() + 100ms, {});
+      runtime.RunExpiredTimers();
+      AddressPair address{kOffice};
+      for (const Bytes& reply : std::exchange(echo_replies, {})) {
+        EXPECT_TRUE(fallback.HandleDatagram(address, reply));
+      }
+      for (const auto& [id, tunnel] : std::map(tunnels)) {
+        if (tunnels.contains(id) && ++tunnels[id].age == 2 && tunnel.port == tcp_port) {
+          fallback.HandleTunnelReady(id);
+        }
+      }
+      is_answered = false;
+      fallback.SendCopy(address, Bytes(100, 0x80));
+      if (!is_answered) {
+        silence += 100ms;
+        fallback.HandleSilence(kOffice);
+      }
+    }
+    return silence;
+  }
+
+  bool UsesTcp() const { return fallback.FindTunnel({kOffice}) != 0; }
+
+  struct Tunnel {
+    uint16_t port = 0;
+    int age = 0;
+  };
+
+  SeededRandom random{1};
+  Runtime runtime{random, Instant(), WallTime()};
+  Bytes buffer = Bytes(kMaxDatagramSize);
+  TcpFallback fallback{runtime, *this, *this,
+                       [](const SocketAddress& remote) { return GuessTcpPorts(remote, {}); }};
+  std::map<TunnelId, Tunnel> tunnels;
+  std::vector<Bytes> echo_replies;
+  TunnelId dial_count = 0;
+  TunnelId last_broken_tunnel = 0;
+  uint16_t tcp_port = 443;
+  bool passes_echo = false;
+  bool passes_packets = false;
+  bool is_answered = false;
+};
+
+TEST_F(TcpFallbackTest, MovesToTheOpenPortAndReturnsWithUdp) {
+  EXPECT_LE(RunFor(10s), 300ms);
+  EXPECT_TRUE(UsesTcp());
+  EXPECT_EQ(tunnels.size(), 1);
+
+  passes_echo = passes_packets = true;
+  EXPECT_EQ(RunFor(1500ms), 0s);
+  EXPECT_FALSE(UsesTcp());
+  RunFor(3s);
+  EXPECT_TRUE(tunnels.empty());
+}
+
+TEST_F(TcpFallbackTest, StaysOnUdpAfterChanceLosses) {
+  passes_echo = passes_packets = true;
+  fallback.HandleSilence(kOffice);
+  RunFor(300ms);
+  EXPECT_FALSE(UsesTcp());
+  EXPECT_TRUE(tunnels.empty());
+}
+
+TEST_F(TcpFallbackTest, ReplacesASilentTunnel) {
+  RunFor(10s);
+  last_broken_tunnel = dial_count;
+  EXPECT_LE(RunFor(10s), 300ms);
+  EXPECT_EQ(tunnels.size(), 1);
+}
+
+TEST_F(TcpFallbackTest, BacksOffAtAnOfficeWithoutTcp) {
+  tcp_port = 0;
+  RunFor(10min);
+  EXPECT_LT(dial_count, 2 * 90);
+  EXPECT_LE(tunnels.size(), 4);
+}
+
+TEST_F(TcpFallbackTest, UsesTcpWhereOnlyEchoesPass) {
+  passes_echo = true;
+  EXPECT_LE(RunFor(3s), 2s);
+  EXPECT_LE(RunFor(10min), 15s);
+}
+
+}  // namespace
+}  // namespace vantage

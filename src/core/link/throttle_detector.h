@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace vantage {
+
+// Decides whether a network throttles UDP to one peer, so that bulk belongs on TCP.
+//
+// A policer drops heavily, without a queue, at a rate far below that of packet trains. It may limit
+// TCP as well, which only a trial can show. Requests are faster on UDP, so they return there when
+// the bulk ends, and a long transfer tries UDP again now and then, unless the requests alone
+// would suffer from the policer.
+class ThrottleDetector {
+ public:
+  explicit ThrottleDetector(Instant now) : window_start_(now) {}
+
+  // Call for each datagram to or from the peer.
+  void AddDatagram(Instant now, ByteView datagram, bool is_outbound, bool is_tcp);
+  // `count` UDP packets were lost without a queue, in a direction whose trains show `bandwidth`.
+  void AddLosses(size_t count, Bandwidth bandwidth);
+
+  bool PrefersTcp() const { return policed_rate_ && tcp_start_time_; }
+
+ private:
+  // The totals of one direction and transport.
+  struct Flow {
+    size_t byte_count = 0;
+    size_t datagram_count = 0;
+    size_t large_count = 0;
+    size_t interactive_byte_count = 0;
+  };
+
+  void FinishWindow(Instant now);
+  void JudgeUdp(Instant now, Bandwidth rate, bool is_lossy);
+  void JudgeTcp(Instant now, Bandwidth rate, Bandwidth interactive_rate);
+  void RejectTcp(Instant now);
+
+  Instant window_start_;
+  Flow inbound_;
+  Flow outbound_;
+  bool has_tcp_ = false;
+  size_t lost_count_ = 0;
+  Bandwidth bandwidth_;
+
+  // Until then, a steady low rate counts as a policer's.
+  Instant suspicion_end_ = kDistantPast;
+  int bulk_window_count_ = 0;
+  // What UDP has carried, until it carries much more or a trial fails.
+  std::optional<Bandwidth> policed_rate_;
+  std::optional<Instant> tcp_start_time_;
+  Instant trial_end_ = kDistantFuture;
+  // When TCP last carried much more than `policed_rate_`.
+  Instant tcp_gain_time_ = kDistantPast;
+  // When requests last took a large part of it.
+  Instant interactive_load_time_ = kDistantPast;
+  Duration udp_retry_interval_{};
+  Instant next_trial_time_ = kDistantPast;
+  Duration trial_backoff_{};
+};
+
+}  // namespace vantage
