@@ -27,15 +27,15 @@ An entry is proposed only once its predecessor is chosen, so the voters can chan
 holds a random nonce that it drew. The next entry's instance did not exist before that, so no earlier process can have voted in it.
 The only quorum rule is:
 
-> a majority of confirmed voters, or all voters that are not revoked.
+> a majority of confirmed voters, all voters that are not revoked, or three of four voters with intact disks.
 
 Two quorums of the first kind share a process that remembers everything. A quorum of the second kind contains the whole of any other
-quorum, so one member that was not rolled back suffices. Safety therefore needs only that no majority is rolled back at once, where a voter counts until it has
+quorum, so one member that was not rolled back suffices. Two triples of four share two voters. Safety therefore needs only that fewer than half of the voters are rolled back at once, where a voter counts until it has
 been confirmed and has saved. If a majority *knows* that its disk is empty or a copy, the second kind is refused too. Ballots contain a random number, because a
 proposer cannot remember those that it has used.
 
-**Voters.** One, two, three or five of the offices that have run. A voter that is revoked, retired or down for two minutes is replaced
-if another office is up. A revoked voter needs no vote of its own to be removed, so revoking the dead offices repairs a lost majority, and
+**Voters.** Up to five of the offices that have run. A voter that is revoked, retired or down for two minutes is replaced
+if another office is up; otherwise one that is down is dropped, down to two. A revoked voter needs no vote of its own to be removed, so revoking the dead offices repairs a lost majority, and
 fences them. `force-ready` makes the reachable voters count as confirmed, and still needs a majority.
 
 **Genesis.** The CA's first office founds the log alone. After an upgrade, every office with an intact ledger derives the same genesis from it. A released join was on a majority of
@@ -55,7 +55,7 @@ greatest. Whatever it knew that the winner lacks is then in its outbox, so a for
 | An intact disk votes at once | Keeps joins going if one of three is down and another restarts. A file system snapshot then gives a name twice: the model check finds it, and so do 18 of 40 fault seeds |
 | Confirm a voter once it has caught up from a peer | The peer may have missed the entry. The model check finds it |
 | Quorums grow by one for an unconfirmed voter | The same for three voters. For five it continues with one down after a restart of the rest, but two rollbacks break it. We chose the right answer over availability |
-| An unconfirmed voter counts if the confirmed ones are half | Would help four voters. Two voters that each restart between two quorums break it, by hand analysis. Four offices use three voters instead |
+| An unconfirmed voter counts if the confirmed ones are half | Would help four voters. Two voters that each restart between two quorums break it, by hand analysis. Four offices first used three voters instead; see [below](#a-restart-with-one-office-down) |
 | Every office votes | No selection of voters, but 80 synchronous writes per join with 40 offices, and all 40 are needed after a power failure |
 | `force-ready` makes its office the only voter | People run it to restore streams at a cut-off office, and both sides would then give names |
 | Reads by a quorum, without an entry | Under a steady rollout a read always meets an undecided entry. An empty batch does the same with no further code |
@@ -67,8 +67,9 @@ greatest. Whatever it knew that the winner lacks is then in its outbox, so a for
 | Case | Proof | Behaviour |
 |---|---|---|
 | Go on when one of three voters is down and another restarts | A and B commit a join while C is cut off. B fails, and A restarts from a snapshot taken before the join. A and C now hold exactly what they would hold had there been no join and no snapshot | Joins wait for B, its revocation, or `force-ready` |
+| Go on when five voters restart and one stays down, and also commit with two down and survive two rollbacks | A, B and E commit a join while C and D are down. All stop; A and B restart from snapshots, C and D restart, E does not. The four hold what they would hold without the join | Joins wait for E, its revocation, or `force-ready` |
 | Go on when one of two offices loses its disk and the other restarts | A revokes B while B is down, and then loses its disk. Both now hold what they would hold without that revocation | The log could continue, but neither office is ready until `force-ready` at the intact one |
-| Detect a rollback of a majority, or of the only voter | Every copy of the entry is gone. `FindsAConflictIfAMajorityIsRolledBack` shows it | A restored *file* is detected by its birth time. Otherwise the log forks, and heals if an office with the entry returns |
+| Detect a rollback of a majority, or of the only voter | Every copy of the entry is gone. `FindsAConflictIfHalfOfTheVotersAreRolledBack` shows it | A restored *file* is detected by its birth time. Otherwise the log forks, and heals if an office with the entry returns |
 | Keep a token from taking a name that was issued offline | The mesh has received nothing that depends on the issue | The name is reserved once its certificate is published or has run |
 
 The third row includes a voter that is rolled back to a time when it was the only one, and reaches no other office.
@@ -131,6 +132,27 @@ With 40 offices and a signer's uplink of 10 Mbit/s, 20 concurrent joins no longe
 Forty real offices on three cores, started in random order, were all current 1.1 s after the last start, and 1.4 s after a restart of all. Of 320 joins with a token of 300 uses, 64 at a time, exactly 300 succeeded, in 4.7 s.
 
 The log has 2,800 lines. With it the sources grew by about 1,000 lines, although we had expected them to shrink: the estimate assumed one writer and a manual failover.
+
+## A restart with one office down
+
+After a restart of the whole mesh, joins waited for every voter, where 0.2.1 needed 3 of 4 or 4 of 5 offices. Two changes shorten that list of cases without a weaker rule:
+
+- **Four offices have four voters.** A commit on W of N voters and a recovery from R of them survive F rollbacks if W + R - N > F. Three voters gave F = 1 with R = 3, all of them. Four give the same F with W = R = 3.
+- **A voter that is down for two minutes is dropped even without a spare.** An office that failed yesterday then does not block today's restart. This also covers one of three down and a later restart of another.
+  It costs one rare case: if the dropped office returns only after one of the last two has failed, that one must return or be revoked, where `force-ready` used to suffice.
+
+What remains is an office that fails together with the restart, in a mesh of three, or of five or more if it votes. With N = 5, W = 3 and F = 2, R must be 5. R = 4 would need W = 4, which stops joins with two offices down, or F = 1, which is a wrong answer in
+a case that the log survives today. We kept the right answer.
+
+The model check passes for four voters with a rollback (199,211 states), with three restarts as well (53.5 million), and with two empty disks and a restart (57.5 million). It finds the conflict with two rollbacks. 1,200 fault seeds with three, four and five offices had no fork and no lost join.
+
+The new voter count redrew the test with slow disks, which then failed. It had passed by chance: of 30 variations, 10 lost joins before the change and 11 after. A trace showed two causes.
+
+| | Variations of 30 that lose joins | Worst, of 1,000 |
+|---|---|---|
+| Before | 11 | 866 |
+| An expired request no longer replaces the batch. Each replacement had a new nonce, so an office whose outcomes took over a second never recognized one again | 11 | 981 |
+| A late retransmission of an office's previous batch no longer displaces its new one at the coordinator | 0 | 1,000 |
 
 ## Joins that share an entry
 

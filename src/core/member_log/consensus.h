@@ -60,8 +60,9 @@ struct Electorate {
   // Those that are neither revoked nor finally expired. Only their votes count.
   std::set<NodeId> valid_voters;
 
-  // The only quorum rule. `votes` suffice if they are from a majority of confirmed voters, or from
-  // all valid voters unless a majority of those has lost its disk.
+  // The only quorum rule. `votes` suffice if they are from a majority of confirmed voters, from
+  // all valid voters unless a majority of those has lost its disk, or from three of four voters
+  // with intact disks. Two such triples share two voters, so they survive one rollback.
   bool IsQuorum(const std::map<NodeId, DiskTrust>& votes) const;
 };
 

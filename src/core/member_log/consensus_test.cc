@@ -280,6 +280,10 @@ TEST(ConsensusModelTest, AgreesIfOneOfThreeIsRolledBack) {
   ExpectAgreement({.restart_count = 1, .rollback_count = 1});
 }
 
+TEST(ConsensusModelTest, AgreesIfOneOfFourIsRolledBack) {
+  ExpectAgreement({.voter_count = 4, .rollback_count = 1});
+}
+
 TEST(ConsensusModelTest, AgreesIfTwoOfThreeLoseTheirDisks) {
   ExpectAgreement({.disk_loss_count = 2});
 }
@@ -292,9 +296,17 @@ TEST(ConsensusModelTest, AgreesIfOneProposerExcludesARevokedVoter) {
   ExpectAgreement({.restart_count = 2, .has_revoked_voter = true});
 }
 
-// These are too slow for the sanitizers. The second takes minutes and gigabytes.
+// These are too slow for the sanitizers. All but the first take minutes and gigabytes.
 TEST(ConsensusModelTest, DISABLED_ThreeVotersAgreeOnTheEntryAfterAConfirmation) {
   ExpectAgreement({.round_count = 3, .entry_count = 2, .rollback_count = 1});
+}
+
+TEST(ConsensusModelTest, DISABLED_AgreesIfOneOfFourIsRolledBackAndTheOthersRestart) {
+  ExpectAgreement({.voter_count = 4, .restart_count = 3, .rollback_count = 1});
+}
+
+TEST(ConsensusModelTest, DISABLED_AgreesIfTwoOfFourLoseTheirDisks) {
+  ExpectAgreement({.voter_count = 4, .restart_count = 1, .disk_loss_count = 2});
 }
 
 TEST(ConsensusModelTest, DISABLED_AgreesIfTwoOfFiveAreRolledBack) {
@@ -312,8 +324,9 @@ TEST(ConsensusModelTest, FindsAConflictWithoutEachRule) {
 }
 
 // No protocol excludes this: every trace of the first value is gone.
-TEST(ConsensusModelTest, FindsAConflictIfAMajorityIsRolledBack) {
+TEST(ConsensusModelTest, FindsAConflictIfHalfOfTheVotersAreRolledBack) {
   EXPECT_TRUE(HasConflict({.rollback_count = 2}));
+  EXPECT_TRUE(HasConflict({.voter_count = 4, .rollback_count = 2}));
 }
 
 TEST(ElectorateTest, AnOverrideStillNeedsAMajority) {

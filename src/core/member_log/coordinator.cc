@@ -25,12 +25,14 @@ Coordinator::Coordinator(const LogContext& context, LocalLog& log, LogPeers& pee
       poll_timer_(context.runtime, [this] { Poll(); }),
       receipt_timer_(context.runtime, [this] { Advance(); }) {}
 
-void Coordinator::AddBatch(Batch batch) {
+void Coordinator::AddBatch(Batch batch, const LogHead& head) {
   auto held = std::ranges::find(batches_, batch.office.name, [](const PendingBatch& pending) {
     return pending.batch.office.name;
   });
   PendingBatch& pending = held != batches_.end() ? *held : batches_.emplace_back();
-  pending = {std::move(batch), context_.GetNow() + kBatchLifetime};
+  if (head >= pending.head) {
+    pending = {std::move(batch), context_.GetNow() + kBatchLifetime, head};
+  }
   if (!attempt_) {
     poll_timer_.ArmAfter(Duration::zero());
   }

@@ -17,7 +17,9 @@ class Coordinator {
 
   // `batch` is verified, and replaces an earlier one of its office. It is dropped after a few
   // seconds without a quorum, so its office must repeat it.
-  void AddBatch(Batch batch);
+  // `head` is its office's. A batch with a lesser one is a late retransmission, and replaces
+  // nothing.
+  void AddBatch(Batch batch, const LogHead& head);
   void RemoveBatch(std::string_view office);
   // Call after each change of the head.
   void HandleCommit(const LogState::Outcomes& outcomes);
@@ -28,6 +30,7 @@ class Coordinator {
   struct PendingBatch {
     Batch batch;
     Instant deadline;
+    LogHead head;
   };
   struct Attempt {
     Round round;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <variant>
@@ -75,11 +74,6 @@ struct Voter {
 };
 
 inline constexpr size_t kMaxVoterCount = 5;
-
-// A fourth voter would tolerate no further failure. A second one keeps a second copy of each entry.
-constexpr size_t GetVoterCount(size_t office_count) {
-  return office_count == 4 ? 3 : std::min(office_count, kMaxVoterCount);
-}
 
 // Identifies a log's content. Every office moves to the greatest head that it meets.
 struct LogHead {

@@ -135,7 +135,7 @@ LogState LogState::CreateGenesis(uint64_t epoch, std::vector<Voter> founders) {
   std::ranges::sort(founders, {}, &Voter::name);
   founders.resize(std::min(founders.size(), kMaxOfficeCount));
   LogState state{.voters = founders, .founder_count = static_cast<uint32_t>(founders.size())};
-  state.voters.resize(GetVoterCount(founders.size()));
+  state.voters.resize(std::min(founders.size(), kMaxVoterCount));
   for (const Voter& founder : founders) {
     state.importing_founders.push_back(founder.name);
   }

@@ -152,14 +152,18 @@ void MemberLog::FinishRequest(Request& request, Result<> result) {
   expiry_timer_.ArmAfter(Duration::zero());
 }
 
-// An expired operation is not sent again, so it cannot take effect much later.
+// An expired operation is not sent again, so it cannot take effect much later. Its batch stays
+// while the log advances: replacing it at each expiry would lose every outcome that takes longer
+// than that.
 void MemberLog::CompleteRequests() {
   while (!requests_.empty() && context_.GetNow() >= requests_.front().deadline) {
     FinishRequest(requests_.front(), tl::unexpected(DescribeMissingQuorum()));
     requests_.pop_front();
     if (batched_count_ > 0) {
-      AvoidStalledCoordinator();
-      DiscardBatch();
+      has_expired_request_ = true;
+      if (AvoidStalledCoordinator() || --batched_count_ == 0) {
+        DiscardBatch();
+      }
     }
   }
   expiry_timer_.ArmAt(requests_.empty() ? kDistantFuture : requests_.front().deadline);
@@ -172,6 +176,7 @@ void MemberLog::DiscardBatch() {
   coordinator_.RemoveBatch(context_.identity.certificate.name);
   batch_.reset();
   batched_count_ = 0;
+  has_expired_request_ = false;
   retry_interval_ = {};
   retry_timer_.Cancel();
   ScheduleBatch();
@@ -252,16 +257,23 @@ bool MemberLog::AvoidStalledCoordinator() {
 void MemberLog::RetryBatch() {
   if (AvoidStalledCoordinator()) {
     retry_interval_ = std::min(Scale(retry_interval_, 1.5), kMaxRetryInterval);
+  } else if (has_expired_request_) {
+    retry_timer_.ArmAfter(retry_interval_);
+    return;
   }
   SendBatch();
 }
 
 void MemberLog::SendBatch() {
+  if (has_expired_request_) {
+    DiscardBatch();
+    return;
+  }
   retry_timer_.ArmAfter(retry_interval_);
   batch_coordinator_ = SelectCoordinator();
   answer_deadline_ = kDistantFuture;
   if (batch_coordinator_ == context_.GetSelf()) {
-    coordinator_.AddBatch(*batch_);
+    coordinator_.AddBatch(*batch_, GetHead());
     return;
   }
   answer_deadline_ = context_.GetNow() + kMinRetryInterval;
@@ -331,7 +343,7 @@ Result<LogReply> MemberLog::HandleRequest(NodeId office, ByteView encoded) {
   Result<> result;
   SaveReceipt receipt;
   if (auto* batch = std::get_if<Batch>(&request->body)) {
-    result = AcceptBatch(office, std::move(*batch));
+    result = AcceptBatch(office, std::move(*batch), request->head);
   } else if (const auto* vote_request = std::get_if<VoteRequest>(&request->body);
              vote_request != nullptr && request->head == GetHead() && log_.IsVoter()) {
     result =
@@ -345,7 +357,7 @@ Result<LogReply> MemberLog::HandleRequest(NodeId office, ByteView encoded) {
   return result.map([&] { return LogReply{EncodeLogMessage(response), receipt}; });
 }
 
-Result<> MemberLog::AcceptBatch(NodeId office, Batch batch) {
+Result<> MemberLog::AcceptBatch(NodeId office, Batch batch, const LogHead& head) {
   if (!is_active_) {
     return tl::unexpected(DescribeMissingQuorum());
   }
@@ -353,7 +365,9 @@ Result<> MemberLog::AcceptBatch(NodeId office, Batch batch) {
     return MakeError(ErrorCode::kDenied, "the batch of {} came from another office",
                      batch.office.name);
   }
-  return VerifyBatch(batch, context_.members).map([&] { coordinator_.AddBatch(std::move(batch)); });
+  return VerifyBatch(batch, context_.members).map([&] {
+    coordinator_.AddBatch(std::move(batch), head);
+  });
 }
 
 }  // namespace vantage

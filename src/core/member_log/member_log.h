@@ -79,7 +79,7 @@ class MemberLog {
   };
 
   void HandleCommit(const LogState::Outcomes& outcomes);
-  Result<> AcceptBatch(NodeId office, Batch batch);
+  Result<> AcceptBatch(NodeId office, Batch batch, const LogHead& head);
   bool NeedsBatch() const;
   void ScheduleBatch();
   void DiscardBatch();
@@ -106,6 +106,8 @@ class MemberLog {
   // In the order of their deadlines. The first `batched_count_` are in `batch_`.
   std::deque<Request> requests_;
   size_t batched_count_ = 0;
+  // `batch_` also holds a request that has left `requests_`.
+  bool has_expired_request_ = false;
   std::vector<std::pair<Callback, Result<>>> completions_;
   // At most one is in progress.
   std::optional<Batch> batch_;

@@ -50,7 +50,7 @@ class Mesh : public TestOffices {
 
 TEST(MemberLogTest, ChoosesItsVotersAmongTheOfficesThatRun) {
   for (const auto& [office_count, voter_count] :
-       std::map<size_t, size_t>{{1, 1}, {2, 2}, {3, 3}, {4, 3}, {5, 5}, {40, 5}}) {
+       std::map<size_t, size_t>{{1, 1}, {2, 2}, {3, 3}, {4, 4}, {5, 5}, {40, 5}}) {
     Mesh mesh(office_count);
     EXPECT_EQ(ListVoters(mesh.GetLog(0)).size(), voter_count);
     EXPECT_EQ(mesh.Join(office_count - 1, "home-1"), "ok");
@@ -127,6 +127,48 @@ TEST(MemberLogTest, ARolledBackVoterAndAStaleOneAreNoQuorum) {
   }
 }
 
+TEST(MemberLogTest, AnyThreeOfFourRecoverFromARestartEvenIfOneIsRolledBack) {
+  for (size_t failed = 0; failed < 4; ++failed) {
+    const size_t rolled_back = (failed + 1) % 4;
+    const size_t stale = (failed + 2) % 4;
+    Mesh mesh(4);
+    const DiskImage backup = mesh.GetDisk(rolled_back);
+    mesh.Crash(stale);
+    EXPECT_EQ(mesh.Join(failed, "home-1"), "ok");
+    for (size_t office = 0; office < 4; ++office) {
+      mesh.Crash(office);
+    }
+    mesh.GetDisk(rolled_back) = backup;
+    mesh.Start(rolled_back);
+    mesh.Start(stale);
+    EXPECT_THAT(mesh.Join(stale, "home-1"), HasSubstr("no quorum"));
+    mesh.Start((failed + 3) % 4);
+    mesh.RunFor(10s);
+    EXPECT_THAT(mesh.Join(stale, "home-1"), HasSubstr("is taken"));
+    EXPECT_EQ(mesh.Join(stale, "home-2"), "ok");
+    EXPECT_FALSE(mesh.HasForked());
+  }
+}
+
+TEST(MemberLogTest, ARestartDoesNotWaitForAVoterThatFailedEarlier) {
+  for (const size_t office_count : {3, 4, 5}) {
+    Mesh mesh(office_count);
+    mesh.Crash(0);
+    mesh.RunFor(VoterSelector::kReplacementDelay + 10s);
+    EXPECT_EQ(ListVoters(mesh.GetLog(1)).size(), office_count - 1);
+    for (size_t office = 1; office < office_count; ++office) {
+      mesh.Crash(office);
+    }
+    for (size_t office = 1; office < office_count; ++office) {
+      mesh.Start(office);
+    }
+    EXPECT_EQ(mesh.Join(1, "home-1"), "ok");
+    mesh.Start(0);
+    mesh.RunFor(10s);
+    EXPECT_EQ(ListVoters(mesh.GetLog(0)).size(), office_count);
+  }
+}
+
 TEST(MemberLogTest, OneOverrideConfirmsBothRestartedVoters) {
   for (const size_t forced : {1, 2}) {
     Mesh mesh(3);
@@ -187,12 +229,12 @@ TEST(MemberLogTest, ARevokedVoterNeedsNoVoteToBeRemoved) {
 }
 
 TEST(MemberLogTest, AnOverrideReplacesVotersThatAreAllRevoked) {
-  Mesh mesh(4);
+  Mesh mesh(6);
   EXPECT_EQ(mesh.Join(0, "home-1"), "ok");
   ASSERT_TRUE(mesh.Settle());
   size_t survivor = 0;
   const std::vector<std::string> voters = ListVoters(mesh.GetLog(0));
-  for (size_t office = 0; office < 4; ++office) {
+  for (size_t office = 0; office < 6; ++office) {
     if (std::ranges::count(voters, mesh.GetIdentity(office).certificate.name) == 0) {
       survivor = office;
     } else {

@@ -7,6 +7,9 @@
 namespace vantage {
 namespace {
 
+// Unless the mesh has one office. The second voter exposes a rollback of the first.
+constexpr size_t kMinVoterCount = 2;
+
 struct Candidate {
   Voter voter;
   bool is_voter = false;
@@ -52,7 +55,10 @@ std::vector<Voter> VoterSelector::SelectVoters(const std::vector<Batch>& batches
   failure_times_ = std::move(failure_times);
 
   std::ranges::sort(candidates, {}, &Candidate::GetRank);
-  candidates.resize(GetVoterCount(candidates.size()));
+  const auto working_count =
+      static_cast<size_t>(std::ranges::count(candidates, false, &Candidate::has_failed));
+  candidates.resize(
+      std::min(candidates.size(), std::clamp(working_count, kMinVoterCount, kMaxVoterCount)));
   std::vector<Voter> selected;
   std::ranges::transform(candidates, std::back_inserter(selected), &Candidate::voter);
   std::ranges::sort(selected, {}, &Voter::name);
