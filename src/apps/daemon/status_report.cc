@@ -235,6 +235,7 @@ json::object BuildStatusReport(const DaemonView& daemon, const PolicyService& po
       {"max_socket_count", daemon.gateway.GetMaxSocketCount()},
       {"relayed_circuit_count", status.relayed_circuit_count},
       {"relayed_bytes_this_month", status.relayed_bytes_this_month},
+      {"relay_max_rate_mbit", ToJsonOrNull(daemon.config.relay.max_rate, &Bandwidth::ToMbps)},
       {"diagnosis", ToJsonArray(DiagnoseTraffic(traffic, get_name), DescribeFinding)},
       {"access", DescribeAccess(status.access)},
       {"cpu", DescribeCpu(status.access.cpu)},

@@ -71,12 +71,19 @@ void HealthExchange::SendReport() {
       return;
     }
   }
-  std::vector<NodeId> offices(replica_.GetOffices().begin(), replica_.GetOffices().end());
-  context_.KeepRandom(offices, 1);
-  if (!offices.empty() && !rpc_.IsCalling(offices.front()) &&
+  if (!relayed_office_) {
+    std::vector<NodeId> offices(replica_.GetOffices().begin(), replica_.GetOffices().end());
+    context_.KeepRandom(offices, 1);
+    relayed_office_ = offices.empty() ? std::nullopt : std::optional(offices.front());
+  }
+  if (relayed_office_ && !rpc_.IsCalling(*relayed_office_) &&
       !context_.neighbors.ListNeighbors().empty()) {
-    rpc_.Call(offices.front(), kHealthService, EncodeHealthMessage(CreateReport()), kCallTimeout,
-              [](const Result<Bytes>&) {});
+    rpc_.Call(*relayed_office_, kHealthService, EncodeHealthMessage(CreateReport()), kCallTimeout,
+              [this](const Result<Bytes>& response) {
+                if (!response) {
+                  relayed_office_.reset();
+                }
+              });
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "directory/backoff_timer.h"
@@ -53,6 +54,8 @@ class HealthExchange {
   const std::vector<NodeId>& rendezvous_offices_;
   Rpc rpc_;
   Reporter reporter_;
+  // Gets the reports while no link to an office is up, until a call to it fails.
+  std::optional<NodeId> relayed_office_;
   // Only of members whose record is held.
   std::map<NodeId, Entry> entries_;
   BackoffTimer report_timer_;
