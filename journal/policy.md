@@ -30,6 +30,9 @@ Two hazards were not obvious:
 - A thief could sign the highest version, and so block every later policy. An intermediate's versions are bounded by its `issued_at`, which the root signs. That needs no clock, so the log stays deterministic.
 - A forward on loopback can still lend a home's identity. If it takes the port of one of the owner's services while that server is down, the service's users reach the forward. Such a rule does not apply.
 
+With 6,000 simulated homes, the last connected one had the policy 1.3 s after the command, in each of two runs; [the manual](../docs/policy.md#measurements) has the rest. The mesh carried no bulk, and
+we did not measure one office that serves all 6,000: a policy of 16 KB is then 98 MB, or 4 s at 200 Mbit/s, and one of 64 KiB would exceed 10 s.
+
 ## Health
 
 | Option | Cost with 6,000 homes, estimated | Verdict |
@@ -38,7 +41,10 @@ Two hazards were not obvious:
 | Put the figures in the signed record | Each change is verified by 40 offices | Too costly |
 | **One datagram to the home's office every 20 s** | About 100 bytes each: 0.12% of 200 Mbit/s even with one office | A listing is one call for each office |
 
-A home without a link to an office sends its report on a stream. Reports are not signed, because the link authenticates the home and offices are trusted.
+A home without a link to an office sends its report on a stream. At first it drew another office each time, and in the run with 6,000 homes one of 300 such homes had no current report. It now stays with an
+office until a call fails, and the second run had every report. We did not find why that one home's calls failed, and runs with 500 to 700 homes did not show it.
+
+Reports are not signed, because the link authenticates the home and offices are trusted.
 
 ## Remote support
 
