@@ -6,6 +6,7 @@ import socket
 
 import pytest
 from cluster import connect, format_address, run_vantage, wait_until
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from members import copy_disk, restart_with_disk, revoke, wait_until_voting
 from policies import (apply_policy, format_forward, get_policy_state, wait_for_echo,
                       wait_for_policy, write_policy)
@@ -86,6 +87,30 @@ def test_policy_survives_a_restart_without_an_office_and_an_old_disk(cluster, of
     wait_for_policy(2, home, office)
     wait_for_echo(new)
     assert not is_listening(old)
+
+
+def test_node_keeps_its_policy_if_a_later_release_signs_an_unknown_key(cluster, office, home):
+    address = cluster.allocate_address()
+    cluster.start()
+    apply_policy(office, "# key = 1\n" + format_forward("node:home-17", address))
+    wait_for_policy(1, office, home)
+    office.stop()
+    # docs/security.md has the format. An office's key file ends with its intermediate's seed and a
+    # checksum.
+    path = office.state_directory / "policy.state"
+    fields = b"\x01" + (2).to_bytes(8) + path.read_bytes()[9:-64].replace(b"# key", b"  key")
+    seed = (office.state_directory / "identity.key").read_bytes()[-64:-32]
+    signature = Ed25519PrivateKey.from_private_bytes(seed).sign(b"\x0evantage policy" + fields)
+    path.write_bytes(fields + signature)
+    office.start()
+    [problem] = wait_until(lambda: get_policy_state(home)["problems"], "the home has version 2")
+    assert "version 2 is invalid here" in problem and "policy:1: key: unknown key" in problem
+    wait_for_echo(address)
+
+    office.stop()
+    home.stop()
+    home.start(waits_until_ready=False)
+    assert get_policy_state(home)["version"] == 1 and is_listening(address)
 
 
 def test_busy_port_is_reported_and_retried_and_the_rest_applies(cluster, office, home):

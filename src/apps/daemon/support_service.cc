@@ -81,9 +81,10 @@ void SupportService::ServeRequest(const IncomingStream& stream, ByteView request
   ByteReader reader(request);
   const bool is_bundle = reader.ReadBoundedU8(1) != 0;
   const IntermediateCertificate intermediate = IntermediateCertificate::Read(reader);
-  const Result<> status = reader.IsComplete()
-                              ? CheckRequester(stream.peer, intermediate)
-                              : MakeError(ErrorCode::kInvalidArgument, "malformed request");
+  const Result<> status =
+      reader.IsComplete() ? CheckRemoteSigner(stream.peer, intermediate, daemon_.node.GetMembers(),
+                                              daemon_.runtime.GetWallTime())
+                          : MakeError(ErrorCode::kInvalidArgument, "malformed request");
   if (!status) {
     respond(tl::unexpected(status.error()));
     return;
@@ -91,18 +92,6 @@ void SupportService::ServeRequest(const IncomingStream& stream, ByteView request
   spdlog::info("office {} reads this node's {}", intermediate.name,
                is_bundle ? "support bundle" : "status");
   CreateReport(is_bundle, std::move(respond));
-}
-
-// The session has authenticated `peer`, and the intermediate is the root's statement that it signs.
-Result<> SupportService::CheckRequester(NodeId peer,
-                                        const IntermediateCertificate& intermediate) const {
-  const MemberStore& members = daemon_.node.GetMembers();
-  if (GetNodeId(intermediate.name) != peer || !members.IsOffice(peer) ||
-      intermediate.expires_at <= daemon_.runtime.GetWallTime() ||
-      !intermediate.IsSignedBy(members.GetCaKey(), members.GetCache())) {
-    return MakeError(ErrorCode::kDenied, "only a signing office may inspect this node");
-  }
-  return CheckIntermediate(intermediate, members.GetRevocations());
 }
 
 void SupportService::CreateReport(bool is_bundle, Rpc::ResponseCallback callback) {

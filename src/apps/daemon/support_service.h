@@ -23,7 +23,6 @@ class SupportService {
  private:
   void InspectNode(const boost::json::object& request, const ControlReply& reply);
   void ServeRequest(const IncomingStream& stream, ByteView request, Rpc::ResponseCallback respond);
-  Result<> CheckRequester(NodeId peer, const IntermediateCertificate& intermediate) const;
   void CreateReport(bool is_bundle, Rpc::ResponseCallback callback);
   boost::json::object CreateBundle(boost::json::object status) const;
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "membership/identity.h"
-#include "membership/revocation.h"
+#include "membership/member_store.h"
 
 namespace vantage {
 
@@ -22,6 +22,18 @@ inline Result<> CheckSigner(const Identity& identity, const RevocationSet& revoc
                      identity.certificate.name);
   }
   return CheckIntermediate(identity.issuer->intermediate, revocations);
+}
+
+// Fails with kDenied unless `intermediate` is the root's valid statement that the authenticated
+// `peer` may sign.
+inline Result<> CheckRemoteSigner(NodeId peer, const IntermediateCertificate& intermediate,
+                                  const MemberStore& members, WallTime now) {
+  if (GetNodeId(intermediate.name) != peer || !members.IsOffice(peer) ||
+      intermediate.expires_at <= now ||
+      !intermediate.IsSignedBy(members.GetCaKey(), members.GetCache())) {
+    return MakeError(ErrorCode::kDenied, "the requester is not a signing office");
+  }
+  return CheckIntermediate(intermediate, members.GetRevocations());
 }
 
 }  // namespace vantage
