@@ -109,15 +109,29 @@ double LinkPacer::GetTurnCredit() const {
   return std::min(kMaxTurnCredit, path.bandwidth.mean->GetBytesIn(max_queue));
 }
 
+// A turn overdraws the budget, so it holds no more than the debt that a ramp-up repays.
+double LinkPacer::GetLongTurnCredit() const {
+  const PathProperties& path = controller_.GetPath();
+  const double max_credit = (turn_length_ - 1) * kFullPacketSize;
+  if (max_credit <= kMaxTurnCredit || path.buffer_depth || !path.bandwidth.mean) {
+    return 0;
+  }
+  return std::min(
+      {max_credit, controller_.GetRate().GetBytesIn(kRampDebtDuration),
+       std::min(*path.bandwidth.mean, controller_.GetBucketRate()).GetBytesIn(kMaxTurnQueue)});
+}
+
 // Each burst costs a system call, an acknowledgment and a wake-up of the receiver, which together
 // take as much CPU time as several packets.
 int LinkPacer::GetBurstLength() const {
-  if (!has_many_peers_ && !is_batching_) {
+  double credit = GetLongTurnCredit();
+  if (has_many_peers_ || is_batching_) {
+    credit = std::max(credit,
+                      std::min(GetTurnCredit(), controller_.GetRate().GetBytesIn(kMaxBurstPeriod)));
+  } else if (credit == 0) {
     return 0;
   }
-  return 1 + static_cast<int>(
-                 std::min(GetTurnCredit(), controller_.GetRate().GetBytesIn(kMaxBurstPeriod)) /
-                 kFullPacketSize);
+  return 1 + static_cast<int>(credit / kFullPacketSize);
 }
 
 // With hundreds of links, a timer for each few packets of a reply costs more than it gains.
@@ -184,7 +198,7 @@ void LinkPacer::Refill(Instant now) {
     preemption_end_time_ = now;
   }
   const double unused_size =
-      budget_.Refill(now, rate, std::max(rate.GetBytesIn(credit), GetTurnCredit()));
+      budget_.Refill(now, rate, std::max({rate.GetBytesIn(credit), GetTurnCredit(), GetLongTurnCredit()}));
   // The sender tests its rate between stalls. If they counted as unused, the rate could only fall.
   unused_rate_.Add(now, is_awaiting_budget_ ? 0 : unused_size);
   is_awaiting_budget_ = is_awaiting_budget_ && unused_size <= 0;

@@ -31,6 +31,8 @@ class LinkPacer {
   void SetUplinkShared(bool is_shared) { is_uplink_shared_ = is_shared; }
   // While set, packets leave in larger bursts, which saves CPU time at both ends.
   void SetManyPeers(bool has_many_peers) { has_many_peers_ = has_many_peers; }
+  // The same on a fast uplink: see ComputeTurnLength().
+  void SetTurnLength(int packet_count) { turn_length_ = packet_count; }
   // The same while the node is short of CPU time. Call before each report is handled.
   void SetBatching(bool is_batching);
 
@@ -85,6 +87,8 @@ class LinkPacer {
   int GetUnpacedPacketCount() const;
   // The bytes of credit that the link keeps while it waits for its turn on a shared uplink.
   double GetTurnCredit() const;
+  // The same for a turn of `turn_length_` packets, or zero unless that is longer.
+  double GetLongTurnCredit() const;
   // Of interactive packets beyond the burst allowance.
   Bandwidth GetSustainedRate() const;
   void ApplyReservations(Instant now);
@@ -124,6 +128,7 @@ class LinkPacer {
   bool is_uplink_shared_ = false;
   bool has_many_peers_ = false;
   bool is_batching_ = false;
+  int turn_length_ = 0;
 
   // Bulk regularly leaves as a train, which shows the bottleneck bandwidth.
   Instant next_train_time_ = kDistantPast;

@@ -36,6 +36,8 @@ struct LinkContext {
   LoadShedder shedder{load};
   // Until then, offices that have not announced their load count as shared, because another is.
   Instant shared_office_expiry = tuning.large_mesh ? kDistantFuture : kDistantPast;
+  // See ComputeTurnLength(). The node updates it once per poll.
+  int turn_length = 0;
 
   TcpFallback* tcp = sink.GetTcpFallback();
 

@@ -128,6 +128,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
     peer_incast_end_time_ = now + peer_incast_delay_ + kIncastMemory;
   }
   pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
+  pacer_.SetTurnLength(context_.turn_length);
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
   pacer_.SetBatching(context_.load.GetBulkThrottle().IsBatching());
   const Bandwidth uplink_capacity =

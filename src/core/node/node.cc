@@ -7,6 +7,7 @@
 #include "anycast/host_directory.h"
 #include "anycast/office_selector.h"
 #include "anycast/state_announcer.h"
+#include "congestion/turn_length.h"
 #include "node/awaited_listeners.h"
 #include "relay/relay_table.h"
 #include "routing/router.h"
@@ -94,6 +95,12 @@ class Node::Components final : public CircuitHandler {
                        .service_stall_timeouts = config.service_stall_timeouts});
     sessions.SetTimeouts({.stall = config.stall_timeout.value_or(StreamTimeouts().stall),
                           .idle = config.stall_timeout.value_or(StreamTimeouts().idle)});
+  }
+
+  void UpdateTurnLength() {
+    link_context.turn_length =
+        ComputeTurnLength(link_context.uplink.GetSendRate(link_context.runtime.GetNow()));
+    streams.SetTurnLength(link_context.turn_length);
   }
 
   OfficeEstimate EstimateOffice(NodeId office) {
@@ -195,6 +202,7 @@ void Node::Poll() {
     }
   }
   sink.FinishBurst();
+  components_->UpdateTurnLength();
   components_->scheduler.SendPackets();
   components_->last_poll_time = runtime.GetNow();
 }

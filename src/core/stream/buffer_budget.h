@@ -30,6 +30,8 @@ struct BufferPool {
   const Runtime& runtime;
   StreamLimits limits;
   size_t used_bytes = 0;
+  // See StreamHost::SetTurnLength().
+  int turn_length = 0;
   // The buffers that hold read-ahead data, and when each last sent any.
   boost::unordered_flat_map<const SendBuffer*, Instant> read_ahead_times;
   // Those that still take data.
@@ -69,6 +71,7 @@ class BufferAccount {
   bool IsNodeReadAheadExhausted() const;
 
   size_t GetUsedBytes() const { return used_bytes_; }
+  int GetTurnLength() const { return pool_.turn_length; }
   // Returns the bytes that one stream may buffer beyond its initial window: half of what is left of
   // the node's or the peer's bulk budget. Streams therefore converge on equal shares and always
   // leave some memory free (Choudhury and Hahne, "Dynamic queue length thresholds", 1998).

@@ -76,6 +76,7 @@ class MemoryGuard {
 
   const StreamLimits& GetLimits() const { return pool_.limits; }
   void SetLimits(const StreamLimits& limits) { pool_.limits = limits; }
+  void SetTurnLength(int packet_count) { pool_.turn_length = packet_count; }
   size_t GetUsedBytes() const { return pool_.used_bytes; }
 
  private:

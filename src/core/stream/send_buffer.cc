@@ -7,7 +7,9 @@ namespace vantage {
 namespace {
 
 // Unsent data covers this much time at the stream's rate. The writer is woken at half of it.
-constexpr Duration kUnsentInterval = 5ms;
+constexpr Duration kMinUnsentInterval = 5ms;
+// The longest turn holds 8 ms of its link's rate, and half of the unsent data must cover two.
+constexpr Duration kUnsentIntervalPerTurnPacket = 1ms;
 constexpr uint64_t kMinBulkUnsentLimit = kChunkSize;
 // Exceeds the interactive allowance, so that a large message is recognized before any of it leaves.
 constexpr uint64_t kMinInteractiveUnsentLimit = kInitialStreamWindow;
@@ -21,11 +23,16 @@ constexpr uint64_t kMinWakeBytes = kChunkSize / 2;
 
 }  // namespace
 
+Duration SendBuffer::GetUnsentInterval() const {
+  return std::max(kMinUnsentInterval,
+                  chunks_.GetAccount().GetTurnLength() * kUnsentIntervalPerTurnPacket);
+}
+
 uint64_t SendBuffer::GetUnsentLimit(Priority priority, Instant now) const {
   if (read_ahead_ == ReadAhead::kOn) {
     return kMaxLargeMessageSize + kChunkSize;
   }
-  return std::clamp(static_cast<uint64_t>(recent_bytes_.GetValue(now, kUnsentInterval)),
+  return std::clamp(static_cast<uint64_t>(recent_bytes_.GetValue(now, GetUnsentInterval())),
                     priority == Priority::kBulk ? kMinBulkUnsentLimit : kMinInteractiveUnsentLimit,
                     kMaxUnsentLimit);
 }
@@ -113,7 +120,7 @@ void SendBuffer::Transmit(Range range, MutableByteView output, Instant now) {
     gaps_->lost_size -= gaps_->lost.Erase(range.begin, range.end);
   } else {
     sent_ = range.end;
-    recent_bytes_.Add(range.GetSize(), now, kUnsentInterval);
+    recent_bytes_.Add(range.GetSize(), now, GetUnsentInterval());
   }
   if (sent_ >= written_) {
     ReleaseReadAhead();

@@ -89,6 +89,7 @@ class SendBuffer {
     uint64_t lost_size = 0;
   };
 
+  Duration GetUnsentInterval() const;
   uint64_t GetUnsentLimit(Priority priority, Instant now) const;
   uint64_t GetSendableEnd() const;
   Gaps& GetGaps();

@@ -396,6 +396,10 @@ StreamStatistics StreamHost::GetStatistics() const { return table_->GetStatistic
 
 void StreamHost::SetLimits(const StreamLimits& limits) { table_->GetMemory().SetLimits(limits); }
 
+void StreamHost::SetTurnLength(int packet_count) {
+  table_->GetMemory().SetTurnLength(packet_count);
+}
+
 void StreamHost::SetTransmitObserver(TransmitObserver observer) {
   table_->SetTransmitObserver(std::move(observer));
 }

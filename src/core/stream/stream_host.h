@@ -136,6 +136,8 @@ class StreamHost {
   StreamStatistics GetStatistics() const;
   // Lower limits end no stream, except under memory pressure.
   void SetLimits(const StreamLimits& limits);
+  // Bulk leaves in turns of up to `packet_count` packets, so streams keep enough unsent data.
+  void SetTurnLength(int packet_count);
 
   // For measurement: `observer` runs for each data frame put into a packet, retransmissions
   // included. It must not call the host.

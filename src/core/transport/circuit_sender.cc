@@ -110,6 +110,7 @@ bool Circuit::CanSendBulk() {
   if (runtime_.GetBatchGrid().IsActive()) {
     burst_length = kMaxBatchLength;
   }
+  burst_length = std::max(burst_length, context_.turn_length - 1);
   return CheckReleaseTime(
       bulk_pacer_.GetReleaseTime(runtime_, GetBytesInFlight(Priority::kBulk), burst_length));
 }
