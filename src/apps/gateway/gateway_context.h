@@ -6,6 +6,7 @@
 #include "gateway/failure_log.h"
 #include "gateway/owning_list.h"
 #include "io/event_loop.h"
+#include "io/system.h"
 #include "io/worker_pool.h"
 #include "stream/stream_host.h"
 
@@ -26,11 +27,16 @@ struct GatewayContext {
   // Only the proxy and the resolver need it.
   HostDirectory* hosts = nullptr;
   size_t socket_count = 0;
+  // Of `readers`.
+  size_t pending_read_count = 0;
   // They outlive the forward or service that created them, so a reload does not end them.
   OwningList connections;
   // Connects to services while the loop is busy. On loopback, connect() runs both ends of the TCP
   // handshake, which costs as much as ten datagrams.
   WorkerPool connector{loop, /*max_thread_count=*/1};
+  // Read the sockets of fast bulk streams while the loop is busy. Besides the copy, a read on
+  // loopback runs the sender's half of TCP.
+  WorkerPool readers{loop, GetStageThreadCount()};
 };
 
 // An element of GatewayContext::connections that counts as one socket.

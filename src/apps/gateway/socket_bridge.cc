@@ -9,6 +9,7 @@
 #include "gateway/drain_timeout.h"
 #include "gateway/http_exchange_tracker.h"
 #include "gateway/lingering_close.h"
+#include "io/background_read.h"
 #include "io/socket.h"
 
 namespace vantage {
@@ -20,6 +21,8 @@ constexpr size_t kMaxBytesPerTurn = 128 << 10;
 // node has few connections that fast, so their memory does not matter.
 constexpr size_t kFastInputSize = size_t{8} << 20;
 constexpr Duration kFastInputDuration = 250ms;
+// Bounds their buffers, which the stream budget does not count, to 16 MB.
+constexpr size_t kMaxPendingReadCount = 64;
 constexpr Duration kMinDrainPollInterval = 1ms;
 constexpr Duration kMaxDrainPollInterval = 1s;
 
@@ -45,6 +48,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
         label_(std::move(label)) {}
   // Unless Advance() has released them in an orderly way, both sides are reset.
   ~SocketBridge() override {
+    FinishPendingRead();
     // Applications reset connections routinely, so that is no failure.
     if (const std::optional<Error> error = GetStreams().GetError(stream_);
         error && error->code != ErrorCode::kReset) {
@@ -80,7 +84,15 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     Duration poll_interval = kMinDrainPollInterval;
   };
 
+  // Exists while another thread may read the socket. The kernel reports an error only once, so
+  // every event finishes that read before it uses the socket.
+  struct PendingRead {
+    DetachedBuffer buffer;
+    std::shared_ptr<BackgroundRead> read;
+  };
+
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
+    const bool has_more_input = FinishPendingRead();
     if (events.datagram) {
       RejectDatagrams();
       return;
@@ -88,7 +100,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     if (events.failed || (events.readable && !is_output_blocked_)) {
       CopyOutput();
     }
-    if (events.writable) {
+    if (events.writable || has_more_input) {
       CopyInput();
     }
     Advance();
@@ -105,17 +117,25 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   }
 
   void HandleSocketEvent(Readiness readiness) {
+    const bool has_more_input = FinishPendingRead();
     if (readiness == Readiness::kWritable) {
       CopyOutput();
-    } else if (readiness == Readiness::kReadable) {
+    } else if (readiness == Readiness::kFailed) {
+      HandleSocketFailure();
+    }
+    if (readiness == Readiness::kReadable || has_more_input) {
       CopyInput();
-    } else if (const int error_number = TakeSocketError(socket_.Get()); error_number != 0) {
+    }
+    Advance();
+  }
+
+  void HandleSocketFailure() {
+    if (const int error_number = TakeSocketError(socket_.Get()); error_number != 0) {
       HandleSocketError(error_number);
     } else {
       // A hang-up, which would end every later wait at once.
       can_wait_for_failure_ = false;
     }
-    Advance();
   }
 
   // The kernel reports an error once, and afterwards read() returns 0 as for an end of file. EPIPE
@@ -131,7 +151,68 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
+  // Returns true if another thread reads the input, or will once the stream has room. Advance()
+  // does nothing in the states that allow this.
+  bool TryReadInBackground() {
+    GatewayContext& context = GetContext();
+    if (!context.loop.IsBusy() || !context.readers.AllowsThreads() ||
+        context.pending_read_count == kMaxPendingReadCount || input_ != DirectionState::kOpen ||
+        output_ == DirectionState::kSourceReset ||
+        (http_exchange_ && http_exchange_->IsComplete())) {
+      return false;
+    }
+    std::optional<DetachedBuffer> buffer = GetStreams().ReserveDetachedWrite(stream_);
+    if (buffer && buffer->parts.empty()) {
+      WaitForFailure();
+    } else if (buffer) {
+      StartPendingRead(std::move(*buffer));
+    }
+    return buffer.has_value();
+  }
+
+  void StartPendingRead(DetachedBuffer buffer) {
+    std::vector<MutableByteView> views(buffer.parts.size());
+    std::ranges::transform(buffer.parts, views.begin(), &DetachedBuffer::Part::bytes);
+    const auto read = std::make_shared<BackgroundRead>(socket_.Get(), std::move(views));
+    pending_read_ = std::make_shared<PendingRead>(std::move(buffer), read);
+    ++GetContext().pending_read_count;
+    GetContext().readers.Submit(
+        [&loop = GetContext().loop, read] { loop.RunOffloadedWork([&] { read->Complete(); }); },
+        [this, pending_read = std::weak_ptr(pending_read_)] {
+          if (!pending_read.expired()) {
+            HandleStreamEvents(stream_, {});
+          }
+        });
+  }
+
+  // Returns true if the socket may have more input, for which no event will come.
+  bool FinishPendingRead() {
+    const std::shared_ptr<PendingRead> pending = std::move(pending_read_);
+    if (!pending) {
+      return false;
+    }
+    --GetContext().pending_read_count;
+    const BackgroundRead::Outcome outcome = pending->read->Complete();
+    pending->buffer.Truncate(outcome.size);
+    if (http_exchange_) {
+      for (const DetachedBuffer::Part& part : pending->buffer.parts) {
+        http_exchange_->ObserveResponse(AsText(part.bytes));
+      }
+    }
+    GetStreams().FinishDetachedWrite(stream_, std::move(pending->buffer));
+    MeasureInputRate(outcome.size);
+    if (outcome.error_number == EAGAIN) {
+      socket_.Wait(Readiness::kReadable);
+    } else if (outcome.has_reached_end || outcome.error_number != 0) {
+      EndInput(outcome.error_number);
+    }
+    return !outcome.has_reached_end && outcome.error_number == 0;
+  }
+
   void CopyInput() {
+    if (TryReadInBackground()) {
+      return;
+    }
     for (size_t total_size = 0; input_ == DirectionState::kOpen;) {
       const Result<MutableByteView> buffer = GetStreams().ReserveWrite(stream_);
       if (!buffer) {
@@ -339,6 +420,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   StreamHandle stream_;
   ConnectionLabel label_;
   std::unique_ptr<Drain> drain_;
+  std::shared_ptr<PendingRead> pending_read_;
   std::unique_ptr<HttpExchangeTracker> http_exchange_;
   size_t measured_input_size_ = 0;
   Instant measurement_start_time_ = kDistantPast;

@@ -1,6 +1,7 @@
 #include "stream/buffer_budget.h"
 
 #include <algorithm>
+#include <boost/smart_ptr/make_local_shared.hpp>
 #include <utility>
 
 namespace vantage {
@@ -46,9 +47,13 @@ bool IsPoolExhausted(const BufferPool& pool) {
 
 Chunk BufferAccount::AllocateChunk(size_t size) {
   Charge(size);
+  return TakeFreeChunk(size);
+}
+
+Chunk BufferAccount::TakeFreeChunk(size_t size) {
   std::vector<Chunk>& free_chunks = GetFreeChunks(pool_, size);
   if (free_chunks.empty() || !IsPooledSize(size)) {
-    return std::make_unique_for_overwrite<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
+    return boost::make_local_shared_noinit<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
   }
   Chunk chunk = std::move(free_chunks.back());
   free_chunks.pop_back();
@@ -57,7 +62,8 @@ Chunk BufferAccount::AllocateChunk(size_t size) {
 
 void BufferAccount::ReleaseChunk(Chunk chunk, size_t size) {
   Refund(size);
-  if (!IsPooledSize(size)) {
+  // A packet that waits for its encryption may still refer to the chunk.
+  if (!IsPooledSize(size) || chunk.local_use_count() > 1) {
     return;
   }
   std::vector<Chunk>& free_chunks = GetFreeChunks(pool_, size);

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/shared_bytes.h"
 #include "base/timer.h"
 #include "base/units.h"
 #include "stream/stream_types.h"
@@ -21,7 +22,7 @@ inline constexpr size_t kChunkSize = size_t{16} << 10;
 inline constexpr size_t kSmallChunkSize = 512;
 
 // Uninitialized storage. Only that of kChunkSize or kSmallChunkSize bytes is pooled.
-using Chunk = std::unique_ptr<uint8_t[]>;  // NOLINT(*-avoid-c-arrays)
+using Chunk = SharedStorage;
 
 using ChunkIndex = std::deque<Chunk>;
 
@@ -50,6 +51,8 @@ class BufferAccount {
   explicit BufferAccount(BufferPool& pool) : pool_(pool) {}
 
   Chunk AllocateChunk(size_t size);
+  // As AllocateChunk(), but charges nothing.
+  Chunk TakeFreeChunk(size_t size);
   void ReleaseChunk(Chunk chunk, size_t size);
   std::unique_ptr<ChunkIndex> AllocateIndex();
   // Releases the chunks too.

@@ -16,17 +16,45 @@ MutableByteView ChunkBuffer::Reserve(uint64_t offset, size_t size) {
     }
     return {first_chunk_.get() + start, size};
   }
+  Chunk& chunk = AcquireLaterSlot(index);
+  if (!chunk) {
+    chunk = Allocate(kChunkSize);
+  }
+  return {chunk.get() + start, size};
+}
+
+Chunk& ChunkBuffer::AcquireLaterSlot(size_t index) {
   if (!later_chunks_) {
     later_chunks_ = account_.AllocateIndex();
   }
   if (later_chunks_->size() < index) {
     later_chunks_->resize(index);
   }
-  Chunk& chunk = (*later_chunks_)[index - 1];
-  if (!chunk) {
-    chunk = Allocate(kChunkSize);
+  return (*later_chunks_)[index - 1];
+}
+
+DetachedBuffer ChunkBuffer::AllocateDetached(uint64_t offset, size_t max_size) const {
+  DetachedBuffer buffer;
+  buffer.parts.reserve(1 + (max_size / kChunkSize));
+  for (size_t start = (offset - origin_) % kChunkSize; kChunkSize - start <= max_size; start = 0) {
+    Chunk chunk = account_.TakeFreeChunk(kChunkSize);
+    const MutableByteView bytes(chunk.get() + start, kChunkSize - start);
+    max_size -= bytes.size();
+    buffer.parts.push_back({std::move(chunk), bytes});
   }
-  return {chunk.get() + start, size};
+  return buffer;
+}
+
+void ChunkBuffer::Adopt(uint64_t offset, DetachedBuffer::Part part) {
+  const size_t index = (offset - origin_) / kChunkSize;
+  if (index == 0 || (offset - origin_) % kChunkSize != 0 || part.bytes.data() != part.chunk.get() ||
+      AcquireLaterSlot(index)) {
+    Write(offset, part.bytes);
+    return;
+  }
+  AcquireLaterSlot(index) = std::move(part.chunk);
+  allocated_bytes_ += kChunkSize;
+  account_.Charge(kChunkSize);
 }
 
 void ChunkBuffer::Write(uint64_t offset, ByteView data) {

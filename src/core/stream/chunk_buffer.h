@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "stream/buffer_budget.h"
+#include "stream/detached_buffer.h"
 
 namespace vantage {
 
@@ -20,6 +21,10 @@ class ChunkBuffer {
   // Returns storage for a non-empty prefix of the `size` bytes at `offset`.
   MutableByteView Reserve(uint64_t offset, size_t size);
   void Write(uint64_t offset, ByteView data);
+  // Returns storage for at most `max_size` bytes at `offset`. It ends with a chunk.
+  DetachedBuffer AllocateDetached(uint64_t offset, size_t max_size) const;
+  // As Write(), for bytes at the end of the data. Takes over the chunk if it is aligned.
+  void Adopt(uint64_t offset, DetachedBuffer::Part part);
   // Returns a non-empty prefix of the `size` bytes at `offset`, which must have been written.
   ByteView Peek(uint64_t offset, uint64_t size) const;
   void Read(uint64_t offset, MutableByteView output) const;
@@ -38,6 +43,8 @@ class ChunkBuffer {
 
  private:
   Chunk Allocate(size_t size);
+  // `index` is at least 1. The result is null if that chunk has not been allocated.
+  Chunk& AcquireLaterSlot(size_t index);
   void ReleaseFirstChunk();
   void ResizeFirstChunk(size_t size);
 

@@ -81,6 +81,15 @@ void SendBuffer::Append(ByteView data) {
   written_ += data.size();
 }
 
+size_t SendBuffer::AppendDetached(DetachedBuffer buffer) {
+  const uint64_t start = written_;
+  for (DetachedBuffer::Part& part : buffer.parts) {
+    const uint64_t offset = std::exchange(written_, written_ + part.bytes.size());
+    chunks_.Adopt(offset, std::move(part));
+  }
+  return written_ - start;
+}
+
 void SendBuffer::FinishAppend(size_t size) {
   written_ += size;
   ReleaseAckedChunks();

@@ -37,6 +37,11 @@ class SendBuffer {
   // Returns storage for a non-empty prefix of `size` bytes. FinishAppend() must follow.
   MutableByteView Reserve(size_t size) { return chunks_.Reserve(written_, size); }
   void FinishAppend(size_t size);
+  DetachedBuffer AllocateDetached(size_t max_size) const {
+    return chunks_.AllocateDetached(written_, max_size);
+  }
+  // Returns the number of bytes.
+  size_t AppendDetached(DetachedBuffer buffer);
   void AppendFin() { has_fin_ = true; }
 
   // Returns the lowest lost range, else the new data that credit allows. May be empty.

@@ -13,6 +13,10 @@
 namespace vantage {
 namespace {
 
+// Copying less takes no longer than passing the work to another thread.
+constexpr size_t kMinDetachedSize = 2 * kChunkSize;
+constexpr size_t kMaxDetachedSize = 16 * kChunkSize;
+
 Result<Stream*> FindUsableStream(const StreamTable& table, StreamHandle handle) {
   Stream* stream = table.FindStream(handle);
   if (stream == nullptr || !stream->IsUsable()) {
@@ -216,6 +220,34 @@ void StreamHost::FinishWrite(StreamHandle handle, size_t size) {
     (*stream)->send.FinishAppend(size);
     (*stream)->multiplexer->HandleWritten(**stream, size);
     table_->Update(**stream);
+  }
+}
+
+std::optional<DetachedBuffer> StreamHost::ReserveDetachedWrite(StreamHandle handle) {
+  Stream* stream = FindWritableStream(*table_, handle).value_or(nullptr);
+  if (stream == nullptr || stream->classifier.GetPriority() != Priority::kBulk) {
+    return std::nullopt;
+  }
+  const size_t size = BeginWrite(*table_, *stream, stream->multiplexer->rtt_, kMaxDetachedSize);
+  // The stream may have been idle for so long that it is no bulk any more.
+  if (stream->classifier.GetPriority() != Priority::kBulk) {
+    return std::nullopt;
+  }
+  if (size >= kMinDetachedSize) {
+    return stream->send.AllocateDetached(size);
+  }
+  if (stream->send.GetUnsentBytes() < kMinDetachedSize ||
+      stream->send.ShouldWakeWriter(Priority::kBulk, table_->GetRuntime().GetNow())) {
+    return std::nullopt;
+  }
+  BlockWriter(*stream);
+  return DetachedBuffer();
+}
+
+void StreamHost::FinishDetachedWrite(StreamHandle handle, DetachedBuffer buffer) {
+  if (Stream* stream = FindWritableStream(*table_, handle).value_or(nullptr)) {
+    stream->multiplexer->HandleWritten(*stream, stream->send.AppendDetached(std::move(buffer)));
+    table_->Update(*stream);
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/timer.h"
+#include "stream/detached_buffer.h"
 #include "stream/stream_types.h"
 
 namespace vantage {
@@ -84,6 +85,11 @@ class StreamHost {
   // FinishWrite() before any other call on the host, with the number of bytes filled, even zero.
   Result<MutableByteView> ReserveWrite(StreamHandle handle);
   void FinishWrite(StreamHandle handle, size_t size);
+  // Returns storage for the next bytes of a bulk stream that takes 32 KB or more at a time, and
+  // std::nullopt for any other stream. If it has no parts, `writable` follows. Other calls may come
+  // before FinishDetachedWrite(), which appends all of `buffer` unless a write would fail by then.
+  std::optional<DetachedBuffer> ReserveDetachedWrite(StreamHandle handle);
+  void FinishDetachedWrite(StreamHandle handle, DetachedBuffer buffer);
   // Ends the sending direction after the data written so far.
   void ShutdownWrite(StreamHandle handle);
 

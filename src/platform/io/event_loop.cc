@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <span>
 #include <utility>
@@ -135,7 +136,7 @@ class EventLoop::Implementation {
 
   void MeasureLoad() {
     if (const Duration elapsed = runtime.GetNow() - load_time_; elapsed >= kLoadInterval) {
-      const Duration cpu_time = ReadThreadCpuTime();
+      const Duration cpu_time = ReadThreadCpuTime() + Duration(offloaded_nanoseconds);
       load_ = ToSeconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / ToSeconds(elapsed);
       load_time_ = runtime.GetNow();
     }
@@ -153,6 +154,7 @@ class EventLoop::Implementation {
   SystemRandom random;
   Runtime runtime{random, ReadMonotonicClock(), ReadWallClock()};
   bool is_stopped = false;
+  std::atomic<Duration::rep> offloaded_nanoseconds = 0;
 
  private:
   std::vector<Task> TakeTasks() {
@@ -205,6 +207,12 @@ Runtime& EventLoop::GetRuntime() { return implementation_->runtime; }
 void EventLoop::UpdateTime() { GetRuntime().SetTime(ReadMonotonicClock(), ReadWallClock()); }
 
 bool EventLoop::IsBusy() const { return implementation_->IsBusy(); }
+
+void EventLoop::RunOffloadedWork(const std::function<void()>& work) {
+  const Duration start_time = ReadThreadCpuTime();
+  work();
+  implementation_->offloaded_nanoseconds += (ReadThreadCpuTime() - start_time).count();
+}
 
 void EventLoop::SetBatchInterval(Duration interval, Instant end_time) {
   implementation_->SetBatchInterval(interval, end_time);

@@ -31,12 +31,15 @@ class EventLoop {
   void UpdateTime();
   // True if the thread has recently used so much of a core that work is worth passing to another.
   bool IsBusy() const;
+  // Runs such work on the calling thread, which may be any. Its CPU time counts as the loop's, so
+  // that passing work on does not end IsBusy().
+  void RunOffloadedWork(const std::function<void()>& work);
   // Until `end_time`, the loop wakes only at multiples of `interval`, and then handles all input
   // and timers that have become due. With an `interval` of zero, it wakes for each.
   void SetBatchInterval(Duration interval, Instant end_time);
   bool IsBatching() const;
 
-  // Runs `task` in the next turn. The only method that other threads may call.
+  // Runs `task` in the next turn. Any thread may call it.
   void Post(Task task);
 
   // Runs turns until Stop().

@@ -98,6 +98,16 @@ void RequestShortTimeSlices() {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+size_t GetStageThreadCount() {
+  // The event loop cannot keep more of them busy.
+  constexpr int kMaxThreadCount = 4;
+  cpu_set_t cores;
+  // The call fails only if the machine has more cores than the set holds.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0
+             ? std::min(CPU_COUNT(&cores) / 2, kMaxThreadCount)
+             : kMaxThreadCount;
+}
+
 std::jthread TryStartThread(std::function<void(const std::stop_token&)> function) {
   try {
     return std::jthread(std::move(function));

@@ -66,6 +66,10 @@ void RequestShortTimeSlices();
 // Gives the calling thread a third of its creator's weight on a contended core.
 void LowerThreadPriority();
 
+// Returns how many threads one stage of the data plane may have beside the event loop: half of the
+// process's cores, and at most four. A single core gets none.
+size_t GetStageThreadCount();
+
 // The result is not joinable if the process is at its limit of threads.
 std::jthread TryStartThread(std::function<void(const std::stop_token&)> function);
 // Runs `function`, and fails with kOverloaded if it throws because it cannot start a thread.

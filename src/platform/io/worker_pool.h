@@ -25,6 +25,7 @@ class WorkerPool final : public BackgroundExecutor {
       : loop_(loop), max_thread_count_(max_thread_count), priority_(priority) {}
 
   void Submit(std::function<void()> work, std::function<void()> completion) override;
+  bool AllowsThreads() const { return max_thread_count_ > 0; }
 
  private:
   void RunTasks(const std::stop_token& stop_token);
