@@ -15,8 +15,14 @@ LoadServer::LoadServer(LoadContext& context, const TcpEndpoint& endpoint,
       socket_path_(std::move(socket_path)) {}
 
 Task<> LoadServer::AcceptTcpStreams() {
+  acceptor_.non_blocking(true);
   while (true) {
-    auto socket = co_await acceptor_.async_accept(boost::asio::use_awaitable);
+    // Each asynchronous call waits for a turn of every busy stream, so it accepts only the first.
+    boost::system::error_code error;
+    auto socket = acceptor_.accept(error);
+    if (error) {
+      socket = co_await acceptor_.async_accept(boost::asio::use_awaitable);
+    }
     const auto stream = std::make_shared<TcpStream>(std::move(socket));
     context_.SpawnTask(ServeStream(stream, stream.get()));
   }

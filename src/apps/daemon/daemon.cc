@@ -345,7 +345,8 @@ class Daemon {
       return kDistantPast;
     }
     // A timer may have changed the services.
-    return is_node_config_stale_ ? kDistantPast : node_->GetNextDeadline();
+    return is_node_config_stale_ || node_->HasSendBacklog() ? kDistantPast
+                                                            : node_->GetNextDeadline();
   }
 
   size_t GetStreamMemory() {

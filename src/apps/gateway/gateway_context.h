@@ -36,7 +36,8 @@ struct GatewayContext {
   WorkerPool connector{loop, /*max_thread_count=*/1};
   // Read the sockets of fast bulk streams while the loop is busy. Besides the copy, a read on
   // loopback runs the sender's half of TCP.
-  WorkerPool readers{loop, GetStageThreadCount()};
+  WorkerPool readers{loop, GetStageThreadCount(), WorkerPool::ThreadPriority::kNormal,
+                     WorkerPool::Wakeup::kChained};
 };
 
 // An element of GatewayContext::connections that counts as one socket.

@@ -1,13 +1,17 @@
 #include "gateway/service_target.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/socket.h>
 
+#include <thread>
 #include <vector>
 
 #include "io/socket.h"
 #include "io/socket_address.h"
 #include "io/test_loop.h"
 #include "membership/test_authority.h"
+#include "stream/test_stream_pair.h"
 #include "transport/loopback_session.h"
 
 namespace vantage {
@@ -38,7 +42,13 @@ class BusyServiceTargetTest : public testing::Test, public StreamListener {
       loop.GetRuntime(), streams,
       std::make_shared<Certificate>(TestAuthority().CreateIdentity("node").certificate)};
   FailureLog failures{loop.GetRuntime()};
-  GatewayContext context{loop, streams, failures, RaiseDescriptorLimit()};
+  GatewayContext context{
+      .loop = loop,
+      .streams = streams,
+      .failures = failures,
+      .max_socket_count = RaiseDescriptorLimit(),
+      .readers = WorkerPool(loop, /*max_thread_count=*/2, WorkerPool::ThreadPriority::kNormal,
+                            WorkerPool::Wakeup::kChained)};
   Descriptor listener = ListenTcp(SocketAddress::FromIpv4(INADDR_LOOPBACK, 0)).value();
   ServiceTarget target{
       context,
@@ -76,6 +86,82 @@ TEST_F(BusyServiceTargetTest, ForgetsAConnectionThatEndsWhileItIsQueued) {
   EXPECT_TRUE(RunUntil([&] { return streams.GetStatistics().accepted_count > 0; }));
   EXPECT_EQ(streams.GetStatistics().accepted_count, 1);
   EXPECT_EQ(context.socket_count, 1);
+}
+
+// Sends `size` bytes of test data to the next connection, and closes it. A socket from ListenTcp()
+// resets its connection unless `is_orderly`.
+void ServeDownload(int listener, uint64_t size, bool is_orderly) {
+  pollfd event{.fd = listener, .events = POLLIN};
+  poll(&event, 1, /*timeout=*/30'000);
+  const Descriptor connection(accept(listener, nullptr, nullptr));
+  for (uint64_t offset = 0; offset < size;) {
+    const ByteView data = GetTestData(offset, size - offset);
+    const ssize_t sent_size = send(connection.Get(), data.data(), data.size(), MSG_NOSIGNAL);
+    if (sent_size < 0) {
+      return;
+    }
+    offset += sent_size;
+  }
+  if (is_orderly) {
+    // Input that is unread would turn the close into a reset.
+    shutdown(connection.Get(), SHUT_WR);
+    while (recv(connection.Get(), nullptr, 1 << 20, MSG_TRUNC) > 0) {
+    }
+  }
+}
+
+class BackgroundReadTest : public BusyServiceTargetTest {
+ protected:
+  static constexpr uint64_t kSize = 8'000'001;
+
+  // The client's bytes make the bridge write to the socket while a thread may be reading it.
+  void Download(bool is_orderly, const std::function<void(TestApplication&)>& after_turn = {}) {
+    const std::jthread server(ServeDownload, listener.Get(), kSize, is_orderly);
+    // The stream then takes enough at a time, however slow this machine is.
+    streams.SetTurnLength(32);
+    client = std::make_unique<TestApplication>(streams);
+    client->handle = streams.Open(NodeId{1}, "echo", {client.get(), StreamClass::kBulk}).value();
+    EXPECT_TRUE(RunUntil([&] {
+      has_read_in_background |= context.pending_read_count > 0;
+      client->Send(1);
+      if (after_turn) {
+        after_turn(*client);
+      }
+      client->ReadData();
+      return client->has_read_end || client->read_error;
+    }));
+    streams.Close(client->handle);
+    EXPECT_TRUE(RunUntil([&] { return context.socket_count == 0; }));
+    EXPECT_EQ(context.pending_read_count, 0);
+  }
+
+  std::unique_ptr<TestApplication> client;
+  bool has_read_in_background = false;
+};
+
+TEST_F(BackgroundReadTest, DeliversEveryByteAndTheEnd) {
+  Download(/*is_orderly=*/true);
+  EXPECT_TRUE(has_read_in_background);
+  EXPECT_TRUE(client->has_read_end);
+  EXPECT_EQ(client->read, kSize);
+}
+
+TEST_F(BackgroundReadTest, NeverReportsAResetAsAnEnd) {
+  for (int round = 0; round < 20; ++round) {
+    Download(/*is_orderly=*/false);
+    ASSERT_FALSE(client->has_read_end) << "read=" << client->read;
+  }
+  EXPECT_TRUE(has_read_in_background);
+}
+
+TEST_F(BackgroundReadTest, EndsAConnectionWhileItsReadIsPending) {
+  Download(/*is_orderly=*/true, [&](TestApplication&) {
+    if (context.pending_read_count > 0) {
+      context.connections.Clear();
+    }
+  });
+  EXPECT_TRUE(has_read_in_background);
+  EXPECT_FALSE(client->has_read_end);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 namespace vantage {
 
 class TcpFallback;
+struct UnsealedDatagram;
 
 // The UDP payload of a 1,500-byte IPv4 packet. No node sends more.
 inline constexpr size_t kMaxDatagramSize = 1472;
@@ -24,6 +25,12 @@ class DatagramSink {
   // Sends the first `size` bytes of the buffer with fragmentation prohibited, in call order. The
   // sink may batch datagrams until the current call into the core returns, and may drop them.
   virtual void SendDatagram(const AddressPair& address, size_t size) = 0;
+  // As SendDatagram() for a bulk packet, if the sink takes `datagram` and calls its Seal() first.
+  // Otherwise returns false and does nothing.
+  virtual bool TryDeferSeal(const AddressPair& /*address*/, size_t /*size*/,
+                            UnsealedDatagram& /*datagram*/) {
+    return false;
+  }
   // Keeps the next datagram out of the GSO batch of the previous one.
   virtual void EndGsoBatch() {}
   // Lets the sink send its batch and advance the Runtime's time. Datagrams carry that time, so

@@ -1,6 +1,7 @@
 #include "congestion/link_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "congestion/delay_sample.h"
 
@@ -32,6 +33,10 @@ constexpr Duration kShallowBatchDuration = 250us;
 constexpr Duration kMaxTurnQueue = 2ms;
 constexpr double kTurnRttFraction = 0.05;
 constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
+// A longer turn, on a fast uplink, holds at most the period of the link's rate, and queues at most
+// this much at its narrowest hop.
+constexpr Duration kMaxLongTurnPeriod = 32ms;
+constexpr Duration kMaxLongTurnQueue = 1ms;
 // The bound of that queue on the BatchGrid, where a turn has up to kMaxBatchLength packets.
 constexpr Duration kMaxBatchQueue = 8ms;
 constexpr size_t kMaxReservationCount = 64;
@@ -109,16 +114,19 @@ double LinkPacer::GetTurnCredit() const {
   return std::min(kMaxTurnCredit, path.bandwidth.mean->GetBytesIn(max_queue));
 }
 
-// A turn overdraws the budget, so it holds no more than the debt that a ramp-up repays.
 double LinkPacer::GetLongTurnCredit() const {
   const PathProperties& path = controller_.GetPath();
-  const double max_credit = (turn_length_ - 1) * kFullPacketSize;
-  if (max_credit <= kMaxTurnCredit || path.buffer_depth || !path.bandwidth.mean) {
+  if (!HasLongTurns() || path.buffer_depth || !path.bandwidth.mean) {
     return 0;
   }
   return std::min(
-      {max_credit, controller_.GetRate().GetBytesIn(kRampDebtDuration),
-       std::min(*path.bandwidth.mean, controller_.GetBucketRate()).GetBytesIn(kMaxTurnQueue)});
+      {(turn_length_ - 1) * kFullPacketSize, controller_.GetRate().GetBytesIn(kMaxLongTurnPeriod),
+       std::min(*path.bandwidth.mean, controller_.GetBucketRate()).GetBytesIn(kMaxLongTurnQueue)});
+}
+
+bool LinkPacer::HasSavedLongTurn(Instant now) const {
+  const double credit = GetLongTurnCredit();
+  return credit > 0 && (now == last_bulk_time_ || budget_.GetTokens() >= credit);
 }
 
 // Each burst costs a system call, an acknowledgment and a wake-up of the receiver, which together
@@ -197,8 +205,8 @@ void LinkPacer::Refill(Instant now) {
     skipped_bytes_ += IsSendingBulk(now) ? static_cast<uint32_t>(yielded_size) : 0;
     preemption_end_time_ = now;
   }
-  const double unused_size =
-      budget_.Refill(now, rate, std::max({rate.GetBytesIn(credit), GetTurnCredit(), GetLongTurnCredit()}));
+  const double unused_size = budget_.Refill(
+      now, rate, std::max({rate.GetBytesIn(credit), GetTurnCredit(), GetLongTurnCredit()}));
   // The sender tests its rate between stalls. If they counted as unused, the rate could only fall.
   unused_rate_.Add(now, is_awaiting_budget_ ? 0 : unused_size);
   is_awaiting_budget_ = is_awaiting_budget_ && unused_size <= 0;
@@ -327,7 +335,9 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
   const Instant budget_time =
       std::min(std::max(budget_.GetReleaseTime(), pause_end_time), last_bulk_time_ + kMaxBulkGap);
   is_awaiting_budget_ = budget_.GetReleaseTime() > now;
-  if (!probe.IsSending(now) && budget_time <= now) {
+  // A link that has saved a whole long turn waits for the node, and cannot use a higher rate. It
+  // would stay in startup, and send mostly probes, whose pacing takes several times the CPU time.
+  if (!probe.IsSending(now) && budget_time <= now && !HasSavedLongTurn(now)) {
     controller_.StartProbeIfDue(now, runtime_.GetMeanLateness());
   }
   if (probe.IsSending(now)) {
@@ -374,11 +384,10 @@ bool LinkPacer::HasLargeBacklog(Instant now) const {
 PacingMark LinkPacer::HandlePacketSent(Instant now, Priority priority, size_t size) {
   Refill(now);
   BandwidthProbe& probe = controller_.GetProbe();
-  const PacingMark mark{
-      .is_behind_burst = budget_.GetTokens() < -200 && own_queue_.GetTokens() < -200,
-      .is_in_probe = IsPaced(priority) && probe.IsSending(now),
-      .is_beside_bulk = IsPaced(priority) || IsSendingBulk(now),
-      .is_interactive = priority == Priority::kInteractive};
+  const PacingMark mark{.is_behind_burst = IsBehindBurst(),
+                        .is_in_probe = IsPaced(priority) && probe.IsSending(now),
+                        .is_beside_bulk = IsPaced(priority) || IsSendingBulk(now),
+                        .is_interactive = priority == Priority::kInteractive};
   if (probe.IsSending(now)) {
     probe.HandlePacketSent(now, size);
   }
@@ -392,11 +401,7 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Priority priority, size_t si
   large_messages_.HandlePacketSent(now, priority, byte_count, is_excess);
   budget_.Consume(is_excess ? 0 : byte_count);
   own_queue_.Consume(byte_count);
-  // Far below the path's capacity a burst leaves no queue, and repaying it would only starve bulk.
-  const Bandwidth rate = controller_.GetRate();
-  budget_.LimitDebt(controller_.IsRampingUp()
-                        ? std::max(2 * kFullPacketSize, rate.GetBytesIn(kRampDebtDuration))
-                        : std::max(kMinDebtLimit, rate.GetBytesIn(kMaxDebtDuration)));
+  LimitDebt();
   if (IsPaced(priority)) {
     last_bulk_time_ = now;
     train_packet_count_ = std::max(0, train_packet_count_ - 1);
@@ -408,6 +413,42 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Priority priority, size_t si
     controller_.HandleInteractiveLoad(interactive_rate_.GetRate(now));
   }
   return mark;
+}
+
+bool LinkPacer::IsBehindBurst() const {
+  return budget_.GetTokens() < -200 && own_queue_.GetTokens() < -200;
+}
+
+// Far below the path's capacity a burst leaves no queue, and repaying it would only starve bulk.
+void LinkPacer::LimitDebt() {
+  const Bandwidth rate = controller_.GetRate();
+  const double limit = controller_.IsRampingUp()
+                           ? std::max(2 * kFullPacketSize, rate.GetBytesIn(kRampDebtDuration))
+                           : std::max(kMinDebtLimit, rate.GetBytesIn(kMaxDebtDuration));
+  budget_.LimitDebt(std::max(limit, GetLongTurnCredit() + kFullPacketSize));
+}
+
+size_t LinkPacer::GetMaxRunLength(Instant now) {
+  if (!HasLongTurns() || controller_.GetProbe().IsSending(now) ||
+      controller_.GetProbe().GetPauseEndTime() > now) {
+    return 0;
+  }
+  return static_cast<size_t>(
+      std::max<double>(train_packet_count_, std::ceil(budget_.GetTokens() / kFullPacketSize)));
+}
+
+PacingMark LinkPacer::HandleRunPacketSent(size_t size) {
+  const PacingMark mark{.is_behind_burst = IsBehindBurst(), .is_beside_bulk = true};
+  budget_.Consume(static_cast<double>(size));
+  own_queue_.Consume(static_cast<double>(size));
+  train_packet_count_ = std::max(0, train_packet_count_ - 1);
+  return mark;
+}
+
+void LinkPacer::FinishRun(Instant now, size_t size) {
+  large_messages_.HandlePacketSent(now, Priority::kBulk, static_cast<double>(size),
+                                   /*is_excess=*/false);
+  LimitDebt();
 }
 
 // That budget follows the bottleneck bandwidth, and releases a backlog one packet at a time.

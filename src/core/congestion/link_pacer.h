@@ -40,6 +40,12 @@ class LinkPacer {
   Instant GetReleaseTime(Instant now, Priority priority);
   // `size` is in IP bytes.
   PacingMark HandlePacketSent(Instant now, Priority priority, size_t size);
+  bool HasLongTurns() const { return turn_length_ > 0; }
+  // After a bulk packet at `now`: how many more GetReleaseTime() would release. Zero unless
+  // HasLongTurns(). For those, the next two methods replace both calls above.
+  size_t GetMaxRunLength(Instant now);
+  PacingMark HandleRunPacketSent(size_t size);
+  void FinishRun(Instant now, size_t size);
 
   // Returns false if the link has no room for `size` IP bytes of copies of an urgent packet.
   bool TryChargeCopies(Instant now, size_t size);
@@ -87,8 +93,10 @@ class LinkPacer {
   int GetUnpacedPacketCount() const;
   // The bytes of credit that the link keeps while it waits for its turn on a shared uplink.
   double GetTurnCredit() const;
-  // The same for a turn of `turn_length_` packets, or zero unless that is longer.
+  // The same for a turn of `turn_length_` packets.
   double GetLongTurnCredit() const;
+  // Also true in the middle of such a turn.
+  bool HasSavedLongTurn(Instant now) const;
   // Of interactive packets beyond the burst allowance.
   Bandwidth GetSustainedRate() const;
   void ApplyReservations(Instant now);
@@ -96,6 +104,8 @@ class LinkPacer {
   // How long bulk waits beyond its release time, so that it leaves in fewer batches.
   Duration GetBatchDelay() const;
   void Refill(Instant now);
+  bool IsBehindBurst() const;
+  void LimitDebt();
   bool IsFarBelowBandwidth() const;
   void StartTrain(Instant now);
   void ChargeSustainedBudget(Instant now, Priority priority, size_t size);

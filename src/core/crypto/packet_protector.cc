@@ -17,13 +17,18 @@ AesGcm::Nonce MakeNonce(Priority priority, uint64_t packet_number) {
 void PacketProtector::Seal(Priority priority, uint64_t packet_number, ByteView associated_data,
                            MutableByteView packet) {
   CheckInvariant(packet.size() >= kPacketTagSize, "packet has space for the tag");
+  const auto [cipher, nonce] = PrepareSeal(priority, packet_number);
+  cipher.Seal(nonce, associated_data, packet.first(packet.size() - kPacketTagSize), packet);
+}
+
+std::pair<AesGcm&, AesGcm::Nonce> PacketProtector::PrepareSeal(Priority priority,
+                                                               uint64_t packet_number) {
   const uint64_t epoch = packet_number / kPacketsPerEpoch;
   AesGcm* cipher = FindCipher(epoch);
   if (cipher == nullptr) {
     cipher = &CacheCipher(epoch, CreateCipher(epoch));
   }
-  cipher->Seal(MakeNonce(priority, packet_number), associated_data,
-               packet.first(packet.size() - kPacketTagSize), packet);
+  return {*cipher, MakeNonce(priority, packet_number)};
 }
 
 std::optional<MutableByteView> PacketProtector::Open(Priority priority, uint64_t packet_number,

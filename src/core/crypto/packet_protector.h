@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "crypto/aes_gcm.h"
@@ -25,6 +26,8 @@ class PacketProtector {
   // In place: `packet` is the plaintext followed by kPacketTagSize bytes that receive the tag.
   void Seal(Priority priority, uint64_t packet_number, ByteView associated_data,
             MutableByteView packet);
+  // Returns what Seal() would use. The caller must seal at most one packet with it.
+  std::pair<AesGcm&, AesGcm::Nonce> PrepareSeal(Priority priority, uint64_t packet_number);
 
   // In place: returns the plaintext, which is a prefix of `packet`. On failure `packet` is
   // overwritten and the protector is unchanged.

@@ -82,6 +82,7 @@ class Link {
   // See EgressPort.
   Instant GetReleaseTime(Priority priority);
   size_t SendPacket(PacketSource& source);
+  size_t SendRun(PacketSource& source, size_t max_packet_count);
   // Sends a packet that the peer reports at once, and more until it does or the link is down.
   void SendProbe();
   // Makes the next report start a test of an MTU that was too small.
@@ -118,10 +119,13 @@ class Link {
  private:
   static constexpr int kMaxProbeCount = 5;
 
-  static LinkTag ComputeTag(const LinkMac& mac, uint64_t sequence, const LinkHeader& header,
-                            ByteView packet, size_t payload_size);
+  class Run;
+
   OutgoingPayload StartPacket(size_t max_payload_size);
-  size_t FinishPacket(Priority priority, const OutgoingPayload& payload, size_t max_datagram_size);
+  LinkHeader BuildHeader(Priority priority, const OutgoingPayload& payload, bool has_report);
+  // Passes the packet with the next sequence number to the sink, and returns its UDP size.
+  size_t SendDatagram(Priority priority, const LinkHeader& header, OutgoingPayload& payload);
+  size_t FinishPacket(Priority priority, OutgoingPayload& payload, size_t max_datagram_size);
   void SendControlPacket(ReportUrgency urgency, PayloadKind kind = PayloadKind::kNone,
                          size_t padded_size = 0);
   void SendHello();
@@ -132,7 +136,7 @@ class Link {
   // Starts the path's measurements afresh if the link has moved between UDP and TCP.
   void UpdateTransport();
   Instant GetTunnelReleaseTime(Priority priority);
-  size_t TransmitPacket(Priority priority, PayloadKind kind, size_t size);
+  void TransmitPacket(Priority priority, PayloadKind kind, size_t size);
   void ReportUdpLosses();
   bool CanDialTcp() const;
 

@@ -54,7 +54,7 @@ bool LinkPath::TryUseGso(Priority priority) {
   if (HasGsoFailed() && (priority != Priority::kBulk || !gso_fallback_.TryJoinTrial(now))) {
     return false;
   }
-  const bool is_unconditional = context_.load.GetLoad(now).is_shared ||
+  const bool is_unconditional = context_.load.GetLoad(now).is_shared || pacer_.HasLongTurns() ||
                                 context_.runtime.GetBatchGrid().IsActive() ||
                                 pacer_.GetController().GetRate() > kMinUnconditionalGsoRate;
   is_next_policy_gso_ = !is_unconditional && priority == Priority::kBulk && !HasBatchLoss() &&
@@ -78,6 +78,29 @@ void LinkPath::HandlePacketSent(Priority priority, size_t datagram_size, size_t 
     large_urgent_end_ = GetNextSequence();
   }
   sent_bytes_ += ip_size;
+  unreported_bytes_ += static_cast<uint32_t>(ip_size);
+  send_rate_.Add(now, static_cast<double>(ip_size));
+}
+
+size_t LinkPath::GetMaxRunLength() {
+  const Instant now = context_.runtime.GetNow();
+  return window_.IsActive(now) || HasGsoFailed() || sent_packets_.empty() ||
+                 !sent_packets_.back().is_gso
+             ? 0
+             : std::min(pacer_.GetMaxRunLength(now), kMaxUnreportedCount - sent_packets_.size());
+}
+
+void LinkPath::HandleRunPacketSent(size_t datagram_size, size_t ip_size) {
+  PushGrowing(sent_packets_,
+              {context_.runtime.GetNow(), sent_bytes_, static_cast<uint16_t>(datagram_size),
+               static_cast<uint16_t>(ip_size), pacer_.HandleRunPacketSent(ip_size),
+               /*is_gso=*/true, /*is_policy_gso=*/false});
+  sent_bytes_ += ip_size;
+}
+
+void LinkPath::FinishRun(size_t ip_size) {
+  const Instant now = context_.runtime.GetNow();
+  pacer_.FinishRun(now, ip_size);
   unreported_bytes_ += static_cast<uint32_t>(ip_size);
   send_rate_.Add(now, static_cast<double>(ip_size));
 }
@@ -151,9 +174,14 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
   const SampledLink link = DescribeForUplink();
   const bool is_black_hole = ShowsBlackHole(report, first);
+  // The packets of a turn have one send time.
+  std::pair<Instant, Duration> host_delay(kDistantPast, {});
   while (first_unreported_ < end) {
+    if (const Instant send_time = sent_packets_.front().send_time; send_time != host_delay.first) {
+      host_delay = {send_time, context_.sink.GetSendDelay(send_time)};
+    }
     const uint16_t offset = report.offsets[first_unreported_ - first];
-    HandleFeedback(sent_packets_.front(), link, is_black_hole,
+    HandleFeedback(sent_packets_.front(), link, is_black_hole, host_delay.second,
                    offset == DelayReport::kMissing
                        ? std::nullopt
                        : std::optional(base_delay + (offset * DelayReport::kOffsetUnit)));
@@ -206,7 +234,7 @@ void LinkPath::HandleTcpFeedback(const SentPacket& packet, std::optional<Duratio
 }
 
 void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
-                              std::optional<Duration> delay) {
+                              Duration host_delay, std::optional<Duration> delay) {
   if (is_tcp_) {
     HandleTcpFeedback(packet, delay);
     return;
@@ -243,7 +271,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
         model_.delays.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_,
                                 !was_previous_delivered_);
     feedback.unfiltered_delay = model_.delays.GetLatestUnfilteredQueueDelay(Direction::kOutbound);
-    feedback.SubtractHostDelay(context_.sink.GetSendDelay(packet.send_time));
+    feedback.SubtractHostDelay(host_delay);
   }
   was_previous_delivered_ = delay.has_value();
   // Redundancy for the flights that collide in a deep buffer would make more of them collide.

@@ -33,6 +33,11 @@ class LinkPath {
   bool HasGsoFailed() const { return gso_fallback_.IsActive(); }
   // Consumes the next sequence number.
   void HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size);
+  // The bulk packets that may follow the last one at once, as a PacketRun.
+  size_t GetMaxRunLength();
+  // Together these equal HandlePacketSent() for each packet of a run.
+  void HandleRunPacketSent(size_t datagram_size, size_t ip_size);
+  void FinishRun(size_t ip_size);
   // Returns the highest sequence number that `report` newly shows as received.
   std::optional<uint64_t> HandleReport(const DelayReport& report, double bulk_weight);
   // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.
@@ -104,7 +109,7 @@ class LinkPath {
   // True if `report` has many data-sized packets and only smaller ones arrived.
   bool ShowsBlackHole(const DelayReport& report, uint64_t first_sequence) const;
   void HandleFeedback(const SentPacket& packet, const SampledLink& link, bool is_black_hole,
-                      std::optional<Duration> delay);
+                      Duration host_delay, std::optional<Duration> delay);
   void HandleTcpFeedback(const SentPacket& packet, std::optional<Duration> delay);
   void DropOldestPacket();
   Duration GetReportedIncastDelay() const;

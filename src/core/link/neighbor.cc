@@ -165,6 +165,10 @@ size_t Neighbor::SendPacket(PacketSource& source) {
   return payload.writer.GetSize();
 }
 
+size_t Neighbor::SendRun(PacketSource& source, size_t max_packet_count) {
+  return active_link_ != nullptr ? active_link_->SendRun(source, max_packet_count) : 0;
+}
+
 void Neighbor::ReconnectIfDue() {
   if (runtime_.GetNow() >= next_connect_time_ && peer_load_.TryChargeRetry()) {
     Connect(std::nullopt);

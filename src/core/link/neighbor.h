@@ -106,6 +106,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
 
   Instant GetReleaseTime(Priority priority) override;
   size_t SendPacket(PacketSource& source) override;
+  size_t SendRun(PacketSource& source, size_t max_packet_count) override;
   void FinishBurst() override;
   void HandleLinkStateChange(Link& link) override;
   void HandleLinkFeedback() override { WakePriorities(); }

@@ -40,6 +40,10 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
   void SendDatagram(const AddressPair& address, size_t size) override {
     SendOnLane(address, size, Lane::kInteractive);
   }
+  // A node that dials inspects its datagrams.
+  bool TryDeferSeal(const AddressPair& address, size_t size, UnsealedDatagram& datagram) override {
+    return !IsDialling() && address.tunnel == 0 && udp_.TryDeferSeal(address, size, datagram);
+  }
   void EndGsoBatch() override { udp_.EndGsoBatch(); }
   void FinishBurst() override { udp_.FinishBurst(); }
   void Flush() override;

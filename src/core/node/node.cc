@@ -100,6 +100,7 @@ class Node::Components final : public CircuitHandler {
   void UpdateTurnLength() {
     link_context.turn_length =
         ComputeTurnLength(link_context.uplink.GetSendRate(link_context.runtime.GetNow()));
+    scheduler.SetTurnLength(link_context.turn_length);
     streams.SetTurnLength(link_context.turn_length);
   }
 
@@ -211,6 +212,8 @@ Instant Node::GetNextDeadline() const {
   const Runtime& runtime = components_->link_context.runtime;
   return components_->streams.HasPendingEvents() ? runtime.GetNow() : runtime.GetNextDeadline();
 }
+
+bool Node::HasSendBacklog() const { return components_->scheduler.HasBacklog(); }
 
 void Node::Reconfigure(const NodeConfig& config) {
   const Tuning tuning = components_->config.tuning;

@@ -91,6 +91,8 @@ class Node {
   void Poll();
   // Valid after Poll(). May be in the past if Poll() stopped to let input in.
   Instant GetNextDeadline() const;
+  // The last Poll() has left packets that are due, so that input gets a turn first.
+  bool HasSendBacklog() const;
 
   // Applies everything but `config.tuning`, without affecting open streams.
   void Reconfigure(const NodeConfig& config);

@@ -1,6 +1,7 @@
 #include "scheduler/egress_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <span>
 #include <utility>
@@ -198,7 +199,7 @@ void EgressPort::RecordService(const PriorityQueue& queue, PriorityQueue& served
   }
 }
 
-size_t EgressPort::ServeSource(PriorityQueue& queue) {
+size_t EgressPort::ServeSource(PriorityQueue& queue, size_t max_run_length) {
   PacketSource& source = queue.sources.GetFront();
   if (queue.priority == Priority::kBulk) {
     last_bulk_time_ = scheduler_.runtime_.GetNow();
@@ -208,7 +209,8 @@ size_t EgressPort::ServeSource(PriorityQueue& queue) {
     bulk_weight_ = queue.total_weight;
     bulk_demand_ = queue.total_demand;
   }
-  const size_t size = source.HasPacket() ? SendPacket(source) : 0;
+  size_t size = source.HasPacket() ? SendPacket(source) : 0;
+  size += size > 0 && max_run_length > 0 ? SendRun(source, max_run_length) : 0;
   source.uncharged_bytes_ += size;
   const Instant now = scheduler_.runtime_.GetNow();
   const bool is_batched =
@@ -240,6 +242,7 @@ double EgressScheduler::GetBulkQuantum() const {
 
 void EgressScheduler::SendPackets() {
   resume_timer_.Cancel();
+  has_backlog_ = false;
   const size_t waiting_link_count = ready_ports_[GetIndex(Priority::kLargeMessage)].GetSize() +
                                     ready_ports_[GetIndex(Priority::kBulk)].GetSize();
   bulk_throttle_.SetWaitingLinkCount(waiting_link_count);
@@ -260,6 +263,7 @@ std::optional<Priority> EgressScheduler::SelectPriority(const PacketCounts& pack
     if (packet_counts[GetIndex(GetAccountingPriority(priority))] >=
         GetPacketLimit(priority, packet_counts)) {
       resume_timer_.ArmAt(runtime_.GetNow());
+      has_backlog_ = true;
       continue;
     }
     Instant release_time =
@@ -290,10 +294,12 @@ int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
     }
     queue.port.RemoveSource(source);
   }
+  const int max_packet_count =
+      std::max(kMaxPacketsPerTurn, queue.priority == Priority::kBulk ? turn_length_ : 0);
   int packet_count = 0;
   size_t byte_count = 0;
   Instant release_time = now;
-  while (queue.port.NeedsTurn(queue.priority) && packet_count < kMaxPacketsPerTurn &&
+  while (queue.port.NeedsTurn(queue.priority) && packet_count < max_packet_count &&
          static_cast<double>(byte_count) <= quantum) {
     release_time = queue.port.GetReleaseTime(queue.priority);
     if (release_time > now ||
@@ -302,10 +308,16 @@ int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
       break;
     }
     EgressPort::PriorityQueue& served = queue.port.SelectQueue(queue);
-    if (const size_t size = queue.port.ServeSource(served); size > 0) {
+    const double max_run_length =
+        queue.priority == Priority::kBulk
+            ? std::min<double>(max_packet_count - packet_count - 1,
+                               (quantum - static_cast<double>(byte_count)) / kFullPacketSize)
+            : 0;
+    if (const size_t size = queue.port.ServeSource(served, static_cast<size_t>(max_run_length));
+        size > 0) {
       queue.port.RecordService(queue, served, size);
       byte_count += size;
-      ++packet_count;
+      packet_count += static_cast<int>(std::ceil(static_cast<double>(size) / kFullPacketSize));
     }
   }
 

@@ -5,6 +5,7 @@
 
 #include "base/timer.h"
 #include "congestion/uplink_shaper.h"
+#include "crypto/deferred_seal.h"
 #include "overload/bulk_throttle.h"
 #include "scheduler/fair_queue.h"
 #include "wire/byte_io.h"
@@ -30,6 +31,21 @@ struct OutgoingPayload {
   bool is_batched = false;
   // Set by the link: bulk that was queued before this time has waited for a large message.
   Instant preemption_end_time = kDistantPast;
+  // Set by the link: a source may leave the encryption of a kCircuitBulk payload to `seal`.
+  bool allows_deferred_seal = false;
+  std::optional<DeferredSeal> seal;
+};
+
+// Takes bulk packets that leave back to back. Pacing, scheduling and stream state are updated once
+// for all of them, which otherwise is most of a packet's CPU time.
+class PacketRun {
+ public:
+  virtual ~PacketRun() = default;
+
+  // The payload is of kind kCircuitBulk and prompt urgency, and allows a deferred seal. Each has
+  // the same room. Without SendPacket(), the call has no effect.
+  virtual OutgoingPayload StartPacket() = 0;
+  virtual void SendPacket(OutgoingPayload& payload) = 0;
 };
 
 // Produces the packets of one priority for one port. They are built when they leave, so they carry
@@ -49,6 +65,8 @@ class PacketSource : public FairQueueItem {
   virtual bool HasPacket() = 0;
   // Called after HasPacket() returned true. May write nothing. Must not destroy a source.
   virtual void WritePacket(OutgoingPayload& payload) = 0;
+  // Follows WritePacket() at bulk priority. May write any number up to `max_packet_count`.
+  virtual void WriteRun(PacketRun& /*run*/, size_t /*max_packet_count*/) {}
   // In bulk streams. Positive.
   virtual double GetWeight() const { return 1; }
   // The part of that weight which counts on this node's uplink.
@@ -101,7 +119,10 @@ class EgressPort {
   virtual Instant GetReleaseTime(Priority priority) = 0;
   // Sends one packet of `source` and returns its IP size, or 0 if the source wrote nothing.
   virtual size_t SendPacket(PacketSource& source) = 0;
-  // Follows a run of packets to this port. May advance the Runtime's time.
+  // Follows SendPacket() at bulk priority. Sends what is released as a PacketRun, and returns its
+  // IP size.
+  virtual size_t SendRun(PacketSource& /*source*/, size_t /*max_packet_count*/) { return 0; }
+  // Follows a turn of this port. May advance the Runtime's time.
   virtual void FinishBurst() {}
 
  private:
@@ -129,8 +150,8 @@ class EgressPort {
   void WakePriority(PriorityQueue& queue);
   // Call when `priority` may have lost its last source.
   void ResumeBulkAfter(Priority priority);
-  // Sends one packet of the front source, and returns its size or 0.
-  size_t ServeSource(PriorityQueue& queue);
+  // Sends one packet of the front source, and a run of up to `max_run_length`. Returns their size.
+  size_t ServeSource(PriorityQueue& queue, size_t max_run_length);
   // Returns the queue that sends the next packet of a turn of `queue`.
   PriorityQueue& SelectQueue(PriorityQueue& queue);
   // Returns a lower priority that the turns of `queue` have starved, or else `queue`.
@@ -165,9 +186,13 @@ class EgressScheduler {
         bulk_throttle_(bulk_throttle),
         resume_timer_(runtime, [] {}) {}
 
+  // See ComputeTurnLength().
+  void SetTurnLength(int packet_count) { turn_length_ = packet_count; }
   // Sends what pacing allows, up to a bound that keeps input from waiting. Arms a timer for the
   // rest.
   void SendPackets();
+  // The last call reached that bound.
+  bool HasBacklog() const { return has_backlog_; }
 
  private:
   friend class EgressPort;
@@ -189,6 +214,8 @@ class EgressScheduler {
   std::array<FairQueue<EgressPort::PriorityQueue>, kPriorityCount> ready_ports_;
   // The bytes that bulk may send ahead of large messages, for those that have passed it.
   double bulk_credit_ = 0;
+  int turn_length_ = 0;
+  bool has_backlog_ = false;
   // Only wakes the node, which then calls SendPackets().
   Timer resume_timer_;
 };

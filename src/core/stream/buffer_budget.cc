@@ -1,7 +1,6 @@
 #include "stream/buffer_budget.h"
 
 #include <algorithm>
-#include <boost/smart_ptr/make_local_shared.hpp>
 #include <utility>
 
 namespace vantage {
@@ -53,7 +52,7 @@ Chunk BufferAccount::AllocateChunk(size_t size) {
 Chunk BufferAccount::TakeFreeChunk(size_t size) {
   std::vector<Chunk>& free_chunks = GetFreeChunks(pool_, size);
   if (free_chunks.empty() || !IsPooledSize(size)) {
-    return boost::make_local_shared_noinit<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
+    return Chunk(size);
   }
   Chunk chunk = std::move(free_chunks.back());
   free_chunks.pop_back();
@@ -63,7 +62,7 @@ Chunk BufferAccount::TakeFreeChunk(size_t size) {
 void BufferAccount::ReleaseChunk(Chunk chunk, size_t size) {
   Refund(size);
   // A packet that waits for its encryption may still refer to the chunk.
-  if (!IsPooledSize(size) || chunk.local_use_count() > 1) {
+  if (!IsPooledSize(size) || chunk.IsShared()) {
     return;
   }
   std::vector<Chunk>& free_chunks = GetFreeChunks(pool_, size);

@@ -14,13 +14,13 @@ MutableByteView ChunkBuffer::Reserve(uint64_t offset, size_t size) {
     if (start + size > first_chunk_size_) {
       ResizeFirstChunk(start + size <= kSmallChunkSize ? kSmallChunkSize : kChunkSize);
     }
-    return {first_chunk_.get() + start, size};
+    return {first_chunk_.GetData() + start, size};
   }
   Chunk& chunk = AcquireLaterSlot(index);
   if (!chunk) {
     chunk = Allocate(kChunkSize);
   }
-  return {chunk.get() + start, size};
+  return {chunk.GetData() + start, size};
 }
 
 Chunk& ChunkBuffer::AcquireLaterSlot(size_t index) {
@@ -38,7 +38,7 @@ DetachedBuffer ChunkBuffer::AllocateDetached(uint64_t offset, size_t max_size) c
   buffer.parts.reserve(1 + (max_size / kChunkSize));
   for (size_t start = (offset - origin_) % kChunkSize; kChunkSize - start <= max_size; start = 0) {
     Chunk chunk = account_.TakeFreeChunk(kChunkSize);
-    const MutableByteView bytes(chunk.get() + start, kChunkSize - start);
+    const MutableByteView bytes(chunk.GetData() + start, kChunkSize - start);
     max_size -= bytes.size();
     buffer.parts.push_back({std::move(chunk), bytes});
   }
@@ -47,8 +47,8 @@ DetachedBuffer ChunkBuffer::AllocateDetached(uint64_t offset, size_t max_size) c
 
 void ChunkBuffer::Adopt(uint64_t offset, DetachedBuffer::Part part) {
   const size_t index = (offset - origin_) / kChunkSize;
-  if (index == 0 || (offset - origin_) % kChunkSize != 0 || part.bytes.data() != part.chunk.get() ||
-      AcquireLaterSlot(index)) {
+  if (index == 0 || (offset - origin_) % kChunkSize != 0 ||
+      part.bytes.data() != part.chunk.GetData() || AcquireLaterSlot(index)) {
     Write(offset, part.bytes);
     return;
   }
@@ -70,7 +70,14 @@ ByteView ChunkBuffer::Peek(uint64_t offset, uint64_t size) const {
   const size_t index = (offset - origin_) / kChunkSize;
   const size_t start = (offset - origin_) % kChunkSize;
   const Chunk& chunk = index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
-  return {chunk.get() + start, std::min(size, kChunkSize - start)};
+  return {chunk.GetData() + start, std::min(size, kChunkSize - start)};
+}
+
+SharedBytes ChunkBuffer::ShareSuffix(uint64_t offset, size_t size) const {
+  const size_t index = (offset + size - 1 - origin_) / kChunkSize;
+  const size_t end = offset + size - origin_ - (index * kChunkSize);
+  const Chunk& chunk = index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
+  return {chunk, ByteView(chunk.GetData(), end).last(std::min(size, end))};
 }
 
 void ChunkBuffer::Read(uint64_t offset, MutableByteView output) const {
@@ -128,7 +135,8 @@ void ChunkBuffer::ReleaseFirstChunk() {
 void ChunkBuffer::ResizeFirstChunk(size_t size) {
   Chunk resized = Allocate(size);
   if (first_chunk_) {
-    std::memcpy(resized.get(), first_chunk_.get(), std::min<size_t>(size, first_chunk_size_));
+    std::memcpy(resized.GetData(), first_chunk_.GetData(),
+                std::min<size_t>(size, first_chunk_size_));
   }
   ReleaseFirstChunk();
   first_chunk_ = std::move(resized);

@@ -8,8 +8,9 @@ namespace {
 
 // Unsent data covers this much time at the stream's rate. The writer is woken at half of it.
 constexpr Duration kMinUnsentInterval = 5ms;
-// The longest turn holds 8 ms of its link's rate, and half of the unsent data must cover two.
-constexpr Duration kUnsentIntervalPerTurnPacket = 1ms;
+// A long turn holds up to 32 ms of its link's rate, and half of the unsent data must cover two.
+constexpr Duration kMaxUnsentInterval = 128ms;
+constexpr Duration kUnsentIntervalPerTurnPacket = 4ms;
 constexpr uint64_t kMinBulkUnsentLimit = kChunkSize;
 // Exceeds the interactive allowance, so that a large message is recognized before any of it leaves.
 constexpr uint64_t kMinInteractiveUnsentLimit = kInitialStreamWindow;
@@ -24,8 +25,8 @@ constexpr uint64_t kMinWakeBytes = kChunkSize / 2;
 }  // namespace
 
 Duration SendBuffer::GetUnsentInterval() const {
-  return std::max(kMinUnsentInterval,
-                  chunks_.GetAccount().GetTurnLength() * kUnsentIntervalPerTurnPacket);
+  return std::clamp(chunks_.GetAccount().GetTurnLength() * kUnsentIntervalPerTurnPacket,
+                    kMinUnsentInterval, kMaxUnsentInterval);
 }
 
 uint64_t SendBuffer::GetUnsentLimit(Priority priority, Instant now) const {
@@ -123,8 +124,20 @@ uint64_t SendBuffer::GetPendingSize() const {
   return is_discarded_ ? 0 : GetSendableEnd() - sent_ + (gaps_ ? gaps_->lost_size : 0);
 }
 
-void SendBuffer::Transmit(Range range, MutableByteView output, Instant now) {
-  chunks_.Read(range.begin, output);
+void SendBuffer::Transmit(Range range, MutableByteView output, Instant now, SharedBytes* suffix) {
+  ReadData(range.begin, output, suffix);
+  MarkSent(range, now);
+}
+
+void SendBuffer::ReadData(uint64_t offset, MutableByteView output, SharedBytes* suffix) const {
+  if (suffix != nullptr && !output.empty()) {
+    *suffix = chunks_.ShareSuffix(offset, output.size());
+    output = output.first(output.size() - suffix->bytes.size());
+  }
+  chunks_.Read(offset, output);
+}
+
+void SendBuffer::MarkSent(Range range, Instant now) {
   if (range.begin < sent_) {
     gaps_->lost_size -= gaps_->lost.Erase(range.begin, range.end);
   } else {

@@ -47,7 +47,11 @@ class SendBuffer {
   // Returns the lowest lost range, else the new data that credit allows. May be empty.
   Range GetNextRange() const;
   // Copies the bytes of `range`, a prefix of GetNextRange(), to `output` and marks them as sent.
-  void Transmit(Range range, MutableByteView output, Instant now);
+  // With a `suffix`, those in the last chunk are put there instead.
+  void Transmit(Range range, MutableByteView output, Instant now, SharedBytes* suffix = nullptr);
+  // The two halves of Transmit().
+  void ReadData(uint64_t offset, MutableByteView output, SharedBytes* suffix) const;
+  void MarkSent(Range range, Instant now);
   void HandleAcked(Range range);
   void HandleLost(Range range);
   // Applies the peer's credit. Returns the part of the overdraft that it repays.

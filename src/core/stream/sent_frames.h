@@ -22,6 +22,16 @@ struct SentFrame {
 
   // For kData. The FIN occupies the position after the last byte.
   Range GetRange() const { return {offset, offset + size + (has_fin ? 1 : 0)}; }
+  // Extends this frame by `next` if both are data, and the result is one range of a stream.
+  bool TryAppend(const SentFrame& next) {
+    if (kind != Kind::kData || next.kind != Kind::kData || next.stream_id != stream_id ||
+        next.offset != offset + size || has_fin || size + next.size > UINT16_MAX) {
+      return false;
+    }
+    size += next.size;
+    has_fin = next.has_fin;
+    return true;
+  }
 };
 
 // The reliable frames of one packet. Empty if the packet holds only datagrams.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <memory>
 #include <utility>
 
@@ -27,6 +29,13 @@ class CircuitPacer {
         bytes_in_flight < controller_->GetWindow() ? budget_.GetReleaseTime() : kDistantFuture;
     last_limited_time_ = release_time > now ? now : last_limited_time_;
     return release_time;
+  }
+  // How many packets GetReleaseTime() would release in a row, without further credit.
+  size_t GetMaxRunLength(size_t bytes_in_flight) const {
+    const double window_room =
+        static_cast<double>(controller_->GetWindow()) - static_cast<double>(bytes_in_flight);
+    return static_cast<size_t>(
+        std::ceil(std::max(0.0, std::min(budget_.GetTokens(), window_room)) / kFullPacketSize));
   }
   void HandlePacketSent(size_t size) { budget_.Consume(static_cast<double>(size)); }
 

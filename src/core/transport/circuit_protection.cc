@@ -2,12 +2,11 @@
 
 namespace vantage {
 
-void CircuitProtection::Seal(Priority priority, uint64_t packet_number, MutableByteView body) {
+PacketProtector& CircuitProtection::GetSealingProtector() {
   if (!send_protector_ && keys_.final_secret) {
     send_protector_ = DeriveProtector(*keys_.final_secret, identity_, is_opener_);
   }
-  (send_protector_ ? *send_protector_ : GetEarlyProtector())
-      .Seal(priority, packet_number, {}, body);
+  return send_protector_ ? *send_protector_ : GetEarlyProtector();
 }
 
 std::optional<ByteView> CircuitProtection::Open(const CircuitHeader& header, uint64_t packet_number,

@@ -14,8 +14,7 @@ class CircuitProtection {
   CircuitProtection(const SessionKeys& keys, const CircuitIdentity& identity, bool is_opener)
       : keys_(keys), identity_(identity), is_opener_(is_opener) {}
 
-  // `body` is the plaintext followed by room for the tag.
-  void Seal(Priority priority, uint64_t packet_number, MutableByteView body);
+  PacketProtector& GetSealingProtector();
   // Decrypts in place. Returns the plaintext, or std::nullopt if `body` is not authentic.
   std::optional<ByteView> Open(const CircuitHeader& header, uint64_t packet_number,
                                MutableByteView body);

@@ -16,6 +16,29 @@ constexpr Duration kRetentionTime = 3s;
 constexpr Duration kLostRetentionTime = 250ms;
 constexpr size_t kMaxLostPacketCount = 1024;
 
+// Passes acknowledged frames to the streams. Consecutive data of one stream becomes one frame.
+class AckedFrameJoiner {
+ public:
+  explicit AckedFrameJoiner(StreamMultiplexer& streams) : streams_(streams) {}
+
+  void AddFrames(const SentFrames& frames) {
+    if (frames.size() == 1 && joined_.size() == 1 && joined_[0].TryAppend(frames[0])) {
+      return;
+    }
+    Flush();
+    joined_ = frames;
+  }
+  void Flush() {
+    if (!joined_.empty()) {
+      streams_.HandleAcked(joined_);
+    }
+  }
+
+ private:
+  StreamMultiplexer& streams_;
+  SentFrames joined_;
+};
+
 }  // namespace
 
 void SentPackets::AddPacket(Instant now, size_t size, size_t plaintext_size, bool is_tracked,
@@ -62,6 +85,7 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
   const uint64_t previous_end = std::exchange(acked_end_, std::max(acked_end_, end));
   Instant oldest_reordered_time = UndoSpuriousLosses(ack, streams);
   size_t acked_count = 0;
+  AckedFrameJoiner acked_frames(streams);
 
   for (auto range = ack.ranges.rbegin(); range != ack.ranges.rend(); ++range) {
     for (uint64_t number = std::max(range->begin, first_number_); number < range->end; ++number) {
@@ -79,10 +103,11 @@ std::optional<SentPackets::AckResult> SentPackets::HandleAck(Instant now, const 
         ++acked_count;
         acked_redundancy_time_ = packet.last_redundancy_time;
         RemoveFromFlight(packet, State::kAcked);
-        streams.HandleAcked(packet.frames);
+        acked_frames.AddFrames(packet.frames);
       }
     }
   }
+  acked_frames.Flush();
   if (oldest_reordered_time != kDistantFuture) {
     reorder_window_.AddLag(now - oldest_reordered_time - highest_packet_rtt_);
   }

@@ -236,7 +236,7 @@ void Session::HandleReplyPrediction(const ReplyPredictor::Prediction& prediction
 }
 
 bool Session::WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
-                                SentFrames& record) {
+                                SentFrames& record, SharedBytes* suffix) {
   const Instant now = runtime_.GetNow();
   last_activity_time_ = now;
   Circuit* copy_target = !IsPaced(priority) ? GetCopyTarget() : nullptr;
@@ -247,7 +247,7 @@ bool Session::WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& 
     max_size = std::min(max_size, kRecoveryFramesSize);
   }
   ByteWriter frames(writer.GetUnwritten().first(max_size));
-  const bool ends_message = streams_->WriteFrames(priority, frames, record);
+  const bool ends_message = streams_->WriteFrames(priority, frames, record, suffix);
   writer.Reserve(frames.GetSize());
   if (copy_target != nullptr && frames.GetSize() > 0) {
     copy_target->SendCopy(priority, frames.GetWritten());
@@ -264,6 +264,11 @@ bool Session::WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& 
     bulk_.UpdateShares(now);
   }
   return ends_message;
+}
+
+BulkRun Session::TakeBulkRun(size_t frame_size, size_t max_frame_count) {
+  const bool is_recovering = runtime_.GetNow() < std::max(failover_end_, bulk_.GetRecoveryEnd());
+  return is_recovering ? BulkRun() : streams_->TakeBulkRun(frame_size, max_frame_count);
 }
 
 double Session::GetBulkWeight(const Circuit& circuit) const {

@@ -1,10 +1,8 @@
 #include "io/batching_policy.h"
 
 #include <algorithm>
-#include <functional>
-#include <string_view>
 
-#include "base/bytes.h"
+#include "io/socket_address.h"
 
 namespace vantage {
 namespace {
@@ -16,8 +14,7 @@ constexpr Duration kMinInterval = BatchingPolicy::kWindow / static_cast<int64_t>
 }  // namespace
 
 void BatchingPolicy::AddSource(const SocketAddress& address) {
-  const size_t hash = std::hash<std::string_view>()(AsText(address.ip));
-  sources_.set((hash + address.port) % sources_.size());
+  sources_.set(HashAddress(address) % sources_.size());
 }
 
 Duration BatchingPolicy::UpdateInterval(Instant now) {

@@ -34,8 +34,12 @@ void AppendControlValue(msghdr& message, int level, int type, const T& value) {
 
 }  // namespace
 
+bool DatagramBatch::CanReach(const AddressPair& address) const {
+  return family_ != AF_INET || address.remote.IsIpv4();
+}
+
 void DatagramBatch::Append(const AddressPair& address, size_t size) {
-  if (family_ == AF_INET && !address.remote.IsIpv4()) {
+  if (!CanReach(address)) {
     return;
   }
   Message* last = !is_message_open_ || messages_.empty() ? nullptr : &messages_.back();

@@ -20,7 +20,8 @@ class DatagramBatch {
 
   // As DatagramSink::GetBuffer().
   MutableByteView GetBuffer() { return {&buffer_[size_], kMaxDatagramSize}; }
-  // Adds the first `size` bytes of the buffer. The batch must not be full.
+  bool CanReach(const AddressPair& address) const;
+  // Adds the first `size` bytes of the buffer, if CanReach(). The batch must not be full.
   void Append(const AddressPair& address, size_t size);
   // The next datagram starts a new message.
   void EndMessage() { is_message_open_ = false; }
@@ -28,6 +29,7 @@ class DatagramBatch {
   size_t Flush();
 
   size_t GetMessageCount() const { return messages_.size(); }
+  bool IsHalfFull() const { return 2 * size_ >= kCapacity; }
   bool IsFull() const {
     return datagram_count_ == kMaxDatagramCount || size_ + kMaxDatagramSize > kCapacity;
   }

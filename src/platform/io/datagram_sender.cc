@@ -1,102 +1,174 @@
 #include "io/datagram_sender.h"
 
+#include <algorithm>
 #include <utility>
 
+#include "io/socket_address.h"
 #include "io/system.h"
 
 namespace vantage {
 namespace {
 
-// Waking the thread costs about as much as sending two messages.
+// Waking a thread costs about as much as sending two messages, or encrypting eight packets.
 constexpr size_t kMinQueuedMessageCount = 3;
+constexpr size_t kMinQueuedSealCount = 8;
 // More than a turn of the event loop sends. It then waits, so datagrams never queue for long.
 constexpr size_t kMaxQueuedBatchCount = 16;
+// In packets.
+constexpr size_t kPrefetchDistance = 4;
 
 }  // namespace
+
+void DatagramSender::Batch::Seal() { std::ranges::for_each(unsealed, &UnsealedDatagram::Seal); }
 
 void DatagramSender::Batch::Send() {
   drop_count = datagrams.Flush();
   departure_time = ReadMonotonicClock();
 }
 
-DatagramSender::DatagramSender(EventLoop& loop, int socket, int family)
+DatagramSender::DatagramSender(EventLoop& loop, int socket, int family, size_t max_thread_count)
     : loop_(loop),
       socket_(socket),
       family_(family),
+      max_thread_count_(max_thread_count),
       current_(std::make_unique<Batch>(socket, family)) {}
 
+DatagramSender::~DatagramSender() { ReclaimBatches(/*max_count=*/0); }
+
 void DatagramSender::SendDatagram(const AddressPair& address, size_t size) {
-  if (current_->datagrams.GetMessageCount() == 0) {
+  const size_t message_count = current_->datagrams.GetMessageCount();
+  if (message_count == 0) {
     current_->first_send_time = loop_.GetRuntime().GetNow();
   }
   current_->datagrams.Append(address, size);
+  if (current_->datagrams.GetMessageCount() > message_count) {
+    current_->destinations.set(HashAddress(address.remote) % current_->destinations.size());
+  }
   if (current_->datagrams.IsFull()) {
+    Flush();
+  }
+}
+
+bool DatagramSender::TryDeferSeal(const AddressPair& address, size_t size,
+                                  UnsealedDatagram& datagram) {
+  if (max_thread_count_ == 0 || !loop_.IsBusy() || !current_->datagrams.CanReach(address)) {
+    return false;
+  }
+  current_->unsealed.push_back(std::move(datagram));
+  // Another core has last used this memory, and each packet's header has a cache line of its own.
+  __builtin_prefetch(GetBuffer().data() + (kPrefetchDistance * size), /*rw=*/1);
+  SendDatagram(address, size);
+  return true;
+}
+
+void DatagramSender::FlushIfHalfFull() {
+  if (current_->datagrams.IsHalfFull()) {
     Flush();
   }
 }
 
 void DatagramSender::Flush() {
   if (!queue_.empty()) {
-    ReclaimBatches();
+    ReclaimBatches(kMaxQueuedBatchCount - 1);
   }
   const size_t message_count = current_->datagrams.GetMessageCount();
   if (message_count == 0) {
     return;
   }
-  // Reordering delays the peer's loss detection, so no batch may overtake a queued one.
-  if (!queue_.empty() ||
-      (message_count >= kMinQueuedMessageCount && loop_.IsBusy() && StartThread())) {
+  const bool is_large =
+      message_count >= kMinQueuedMessageCount || current_->unsealed.size() >= kMinQueuedSealCount;
+  // Reordering delays the peer's loss detection, so the loop overtakes no queued batch.
+  if (!queue_.empty() || (is_large && loop_.IsBusy() && StartThreads())) {
     QueueCurrentBatch();
   } else {
+    current_->Seal();
     current_->Send();
     RecordDeparture(*current_);
   }
 }
 
-bool DatagramSender::StartThread() {
-  if (!thread_.joinable()) {
-    thread_ = TryStartThread([this](const std::stop_token& token) { SendQueuedBatches(token); });
+bool DatagramSender::StartThreads() {
+  while (threads_.size() < max_thread_count_) {
+    std::jthread thread =
+        TryStartThread([this](const std::stop_token& token) { SendQueuedBatches(token); });
+    if (!thread.joinable()) {
+      break;
+    }
+    threads_.push_back(std::move(thread));
   }
-  return thread_.joinable();
+  return !threads_.empty();
 }
 
+// A wake-up takes as long as building several packets, so the threads wake each other.
 void DatagramSender::QueueCurrentBatch() {
   if (free_batches_.empty()) {
     free_batches_.push_back(std::make_unique<Batch>(socket_, family_));
   }
   std::unique_lock lock(mutex_);
+  const bool needs_wakeup = active_count_ == 0 && taken_count_ == queue_.size();
   queue_.push_back(std::exchange(current_, std::move(free_batches_.back())));
   lock.unlock();
   free_batches_.pop_back();
-  condition_.notify_all();
-}
-
-void DatagramSender::ReclaimBatches() {
-  std::unique_lock lock(mutex_);
-  condition_.wait(lock, [this] { return queue_.size() - sent_count_ < kMaxQueuedBatchCount; });
-  for (; sent_count_ > 0; --sent_count_) {
-    RecordDeparture(*queue_.front());
-    free_batches_.push_back(std::move(queue_.front()));
-    queue_.pop_front();
+  if (needs_wakeup) {
+    batch_queued_.notify_one();
   }
 }
 
-void DatagramSender::RecordDeparture(const Batch& batch) {
-  send_delays_.AddBatch(batch.first_send_time, batch.departure_time);
-  drop_count_ += batch.drop_count;
+void DatagramSender::ReclaimBatches(size_t max_count) {
+  const size_t old_free_count = free_batches_.size();
+  std::unique_lock lock(mutex_);
+  while (!queue_.empty() && (queue_.size() > max_count || queue_.front()->has_left)) {
+    batch_left_.wait(lock, [this] { return queue_.front()->has_left; });
+    free_batches_.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+    --taken_count_;
+  }
+  lock.unlock();
+  for (const std::unique_ptr<Batch>& batch : std::span(free_batches_).subspan(old_free_count)) {
+    RecordDeparture(*batch);
+  }
 }
 
+void DatagramSender::RecordDeparture(Batch& batch) {
+  last_departure_time_ = std::max(last_departure_time_, batch.departure_time);
+  send_delays_.AddBatch(batch.first_send_time, last_departure_time_);
+  drop_count_ += batch.drop_count;
+  batch.unsealed.clear();
+  batch.destinations.reset();
+  batch.has_left = false;
+}
+
+// Threads take batches in order, so the predecessors that one waits for are being sent.
 void DatagramSender::SendQueuedBatches(const std::stop_token& stop_token) {
   RequestShortTimeSlices();
   std::unique_lock lock(mutex_);
-  while (condition_.wait(lock, stop_token, [this] { return sent_count_ < queue_.size(); })) {
-    Batch& batch = *queue_[sent_count_];
+  while (batch_queued_.wait(lock, stop_token, [this] { return taken_count_ < queue_.size(); })) {
+    Batch& batch = *queue_[taken_count_++];
+    ++active_count_;
+    const bool has_backlog = taken_count_ < queue_.size();
     lock.unlock();
-    batch.Send();
+    if (has_backlog) {
+      batch_queued_.notify_one();
+    }
+    loop_.RunOffloadedWork([&] {
+      batch.Seal();
+      lock.lock();
+      batch_left_.wait(lock, [&] { return !HasUnsentPredecessor(batch); });
+      lock.unlock();
+      batch.Send();
+    });
     lock.lock();
-    ++sent_count_;
-    condition_.notify_all();
+    batch.has_left = true;
+    --active_count_;
+    batch_left_.notify_all();
   }
+}
+
+bool DatagramSender::HasUnsentPredecessor(const Batch& batch) const {
+  const auto position = std::ranges::find(queue_, &batch, &std::unique_ptr<Batch>::get);
+  return std::any_of(queue_.begin(), position, [&](const std::unique_ptr<Batch>& earlier) {
+    return !earlier->has_left && (earlier->destinations & batch.destinations).any();
+  });
 }
 
 }  // namespace vantage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <condition_variable>
 #include <cstdint>
 #include <deque>
@@ -9,64 +10,86 @@
 #include <vector>
 
 #include "base/send_delay_log.h"
+#include "crypto/deferred_seal.h"
 #include "io/datagram_batch.h"
 #include "io/event_loop.h"
 
 namespace vantage {
 
-// Sends the datagrams of one UDP socket in batches, in order. While the event loop is busy, a
-// thread makes the system calls for batches that go to many peers.
+// Sends the datagrams of one UDP socket in batches. While the event loop is busy, threads encrypt
+// and send the batches. They work in parallel, but a batch leaves only after every earlier one that
+// shares a destination with it, so each peer gets its datagrams in order.
 class DatagramSender {
  public:
   // `socket` is of `family`, and must outlive the sender.
-  DatagramSender(EventLoop& loop, int socket, int family);
+  DatagramSender(EventLoop& loop, int socket, int family, size_t max_thread_count);
+  DatagramSender(const DatagramSender&) = delete;
+  DatagramSender& operator=(const DatagramSender&) = delete;
+  // Waits until the queued batches have left.
+  ~DatagramSender();
 
   // As in DatagramSink.
   MutableByteView GetBuffer() { return current_->datagrams.GetBuffer(); }
   void SendDatagram(const AddressPair& address, size_t size);
+  bool TryDeferSeal(const AddressPair& address, size_t size, UnsealedDatagram& datagram);
   void EndGsoBatch() { current_->datagrams.EndMessage(); }
   Duration GetSendDelay(Instant send_time) const { return send_delays_.GetDelay(send_time); }
 
-  // Sends the batched datagrams, or passes them to the thread.
+  // Sends the batched datagrams, or passes them to the threads.
   void Flush();
+  // The same if the batch might otherwise end in the middle of the next link's turn.
+  void FlushIfHalfFull();
   // Datagrams that the kernel refused.
   uint64_t GetDropCount() const { return drop_count_; }
 
  private:
   struct Batch {
     Batch(int socket, int family) : datagrams(socket, family) {}
+    void Seal();
     void Send();
 
     DatagramBatch datagrams;
+    // Only the event loop may destroy them.
+    std::vector<UnsealedDatagram> unsealed;
+    // By hash. A collision only orders batches that need no order.
+    std::bitset<512> destinations;
     // The Runtime's time at the first datagram.
     Instant first_send_time;
     Instant departure_time;
     size_t drop_count = 0;
+    // Guarded by `mutex_` while the batch is queued.
+    bool has_left = false;
   };
 
-  // Returns true if the thread runs.
-  bool StartThread();
+  // Returns true if at least one thread runs.
+  bool StartThreads();
   void QueueCurrentBatch();
-  // Takes back the batches that the thread has sent, and waits until fewer than the maximum remain.
-  void ReclaimBatches();
-  void RecordDeparture(const Batch& batch);
+  // Takes back the batches that have left, and waits until at most `max_count` remain.
+  void ReclaimBatches(size_t max_count);
+  void RecordDeparture(Batch& batch);
   void SendQueuedBatches(const std::stop_token& stop_token);
+  bool HasUnsentPredecessor(const Batch& batch) const;
 
   EventLoop& loop_;
   int socket_;
   int family_;
+  size_t max_thread_count_;
   std::unique_ptr<Batch> current_;
   std::vector<std::unique_ptr<Batch>> free_batches_;
   SendDelayLog send_delays_;
+  Instant last_departure_time_ = kDistantPast;
   uint64_t drop_count_ = 0;
 
   std::mutex mutex_;
-  std::condition_variable_any condition_;
-  // Only the event loop changes it. The thread has sent the first `sent_count_`.
+  std::condition_variable_any batch_queued_;
+  std::condition_variable batch_left_;
+  // Only the event loop changes it. Threads have taken the first `taken_count_`.
   std::deque<std::unique_ptr<Batch>> queue_;
-  size_t sent_count_ = 0;
-  // Starts when it is first needed, and sends what is queued before it ends.
-  std::jthread thread_;
+  size_t taken_count_ = 0;
+  // The threads that hold a batch.
+  size_t active_count_ = 0;
+  // They start when they are first needed.
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace vantage

@@ -104,7 +104,7 @@ class EventLoop::Implementation {
     const bool should_sleep = !IsBatching() && deadline > ReadMonotonicClock();
     if (should_sleep) {
       ArmWakeup(deadline);
-    } else if (IsBatching()) {
+    } else if (IsBatching() && deadline != kDistantPast) {
       WaitForBatch();
     }
     std::array<epoll_event, kMaxEventsPerTurn> events;
@@ -164,8 +164,10 @@ class EventLoop::Implementation {
 
   // Does not sleep if the last batch took longer than the interval.
   void WaitForBatch() {
-    const timespec time = ToTimespec(next_batch_time_);
-    clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr);
+    if (next_batch_time_ > ReadMonotonicClock()) {
+      const timespec time = ToTimespec(next_batch_time_);
+      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr);
+    }
     next_batch_time_ = RoundUpToPeriod(ReadMonotonicClock(), batch_interval_);
   }
 

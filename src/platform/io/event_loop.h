@@ -15,7 +15,8 @@ namespace vantage {
 class EventLoop {
  public:
   using Task = std::function<void()>;
-  // Runs the Runtime's expired timers and returns when the next turn is due.
+  // Runs the Runtime's expired timers and returns when the next turn is due. kDistantPast does not
+  // wait for the batch interval.
   using TurnHandler = std::function<Instant()>;
 
   // IsBusy() holds while the thread uses at least `min_busy_load` of a core. Below the default,

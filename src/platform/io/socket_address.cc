@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "base/bytes.h"
+
 namespace vantage {
 namespace {
 
@@ -53,6 +55,10 @@ std::optional<SocketAddress> ParseIpAddress(const std::string& text, uint16_t po
     return address;
   }
   return std::nullopt;
+}
+
+size_t HashAddress(const SocketAddress& address) {
+  return std::hash<std::string_view>()(AsText(address.ip)) + address.port;
 }
 
 bool IsLoopback(const SocketAddress& address) {

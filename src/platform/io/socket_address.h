@@ -31,6 +31,7 @@ SocketAddress GetLocalAddress(int socket);
 
 // Returns std::nullopt unless `text` is a numeric IPv4 or IPv6 address.
 std::optional<SocketAddress> ParseIpAddress(const std::string& text, uint16_t port);
+size_t HashAddress(const SocketAddress& address);
 bool IsLoopback(const SocketAddress& address);
 // True for 0.0.0.0 and ::.
 bool IsUnspecified(const SocketAddress& address);

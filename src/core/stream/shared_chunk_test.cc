@@ -1,0 +1,86 @@
+// Chunks that other threads fill, or read until they have encrypted a packet.
+
+#include <gtest/gtest.h>
+
+#include "stream/send_buffer.h"
+#include "stream/test_stream_pair.h"
+
+namespace vantage {
+namespace {
+
+class SharedChunkTest : public testing::Test {
+ protected:
+  void AppendCopy(size_t size) { buffer.Append(GetTestData(buffer.GetWrittenOffset(), size)); }
+
+  void AppendDetached(DetachedBuffer detached, size_t size) {
+    detached.Truncate(size);
+    uint64_t offset = buffer.GetWrittenOffset();
+    for (const DetachedBuffer::Part& part : detached.parts) {
+      std::ranges::copy(GetTestData(offset, part.bytes.size()), part.bytes.begin());
+      offset += part.bytes.size();
+    }
+    buffer.AppendDetached(std::move(detached));
+  }
+
+  // Sends, verifies and acknowledges up to `max_size` bytes.
+  void Deliver(uint64_t max_size) {
+    buffer.RaiseCreditLimit(buffer.GetWrittenOffset());
+    const uint64_t end = buffer.GetSentOffset() + std::min(max_size, buffer.GetUnsentBytes());
+    while (buffer.GetSentOffset() < end) {
+      const Range range{buffer.GetSentOffset(), std::min(end, buffer.GetSentOffset() + 1400)};
+      Bytes output(range.GetSize());
+      SharedBytes suffix;
+      buffer.Transmit(range, output, runtime.GetNow(), &suffix);
+      buffer.HandleAcked(range);
+      std::ranges::copy(suffix.bytes, output.end() - std::ssize(suffix.bytes));
+      ASSERT_TRUE(std::ranges::equal(output, GetTestData(range.begin, output.size())))
+          << "offset=" << range.begin;
+    }
+  }
+
+  SeededRandom random{1};
+  Runtime runtime{random, Instant(1h), WallTime()};
+  BufferPool pool{.runtime = runtime};
+  BufferAccount account{pool};
+  SendBuffer buffer{account};
+};
+
+TEST_F(SharedChunkTest, KeepsDataInOrderWhateverHappensWhileABufferIsDetached) {
+  for (int round = 0; round < 500; ++round) {
+    DetachedBuffer detached = buffer.AllocateDetached(4 * kChunkSize);
+    // Acknowledging everything changes the alignment, and so does another write.
+    Deliver(random() % (5 * kChunkSize));
+    AppendCopy(random() % 4 == 0 ? random() % 1000 : 0);
+    AppendDetached(std::move(detached), random() % (6 * kChunkSize));
+  }
+  Deliver(UINT64_MAX);
+  EXPECT_EQ(pool.used_bytes, 0);
+}
+
+TEST_F(SharedChunkTest, TakesOverAlignedChunks) {
+  AppendCopy(1000);
+  DetachedBuffer detached = buffer.AllocateDetached(3 * kChunkSize);
+  const uint8_t* last_chunk = detached.parts.back().bytes.data();
+  AppendDetached(std::move(detached), SIZE_MAX);
+
+  Bytes output(100);
+  SharedBytes suffix;
+  buffer.ReadData(2 * kChunkSize, output, &suffix);
+  EXPECT_EQ(suffix.bytes.data(), last_chunk);
+}
+
+// A peer that acknowledges a packet before it has left must not get another stream's data.
+TEST_F(SharedChunkTest, DoesNotReuseAChunkThatAPacketRefersTo) {
+  AppendCopy(1000);
+  Bytes output(1000);
+  SharedBytes suffix;
+  buffer.Transmit({0, 1000}, output, runtime.GetNow(), &suffix);
+  buffer.HandleAcked({0, 1000});
+
+  SendBuffer other(account);
+  other.Append(Bytes(1000, 0xff));
+  EXPECT_TRUE(std::ranges::equal(suffix.bytes, GetTestData(0, 1000)));
+}
+
+}  // namespace
+}  // namespace vantage
