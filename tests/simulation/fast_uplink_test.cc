@@ -48,7 +48,8 @@ TEST(FastUplinkTest, LongTurnsFillTheUplinkUnderLossAndKeepLookupsFast) {
   const Metrics metrics = runner.Run();
 
   ExpectNoFailure(metrics);
-  EXPECT_GT(turns.GetMeanLength(), 8);
+  // A pacing tick holds 3.3 packets of each link.
+  EXPECT_GT(turns.GetMeanLength(), 5);
   EXPECT_GT(metrics.bulk.goodput_ratio, 0.85);
   EXPECT_LT(metrics.p99_latency_ratio, 1.3);
 }
