@@ -9,21 +9,52 @@
 namespace vantage::testbed {
 namespace {
 
-// As in src/apps/transfer.
+constexpr std::string_view kManifestService = "manifest";
+// As in src/apps/transfer and src/apps/peer_distribution.
 constexpr size_t kMinChunkSize = size_t{32} << 10;
 constexpr size_t kManifestSizePerChunk = 36;
-constexpr size_t kManifestSizePerFile = 80;
+constexpr size_t kManifestSizePerFile = 60;
+constexpr Duration kManifestHoldTime = 30s;
 // Of a read or a write with its hashing and its passage between threads.
 constexpr Duration kDiskDelay = 1ms;
 constexpr Duration kRetryDelay = 1s;
 
-Bytes MakePiece(const ReleaseLayout& layout, swarm::PieceIndex index) {
-  Bytes piece(layout.piece_sizes[index], static_cast<uint8_t>(index));
+Bytes MakePiece(const std::vector<uint32_t>& sizes, swarm::PieceIndex index) {
+  Bytes piece(index < sizes.size() ? sizes[index] : 0, static_cast<uint8_t>(index));
   if (piece.size() >= sizeof(index)) {
     ByteWriter(MutableByteView(piece)).WriteU32(index);
   }
   return piece;
 }
+
+class MemoryStore final : public swarm::PieceStore {
+ public:
+  MemoryStore(Runtime& runtime, const std::vector<uint32_t>& sizes)
+      : runtime_(runtime), sizes_(sizes) {}
+
+  void ReadPiece(swarm::PieceIndex index, Bytes /*selection*/, Callback callback) override {
+    reads_.emplace_back(index, std::move(callback));
+    timer_.ArmNoLaterThan(runtime_.GetNow() + kDiskDelay);
+  }
+  void Corrupt() { is_corrupt_ = true; }
+
+ private:
+  void FinishReads() {
+    for (const auto& [index, callback] : std::exchange(reads_, {})) {
+      Bytes piece = MakePiece(sizes_, index);
+      if (is_corrupt_ && !piece.empty()) {
+        ++piece.back();
+      }
+      callback(std::move(piece));
+    }
+  }
+
+  Runtime& runtime_;
+  const std::vector<uint32_t>& sizes_;
+  Timer timer_{runtime_, [this] { FinishReads(); }};
+  std::vector<std::pair<swarm::PieceIndex, Callback>> reads_;
+  bool is_corrupt_ = false;
+};
 
 }  // namespace
 
@@ -41,6 +72,10 @@ ReleaseLayout::ReleaseLayout(const Scenario& scenario)
     remaining_size -= size;
     manifest_size += kManifestSizePerChunk;
   }
+  const size_t piece_size = swarm::GetManifestPieceSize(manifest_size);
+  for (size_t offset = 0; offset < manifest_size; offset += piece_size) {
+    manifest_piece_sizes.push_back(std::min(piece_size, manifest_size - offset));
+  }
 }
 
 bool HasReleaseEnded(const Scenario& scenario, const RawResults& results, Duration now) {
@@ -49,33 +84,74 @@ bool HasReleaseEnded(const Scenario& scenario, const RawResults& results, Durati
          now >= FindReleaseEnd(Topology(scenario, results.event_nodes), results) + kRequestTime;
 }
 
-class ReleaseApplication::Store final : public swarm::PieceStore {
+// The pieces of one swarm at this node.
+class ReleaseApplication::Content final : swarm::DownloadObserver {
  public:
-  Store(Runtime& runtime, const ReleaseLayout& layout)
-      : layout_(layout), timer_(runtime, [this] { FinishReads(); }), runtime_(runtime) {}
+  // `callback` runs when a download has ended, and must not call this object.
+  Content(ReleaseApplication& owner, std::string_view name, const std::vector<uint32_t>& sizes,
+          std::function<void(const Result<>& result)> callback)
+      : owner_(owner),
+        swarm_(swarm::ComputeSwarmId(owner.origin_, name, {})),
+        sizes_(sizes),
+        callback_(std::move(callback)) {}
 
-  void ReadPiece(swarm::PieceIndex index, Bytes /*selection*/, Callback callback) override {
-    reads_.emplace_back(index, std::move(callback));
-    timer_.ArmNoLaterThan(runtime_.GetNow() + kDiskDelay);
+  MemoryStore& GetStore() { return *store_; }
+
+  swarm::MemberCounts Publish(NodeId reader) {
+    return owner_.host_.Publish(
+        swarm_, reader, [](const Certificate&) { return true; },
+        [this] { owner_.host_.AddContent(swarm_, store_, sizes_.size()); });
   }
-  void Corrupt() { is_corrupt_ = true; }
+
+  void StartDownload() {
+    participant_.emplace(owner_.host_, swarm_, owner_.origin_, nullptr);
+    participant_->StartServing(store_, sizes_.size());
+    std::vector<swarm::PieceNeed> needs(sizes_.size());
+    for (swarm::PieceIndex index = 0; index < sizes_.size(); ++index) {
+      needs[index].size = pieces_.Contains(index) ? 0 : sizes_[index];
+    }
+    pieces_.VisitIndices([this](swarm::PieceIndex index) { participant_->AddPiece(index); });
+    participant_->StartDownload(std::move(needs), std::nullopt, *this);
+    timer_.ArmAfter(kDiskDelay);
+  }
+
+  void Leave() {
+    participant_.reset();
+    arrivals_.clear();
+    timer_.Cancel();
+  }
 
  private:
-  void FinishReads() {
-    for (const auto& [index, callback] : std::exchange(reads_, {})) {
-      Bytes piece = index < layout_.piece_sizes.size() ? MakePiece(layout_, index) : Bytes();
-      if (is_corrupt_ && !piece.empty()) {
-        ++piece.back();
+  void HandlePiece(swarm::PieceIndex index, ByteView payload, bool /*is_from_origin*/) override {
+    arrivals_.emplace_back(index, std::ranges::equal(payload, MakePiece(sizes_, index)));
+    timer_.ArmNoLaterThan(owner_.runtime_.GetNow() + kDiskDelay);
+  }
+
+  void HandleFailure(const Error& error) override { callback_(tl::unexpected(error)); }
+
+  void FinishPieces() {
+    for (const auto& [index, is_valid] : std::exchange(arrivals_, {})) {
+      if (participant_->FinishPiece(index, is_valid) && is_valid) {
+        pieces_.Insert(index);
+        participant_->AddPiece(index);
       }
-      callback(std::move(piece));
+    }
+    if (pieces_.GetSize() == sizes_.size()) {
+      participant_->FinishReading();
+      callback_({});
     }
   }
 
-  const ReleaseLayout& layout_;
-  Timer timer_;
-  Runtime& runtime_;
-  std::vector<std::pair<swarm::PieceIndex, Callback>> reads_;
-  bool is_corrupt_ = false;
+  ReleaseApplication& owner_;
+  swarm::SwarmId swarm_;
+  const std::vector<uint32_t>& sizes_;
+  std::function<void(const Result<>& result)> callback_;
+  std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>(owner_.runtime_, sizes_);
+  swarm::PieceSet pieces_{sizes_.size()};
+  std::optional<swarm::Participant> participant_;
+  // Each with whether it is valid.
+  std::vector<std::pair<swarm::PieceIndex, bool>> arrivals_;
+  Timer timer_{owner_.runtime_, [this] { FinishPieces(); }};
 };
 
 ReleaseApplication::ReleaseApplication(const ProcessContext& process, const Simulator& simulator,
@@ -87,46 +163,56 @@ ReleaseApplication::ReleaseApplication(const ProcessContext& process, const Simu
       layout_(layout),
       results_(results),
       origin_(simulator.GetId(simulator.GetScenario().release->origin)),
-      swarm_(swarm::ComputeSwarmId(origin_, "builds", {})),
       host_(process.runtime, process.node, SigningKey(Secret{1})),
-      store_(std::make_shared<Store>(process.runtime, layout)),
-      pieces_(layout.piece_sizes.size()),
-      piece_timer_(process.runtime, [this] { FinishPieces(); }),
-      retry_timer_(process.runtime, [this] { StartFetch(); }) {
+      manifest_timer_(runtime_, [this] { manifest_->Leave(); }) {
+  build_ = std::make_unique<Content>(*this, "builds", layout.piece_sizes,
+                                     std::bind_front(&ReleaseApplication::FinishFetch, this));
+  manifest_ = std::make_unique<Content>(*this, "manifest", layout.manifest_piece_sizes,
+                                        [this](const Result<>& result) {
+                                          manifest_timer_.ArmAfter(kManifestHoldTime);
+                                          result ? build_->StartDownload() : FinishFetch(result);
+                                        });
   CheckInvariant(streams_.Listen(kManifestService, *this).has_value(), "the service is unused");
 }
 
-void ReleaseApplication::CorruptServedPieces() { store_->Corrupt(); }
+ReleaseApplication::~ReleaseApplication() = default;
+
+void ReleaseApplication::CorruptServedPieces() { build_->GetStore().Corrupt(); }
 
 void ReleaseApplication::StartFetch() {
-  participant_.reset();
-  unfinished_pieces_.clear();
+  build_->Leave();
+  manifest_->Leave();
+  manifest_timer_.Cancel();
+  reply_size_ = 0;
   if (const Result<StreamHandle> handle = streams_.Open(origin_, kManifestService, {this})) {
     static_cast<void>(streams_.Write(*handle, AsBytes("get")));
   } else {
-    retry_timer_.ArmAfter(kRetryDelay);
+    FinishFetch(tl::unexpected(handle.error()));
   }
 }
 
 void ReleaseApplication::HandleIncomingStream(const IncomingStream& stream) {
-  host_.Publish(swarm_, stream.peer, [](const Certificate&) { return true; });
-  if (!host_.HasContent(swarm_)) {
-    host_.AddContent(swarm_, store_, layout_.piece_sizes.size());
+  const bool is_distributed =
+      swarm::IsManifestDistributed(layout_.manifest_size, build_->Publish(stream.peer).reader_count);
+  if (is_distributed) {
+    manifest_->Publish(stream.peer);
   }
-  unwritten_sizes_[stream.handle] = layout_.manifest_size;
+  unwritten_sizes_[stream.handle] =
+      is_distributed ? 100 + (kManifestSizePerChunk * layout_.manifest_piece_sizes.size())
+                     : layout_.manifest_size;
   streams_.Accept(stream.handle, {this});
-  WriteManifest(stream.handle);
+  WriteReply(stream.handle);
 }
 
 void ReleaseApplication::HandleStreamEvents(StreamHandle handle, StreamEvents /*events*/) {
   if (unwritten_sizes_.contains(handle)) {
-    WriteManifest(handle);
+    WriteReply(handle);
   } else {
-    ReadManifest(handle);
+    ReadReply(handle);
   }
 }
 
-void ReleaseApplication::WriteManifest(StreamHandle handle) {
+void ReleaseApplication::WriteReply(StreamHandle handle) {
   static const Bytes kBlock(size_t{64} << 10);
   size_t& unwritten_size = unwritten_sizes_.at(handle);
   while (unwritten_size > 0) {
@@ -141,54 +227,26 @@ void ReleaseApplication::WriteManifest(StreamHandle handle) {
   unwritten_sizes_.erase(handle);
 }
 
-void ReleaseApplication::ReadManifest(StreamHandle handle) {
+void ReleaseApplication::ReadReply(StreamHandle handle) {
   Result<ReadableData> data = streams_.Peek(handle);
   for (; data && !data->bytes.empty(); data = streams_.Peek(handle)) {
+    reply_size_ += data->bytes.size();
     streams_.Consume(handle, data->bytes.size());
   }
   if (!data) {
     streams_.Reset(handle);
-    HandleFailure(data.error());
+    FinishFetch(tl::unexpected(data.error()));
   } else if (data->is_end) {
     streams_.Close(handle);
-    participant_.emplace(host_, swarm_, origin_, nullptr);
-    participant_->StartServing(store_, pieces_.GetPieceCount());
-    std::vector<swarm::PieceNeed> needs;
-    needs.reserve(layout_.piece_sizes.size());
-    for (const uint32_t size : layout_.piece_sizes) {
-      needs.push_back({pieces_.Contains(needs.size()) ? 0 : size});
-    }
-    pieces_.VisitIndices([this](swarm::PieceIndex index) { participant_->AddPiece(index); });
-    participant_->StartDownload(std::move(needs), std::nullopt, *this);
+    (reply_size_ == layout_.manifest_size ? build_ : manifest_)->StartDownload();
   }
 }
 
-void ReleaseApplication::HandlePiece(swarm::PieceIndex index, ByteView payload,
-                                     bool /*is_from_origin*/) {
-  unfinished_pieces_.emplace_back(index, std::ranges::equal(payload, MakePiece(layout_, index)));
-  if (!piece_timer_.IsArmed()) {
-    piece_timer_.ArmAfter(kDiskDelay);
-  }
-}
-
-void ReleaseApplication::HandleFailure(const Error& error) {
-  if (error.code == ErrorCode::kDenied) {
-    results_.fetches[index_] = {Outcome::kFailed, simulator_.GetNow()};
-  } else {
-    retry_timer_.ArmAfter(kRetryDelay);
-  }
-}
-
-void ReleaseApplication::FinishPieces() {
-  for (const auto& [index, is_valid] : std::exchange(unfinished_pieces_, {})) {
-    if (participant_->FinishPiece(index, is_valid) && is_valid) {
-      pieces_.Insert(index);
-      participant_->AddPiece(index);
-    }
-  }
-  if (pieces_.GetSize() == pieces_.GetPieceCount()) {
+void ReleaseApplication::FinishFetch(const Result<>& result) {
+  if (result) {
     results_.fetches[index_] = {Outcome::kSuccess, simulator_.GetNow()};
-    participant_->FinishReading();
+  } else {
+    retry_timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kRetryDelay));
   }
 }
 

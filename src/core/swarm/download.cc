@@ -52,6 +52,7 @@ Download::Download(Runtime& runtime, StreamHost& streams, Options options,
 }
 
 void Download::FillAnnouncement(Announcement& announcement) {
+  is_serving_ = announcement.is_serving;
   announcement.missing_size = missing_size_;
   announcement.vacancy_count = static_cast<uint8_t>(
       GetTargetSourceCount() - std::min(GetTargetSourceCount(), CountPeerSources()));
@@ -224,11 +225,11 @@ void Download::CheckProgress() {
   const bool is_receiving = std::ranges::any_of(sources_, [&](const auto& entry) {
     return !entry.second->GetRequests().empty() && !entry.second->IsSilent(now);
   });
-  if (is_origin_lacking && !is_receiving) {
-    Fail({ErrorCode::kIo, "neither the origin nor a peer can supply a piece"});
-  } else if (now - progress_time_ >= kStallTimeout ||
-             (origin_state_ == TrackerReply::OriginState::kNoContent && !is_receiving)) {
-    Fail({ErrorCode::kTimeout,
+  const bool has_origin = origin_state_ != TrackerReply::OriginState::kNoContent;
+  const bool is_useless = (is_origin_lacking && !is_receiving) || (has_origin && sources_.empty()) ||
+                          now - progress_time_ >= kStallTimeout;
+  if (is_useless || (!has_origin && !is_receiving)) {
+    Fail({is_useless ? ErrorCode::kIo : ErrorCode::kTimeout,
           fmt::format("no source has sent a piece for {:.0f} s", ToSeconds(now - progress_time_))});
   }
 }
@@ -395,7 +396,7 @@ void Download::SendRequests(SourceLink& source) {
     const PieceNeed& need = options_.needs[*index];
     picker_.GetUnassigned().Erase(*index);
     source.AddRequest({*index, need.size, now});
-    const bool is_first = source.is_origin && !source.pieces.Contains(*index);
+    const bool is_first = source.is_origin && is_serving_ && !source.pieces.Contains(*index);
     source.channel.QueueFrame(is_first ? FrameType::kFirstRequest : FrameType::kRequest,
                               PieceMessage{*index, need.selection}.Encode());
     budget_.Consume(options_.max_rate ? need.size : 0);

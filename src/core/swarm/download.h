@@ -26,8 +26,8 @@ class DownloadObserver {
   virtual ~DownloadObserver() = default;
   // The observer verifies and stores `payload`, and later calls Download::FinishPiece().
   virtual void HandlePiece(PieceIndex index, ByteView payload, bool is_from_origin) = 0;
-  // No piece follows. kIo: the origin cannot supply a piece, and no source has it. kDenied: the
-  // origin has withdrawn its authorization. kTimeout: nothing has arrived for too long.
+  // No piece follows. kIo: the swarm cannot supply a piece, so only the origin's stream may. kDenied:
+  // the origin has withdrawn its authorization. kTimeout: the origin is gone, and peers lack a piece.
   virtual void HandleFailure(const Error& error) = 0;
 };
 
@@ -115,6 +115,7 @@ class Download final : private StreamHandler {
   Instant start_time_ = runtime_.GetNow();
   Instant progress_time_ = start_time_;
   Instant replacement_time_ = start_time_;
+  bool is_serving_ = false;
   bool has_failed_ = false;
   Timer timer_{runtime_, [this] { HandleTimer(); }};
 };

@@ -83,6 +83,10 @@ size_t GetTargetPieceSize(uint64_t total_size) {
   return std::clamp<uint64_t>(total_size / 4096, uint64_t{32} << 10, uint64_t{1} << 20);
 }
 
+size_t GetManifestPieceSize(uint64_t manifest_size) {
+  return std::clamp<uint64_t>(manifest_size / 64, uint64_t{32} << 10, uint64_t{256} << 10);
+}
+
 Grant Grant::Issue(const SigningKey& key, const SwarmId& swarm, const CertificateClaims& reader,
                    WallTime now) {
   return {now, key.SignMessage(kGrantLabel, EncodeGrantClaims(swarm, reader, now))};

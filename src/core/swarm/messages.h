@@ -34,6 +34,14 @@ SwarmId ComputeSwarmId(NodeId origin, std::string_view share, const Sha256Digest
 // Returns the content size at which a piece of a version of `total_size` bytes is complete.
 size_t GetTargetPieceSize(uint64_t total_size);
 
+// True if a manifest is worth fetching through a swarm of its own, beside `reader_count` others.
+// The origin then sends it only a few times, and as bulk.
+constexpr bool IsManifestDistributed(uint64_t manifest_size, uint64_t reader_count) {
+  return manifest_size >= (uint64_t{16} << 10) && reader_count >= 2;
+}
+// Returns the size of each piece but the last of such a manifest.
+size_t GetManifestPieceSize(uint64_t manifest_size);
+
 // The origin's statement that a member, with its current groups, may read a swarm's pieces.
 struct Grant {
   // On the origin's clock, and compared with no other.

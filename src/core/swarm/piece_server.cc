@@ -169,7 +169,7 @@ Result<> PieceServer::AddRequest(Reader& reader, const PieceMessage& request, bo
     return {};
   }
   reader.requests.emplace_back(request.index, CopyBytes(request.data));
-  if (offer.is_reader_allowed) {
+  if (is_first_only && offer.is_reader_allowed) {
     AddPiece(reader.subscription->swarm, request.index);
   }
   return {};

@@ -162,7 +162,7 @@ void SwarmHost::SetLimits(const OwnerLimits& limits) {
 }
 
 MemberCounts SwarmHost::Publish(const SwarmId& swarm, NodeId reader,
-                                PieceServer::ReaderCheck is_reader_allowed) {
+                                PieceServer::ReaderCheck is_reader_allowed, std::function<void()> content_callback) {
   if (publications_.size() >= kMaxPublicationCount && !publications_.contains(swarm)) {
     const auto oldest = std::ranges::min_element(
         publications_, {}, [](const auto& entry) { return entry.second.use_time; });
@@ -172,10 +172,15 @@ MemberCounts SwarmHost::Publish(const SwarmId& swarm, NodeId reader,
   Publication& publication =
       publications_.try_emplace(swarm, Publication{Tracker(runtime_)}).first->second;
   publication.is_reader_allowed = std::move(is_reader_allowed);
+  publication.content_callback = std::move(content_callback);
   publication.use_time = runtime_.GetNow();
   publication.tracker.ExpectReader(reader);
   maintenance_timer_.ArmNoLaterThan(runtime_.GetNow() + kMaintenanceInterval);
-  return publication.tracker.CountOtherMembers(reader);
+  const MemberCounts counts = publication.tracker.CountOtherMembers(reader);
+  if (counts != MemberCounts() && !HasContent(swarm)) {
+    publication.content_callback();
+  }
+  return counts;
 }
 
 void SwarmHost::AddContent(const SwarmId& swarm, std::shared_ptr<PieceStore> store,
@@ -215,6 +220,9 @@ Result<Bytes> SwarmHost::HandleAnnouncement(const Certificate& member, ByteView 
     reply.status = TrackerReply::Status::kAccepted;
     if (announcement->is_downloading) {
       reply.grant = Grant::Issue(key_, swarm, member, runtime_.GetWallTime());
+      if ((reply.counts != MemberCounts() || announcement->missing_size > 0) && !HasContent(swarm)) {
+        publication->second.content_callback();
+      }
       reply.origin_state = InviteReader(swarm, publication->second, id, *announcement);
     }
   }
@@ -230,9 +238,12 @@ TrackerReply::OriginState SwarmHost::InviteReader(const SwarmId& swarm, Publicat
   }
   std::set<NodeId>& invited_readers = publication.invited_readers;
   invited_readers.erase(id);
+  // In a large swarm, half of the origin's readers at least must pass its pieces on.
+  const bool is_preferred = announcement.is_serving ||
+                            publication.tracker.CountOtherMembers(id).reader_count < kMaxOriginReaderCount;
   if (announcement.missing_size == 0 ||
       std::ranges::count(announcement.known_sources, node_.GetRouter().GetContext().self) > 0 ||
-      server_.CountReaders(swarm) + invited_readers.size() >= kMaxOriginReaderCount) {
+      server_.CountReaders(swarm) + invited_readers.size() >= kMaxOriginReaderCount / (is_preferred ? 1 : 2)) {
     return TrackerReply::OriginState::kFull;
   }
   invited_readers.insert(id);

@@ -76,13 +76,13 @@ class SwarmHost {
   void SetLimits(const OwnerLimits& limits);
   uint64_t GetServedSize() const { return server_.GetServedSize(); }
 
-  // Call when `reader` gets the manifest of `swarm`. Starts or continues to track its members, for
-  // as long as `is_reader_allowed` holds for them, and returns the others.
-  MemberCounts Publish(const SwarmId& swarm, NodeId reader,
-                       PieceServer::ReaderCheck is_reader_allowed);
+  // Call when `reader` learns of `swarm`. Starts or continues to track its members, for as long as
+  // `is_reader_allowed` holds for them, and returns the others. `content_callback` runs whenever a
+  // reader has other members and AddContent() is due.
+  MemberCounts Publish(const SwarmId& swarm, NodeId reader, PieceServer::ReaderCheck is_reader_allowed,
+                       std::function<void()> content_callback);
   // Makes this node a source of a published swarm, until it has had no reader for a few seconds.
   void AddContent(const SwarmId& swarm, std::shared_ptr<PieceStore> store, size_t piece_count);
-  bool HasContent(const SwarmId& swarm) const { return server_.FindOffer(swarm) != nullptr; }
   void WithdrawPublications();
 
  private:
@@ -91,6 +91,7 @@ class SwarmHost {
   struct Publication {
     Tracker tracker;
     PieceServer::ReaderCheck is_reader_allowed;
+    std::function<void()> content_callback;
     // When it last had a reader.
     Instant use_time;
     // The readers that were recently told that the origin has room for them.
@@ -100,6 +101,7 @@ class SwarmHost {
   Result<Bytes> HandleAnnouncement(const Certificate& member, ByteView request);
   TrackerReply::OriginState InviteReader(const SwarmId& swarm, Publication& publication, NodeId id,
                                          const Announcement& announcement);
+  bool HasContent(const SwarmId& swarm) const { return server_.FindOffer(swarm) != nullptr; }
   void RunMaintenance();
   MemberProfile GetProfile();
 
