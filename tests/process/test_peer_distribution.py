@@ -77,12 +77,12 @@ def get_version_count(node):
     return node.get_status()["peer_distribution"]["version_count"]
 
 
-def list_open_files(node):
+def list_open_files(node, text="-copy"):
     paths = []
     for link in Path(f"/proc/{node.process.pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
             paths.append(os.readlink(link))
-    return [path for path in paths if "-copy" in path]
+    return [path for path in paths if text in path]
 
 
 def has_staged_data(directory):
@@ -121,6 +121,23 @@ def test_readers_serve_each_other_while_they_download(cluster, office, home, rea
     assert office.read_log().count("result=peers") == 1
     wait_until(lambda: office.read_log().count("result=ok") == 2, "the origin logs the others")
     assert get_served_bytes(readers[2]) > 0
+
+
+@pytest.mark.parametrize("reaches_swarm", [True, False])
+def test_manifest_of_a_crowd_comes_from_a_swarm_or_on_request(cluster, office, home, reader, build,
+                                                              reaches_swarm):
+    for index in range(1500):
+        write_random_file(build / "tiny" / str(index), 10)
+    crowd = [home, cluster.add_node("home-18", "home", ["--group", "artists"])]
+    cluster.start()
+    if not reaches_swarm:
+        (reader.state_directory / "vantage.peers.sock").unlink()
+    with contextlib.ExitStack() as stack:
+        for node in crowd:
+            stack.enter_context(start_get(node, "--max-rate-mbit", "0.5"))
+        wait_until(lambda: all(map(get_version_count, crowd)), "two readers are in the swarm")
+        run_get(reader, build)
+    assert bool(list_open_files(reader, "memfd:vantage")) == reaches_swarm
 
 
 def test_download_survives_its_origin(cluster, office, home, reader, build):
@@ -200,7 +217,7 @@ def offer_other_content(node, version, path):
     with socket.socket(socket.AF_UNIX) as connection, path.open("rb") as file:
         connection.connect(f"/proc/self/fd/{directory}/vantage.peers.sock")
         os.close(directory)
-        send(1, b"\x01\x06london\x06builds" + bytes.fromhex(version) + b"\x01\x01\x01")
+        send(1, b"\x01\x06london\x06builds" + bytes.fromhex(version) + b"\x01\x01\x01\x00")
         assert connection.recv(5) == b"\x0a\x00\x00\x01\x01"
         content = file.read()
         send(2, 120 * (struct.pack(">I", len(content)) + hashlib.sha256(content).digest()

@@ -192,8 +192,8 @@ void ReleaseApplication::StartFetch() {
 }
 
 void ReleaseApplication::HandleIncomingStream(const IncomingStream& stream) {
-  const bool is_distributed =
-      swarm::IsManifestDistributed(layout_.manifest_size, build_->Publish(stream.peer).reader_count);
+  const bool is_distributed = swarm::IsManifestDistributed(
+      layout_.manifest_size, build_->Publish(stream.peer).reader_count);
   if (is_distributed) {
     manifest_->Publish(stream.peer);
   }

@@ -11,7 +11,8 @@
 
 namespace vantage::testbed {
 
-// The sizes that the pieces of a scenario's release, and those of its manifest, have in the product.
+// The sizes that the pieces of a scenario's release, and those of its manifest, have in the
+// product.
 struct ReleaseLayout {
   explicit ReleaseLayout(const Scenario& scenario);
 

@@ -48,7 +48,7 @@ bool Holding::RunMaintenance() {
   if (std::exchange(read_count_, store_->GetReadCount()) != store_->GetReadCount()) {
     use_time_ = now;
   }
-  if (sweep_.expired()) {
+  if (sweep_.expired() && !is_manifest_) {
     const auto files = std::make_shared<std::shared_ptr<PassedFiles>>(files_);
     sweep_ = files;
     RunDetached([files] { (*files)->CloseDeletedFiles(); });
@@ -118,6 +118,7 @@ Result<> Holding::HandleFrame(PeerFrame type, ByteView payload) {
 Result<> Holding::Join(const transfer::JoinRequest& request) {
   ASSIGN_OR_RETURN(membership_, context_.admit(request));
   layout_.emplace(request.total_size);
+  is_manifest_ = request.is_manifest;
   participant_.emplace(
       context_.host, membership_.swarm, membership_.origin, [this](swarm::MemberCounts counts) {
         if (output_.IsEmpty()) {

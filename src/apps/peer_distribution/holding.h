@@ -39,7 +39,7 @@ class Holding final : private swarm::DownloadObserver {
   bool IsMemberOf(const swarm::SwarmId& swarm) const {
     return participant_ && membership_.swarm == swarm;
   }
-  bool IsServing() const { return participant_ && store_; }
+  bool IsServingVersion() const { return participant_ && store_ && !is_manifest_; }
   bool HasCommand() const { return socket_.has_value(); }
   // The descriptors that it has, or that its command may still pass.
   size_t CountDescriptors() const;
@@ -68,6 +68,7 @@ class Holding final : private swarm::DownloadObserver {
   Descriptor passed_descriptor_;
 
   Membership membership_;
+  bool is_manifest_ = false;
   // Until it is complete.
   std::optional<transfer::PieceLayout> layout_;
   std::vector<swarm::PieceNeed> needs_;

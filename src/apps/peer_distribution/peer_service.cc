@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <future>
 
 #include "client/unix_socket.h"
 #include "io/system.h"
@@ -20,8 +19,6 @@ constexpr size_t kMaxChunkCount = size_t{1} << 21;
 constexpr Duration kMaintenanceInterval = 3s;
 // A check for deleted files then takes about 1% of the time.
 constexpr Duration kMaintenanceIntervalPerFile = 100us;
-// If the event loop takes longer, a download does without peers.
-constexpr Duration kPublicationTimeout = 2s;
 
 }  // namespace
 
@@ -34,7 +31,8 @@ PeerService::PeerService(EventLoop& loop, Node& node, const Identity& identity,
       host_(loop.GetRuntime(), node, identity.signing_key),
       context_{loop, host_, std::make_shared<LoopMailbox>(loop),
                std::bind_front(&PeerService::AdmitCommand, this),
-               [this] { maintenance_timer_.ArmAfter(Duration::zero()); }} {}
+               [this] { maintenance_timer_.ArmAfter(Duration::zero()); }},
+      publisher_(host_, own_id_, config, context_.mailbox) {}
 
 void PeerService::Stop() {
   context_.mailbox->Close();
@@ -48,7 +46,7 @@ void PeerService::Stop() {
 
 boost::json::object PeerService::GetStatus() const {
   return {{"served_bytes", host_.GetServedSize()},
-          {"version_count", std::ranges::count_if(holdings_, &Holding::IsServing)}};
+          {"version_count", std::ranges::count_if(holdings_, &Holding::IsServingVersion)}};
 }
 
 Result<> PeerService::Listen() {
@@ -62,66 +60,6 @@ Result<> PeerService::Listen() {
 void PeerService::Reconfigure(const NodeConfig& node_config) {
   host_.SetLimits(
       {node_config.relay_enabled, node_config.relay_max_rate, node_config.relay_monthly_quota});
-}
-
-transfer::SnapshotPublisher PeerService::GetPublisher() {
-  return [this, mailbox = context_.mailbox](const transfer::PublishedSnapshot& published,
-                                            transfer::Header& header) {
-    if (!published.share.allows_peers || !transfer::PieceLayout::IsDistributable(header)) {
-      return;
-    }
-    const auto promise = std::make_shared<std::promise<swarm::MemberCounts>>();
-    std::future<swarm::MemberCounts> future = promise->get_future();
-    if (mailbox->Post([this, promise, published] { promise->set_value(Publish(published)); }) &&
-        future.wait_for(kPublicationTimeout) == std::future_status::ready) {
-      const swarm::MemberCounts counts = future.get();
-      header.allows_peers = true;
-      header.reader_count = counts.reader_count;
-      header.holder_count = counts.holder_count;
-    }
-  };
-}
-
-swarm::MemberCounts PeerService::Publish(const transfer::PublishedSnapshot& published) {
-  const swarm::SwarmId swarm = swarm::ComputeSwarmId(own_id_, published.share.name,
-                                                     published.snapshot->snapshot.header.version);
-  const auto is_reader_allowed = [this, name = published.share.name,
-                                  path = published.share.path](const Certificate& reader) {
-    const auto share = std::ranges::find(config_.shares, name, &ShareConfig::name);
-    return share != config_.shares.end() && share->path == path && share->allows_peers &&
-           IsAllowed(share->allow, reader);
-  };
-  const swarm::MemberCounts counts =
-      host_.Publish(swarm, GetNodeId(published.reader), is_reader_allowed);
-  if (counts != swarm::MemberCounts() && !host_.HasContent(swarm) &&
-      loading_swarms_.insert(swarm).second) {
-    LoadContent(swarm, published);
-  }
-  return counts;
-}
-
-void PeerService::LoadContent(const swarm::SwarmId& swarm,
-                              const transfer::PublishedSnapshot& published) {
-  RunDetached([this, swarm, published, mailbox = context_.mailbox] {
-    std::unique_lock lock(published.snapshot->mutex);
-    Result<transfer::IndexedLayout> indexed =
-        transfer::IndexedLayout::Build(published.snapshot->snapshot);
-    lock.unlock();
-    std::shared_ptr<FilePieceStore> store;
-    if (indexed) {
-      store = std::make_shared<FilePieceStore>(
-          mailbox, std::move(indexed->layout),
-          [source = published.source, paths = std::move(indexed->paths)](uint32_t index) {
-            return source.OpenFile(paths[index]);
-          });
-    }
-    mailbox->Post([this, swarm, store] {
-      loading_swarms_.erase(swarm);
-      if (store) {
-        host_.AddContent(swarm, store, store->GetLayout().GetPieceCount());
-      }
-    });
-  });
 }
 
 void PeerService::AddHolding(Descriptor socket) {

@@ -3,13 +3,12 @@
 #include <boost/json/object.hpp>
 #include <list>
 #include <memory>
-#include <set>
 
 #include "config/config.h"
 #include "io/acceptor.h"
 #include "membership/identity.h"
 #include "peer_distribution/holding.h"
-#include "transfer/share_server.h"
+#include "peer_distribution/share_publisher.h"
 
 namespace vantage {
 
@@ -30,11 +29,9 @@ class PeerService {
   void Stop();
   boost::json::object GetStatus() const;
   // The result may run on any other thread, also after the service's end.
-  transfer::SnapshotPublisher GetPublisher();
+  transfer::SnapshotPublisher GetPublisher() { return publisher_.GetCallback(); }
 
  private:
-  swarm::MemberCounts Publish(const transfer::PublishedSnapshot& published);
-  void LoadContent(const swarm::SwarmId& swarm, const transfer::PublishedSnapshot& published);
   void AddHolding(Descriptor socket);
   Result<Holding::Membership> AdmitCommand(const transfer::JoinRequest& request);
   void RunMaintenance();
@@ -45,10 +42,9 @@ class PeerService {
   const size_t max_descriptor_count_;
   swarm::SwarmHost host_;
   const Holding::Context context_;
+  SharePublisher publisher_;
   // Oldest first.
   std::list<Holding> holdings_;
-  // The own swarms whose layout a thread is building.
-  std::set<swarm::SwarmId> loading_swarms_;
   std::optional<Acceptor> acceptor_;
   Timer maintenance_timer_{loop_.GetRuntime(), [this] { RunMaintenance(); }};
 };

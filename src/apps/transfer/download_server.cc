@@ -57,6 +57,9 @@ void DownloadServer::AddDownload(AcceptedDownload download) {
         next.messages.QueueMessage(MessageType::kHeader, header.Encode());
         reader->snapshot = snapshot;
         reader->sender.emplace(next.messages, next.source, *snapshot, next.progress);
+        if (!header.manifest_chunks.empty()) {
+          reader->sender->WithholdManifest();
+        }
       } else {
         reader->Fail(status.error());
       }

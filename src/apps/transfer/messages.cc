@@ -113,6 +113,13 @@ Result<Header> Header::Decode(ByteView payload) {
                 ReadFlag(reader),
                 reader.ReadU64(),
                 reader.ReadU64()};
+  while (reader.ReadBoundedU8(1) != 0) {
+    const Chunk& chunk = header.manifest_chunks.emplace_back(
+        Chunk{reader.ReadU24(), reader.ReadArray<sizeof(Sha256Digest)>()});
+    if (chunk.size > kMaxChunkSize || header.manifest_chunks.size() > kMaxManifestChunkCount) {
+      reader.Invalidate();
+    }
+  }
   return reader.IsValid() ? Result<Header>(header) : MakeProtocolError("malformed header");
 }
 
@@ -125,6 +132,12 @@ Bytes Header::Encode() const {
   WriteFlags({is_late, allows_peers}, writer);
   writer.WriteU64(reader_count);
   writer.WriteU64(holder_count);
+  for (const Chunk& chunk : manifest_chunks) {
+    writer.WriteU8(1);
+    writer.WriteU24(chunk.size);
+    writer.WriteBytes(chunk.digest);
+  }
+  writer.WriteU8(0);
   return payload;
 }
 

@@ -24,6 +24,7 @@ inline constexpr size_t kMaxPayloadSize = size_t{1} << 20;
 // Limits on a receiver's unanswered kNeed messages, and on the pieces of their signatures.
 inline constexpr size_t kMaxWindowSegmentCount = 16'384;
 inline constexpr size_t kMaxWindowPieceCount = size_t{1} << 19;
+inline constexpr size_t kMaxManifestChunkCount = 1024;
 inline constexpr size_t kMaxIdSize = 64;
 
 // kRequest and kError have these values in every version, so that a refusal is understood.
@@ -45,6 +46,7 @@ enum class MessageType : uint8_t {
   // From the receiver.
   kNeed = 13,
   kDone = 14,
+  kManifestRequest = 16,
   // From either side.
   kCompressed = 15,
   // To a mirror.
@@ -109,6 +111,8 @@ struct Header {
   bool allows_peers = false;
   uint64_t reader_count = 0;
   uint64_t holder_count = 0;
+  // Unless it is empty, the manifest does not follow. A swarm has its messages, in these parts.
+  std::vector<Chunk> manifest_chunks;
 
   static Result<Header> Decode(ByteView payload);
   Bytes Encode() const;

@@ -18,6 +18,7 @@ Result<JoinRequest> JoinRequest::Decode(ByteView payload) {
                       reader.ReadArray<sizeof(Version)>(),
                       reader.ReadVarint(),
                       reader.ReadVarint(),
+                      reader.ReadBoundedU8(1) != 0,
                       reader.ReadBoundedU8(1) != 0};
   if (!reader.IsValid() || protocol_version != kPeerProtocolVersion) {
     return MakeProtocolError("malformed request to join a swarm");
@@ -35,6 +36,7 @@ Bytes JoinRequest::Encode() const {
   writer.WriteVarint(file_count);
   writer.WriteVarint(total_size);
   writer.WriteU8(replaces_holding ? 1 : 0);
+  writer.WriteU8(is_manifest ? 1 : 0);
   return payload;
 }
 

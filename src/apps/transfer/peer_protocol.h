@@ -53,6 +53,8 @@ struct JoinRequest {
   uint64_t total_size = 0;
   // False if the command has nothing to add to an earlier one's files.
   bool replaces_holding = true;
+  // Its one file has no name, and still does not count as deleted.
+  bool is_manifest = false;
 
   static Result<JoinRequest> Decode(ByteView payload);
   Bytes Encode() const;

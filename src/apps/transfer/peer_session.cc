@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "client/unix_socket.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
@@ -16,9 +15,7 @@ namespace {
 constexpr uint64_t kMinMissingSize = uint64_t{1} << 20;
 // Peers send whole chunks. An update leaves the origin's deltas only if this many others read too.
 constexpr uint64_t kMinUpdateReaderCount = 7;
-constexpr Duration kJoinTimeout = 5s;
 constexpr Duration kPollInterval = 20ms;
-constexpr size_t kChunksPerFrame = 2048;
 
 // An open descriptor keeps its file system from being unmounted. Those of these directories stay
 // mounted in any case.
@@ -43,25 +40,17 @@ PeerSession::PeerSession(PeerOptions& options, const SourceSnapshot& snapshot,
 void PeerSession::Join(uint64_t missing_size, bool is_update) {
   if (missing_size >= kMinMissingSize && !std::exchange(has_tried_to_join_, true)) {
     is_update_ = is_update;
-    Connect(/*replaces_holding=*/true).or_else([this](const Error&) { socket_.reset(); });
+    static_cast<void>(Connect(/*replaces_holding=*/true));
   }
 }
 
 Result<> PeerSession::Connect(bool replaces_holding) {
-  ASSIGN_OR_RETURN(Descriptor socket, ConnectUnixSocket(GetPeerSocketPath(options_.socket_path)));
-  socket_.emplace(std::move(socket), options_.stop_token);
-  const JoinRequest request{options_.origin,
-                            options_.share,
-                            snapshot_.header.version,
-                            snapshot_.header.file_count,
-                            snapshot_.header.byte_count,
-                            replaces_holding};
-  RETURN_IF_ERROR(socket_->Send(PeerFrame::kJoin, request.Encode()));
-  ASSIGN_OR_RETURN(const std::optional<PeerSocket::Frame> reply, socket_->Receive(kJoinTimeout));
-  if (!reply || reply->type != PeerFrame::kJoined) {
-    return MakeProtocolError("the daemon has not joined the swarm");
-  }
-  descriptor_budget_ = ByteReader(reply->payload).ReadVarint();
+  const Header& header = snapshot_.header;
+  ASSIGN_OR_RETURN(socket_, PeerSocket::Join(options_, {.version = header.version,
+                                                        .file_count = header.file_count,
+                                                        .total_size = header.byte_count,
+                                                        .replaces_holding = replaces_holding}));
+  descriptor_budget_ = socket_->GetMaxFileCount();
   return {};
 }
 
@@ -95,12 +84,7 @@ void PeerSession::UpdateCounts() {
 
 Result<> PeerSession::SendLayout() {
   ASSIGN_OR_RETURN(IndexedLayout indexed, IndexedLayout::Build(snapshot_));
-  for (std::span<const PieceChunk> chunks = indexed.layout.GetChunks(); !chunks.empty();) {
-    const size_t count = std::min(chunks.size(), kChunksPerFrame);
-    RETURN_IF_ERROR(socket_->Send(PeerFrame::kChunks, EncodeChunks(chunks.first(count))));
-    chunks = chunks.subspan(count);
-  }
-  return socket_->Send(PeerFrame::kServe).map([&] {
+  return socket_->SendLayout(indexed.layout).map([&] {
     file_states_.resize(indexed.paths.size());
     layout_ = std::move(indexed);
   });

@@ -7,19 +7,6 @@
 
 namespace vantage::transfer {
 
-// Outlives the attempts of one `get`.
-struct PeerOptions {
-  std::filesystem::path socket_path;
-  std::string origin;
-  std::string share;
-  std::optional<Bandwidth> max_rate;
-  std::stop_token stop_token;
-  // A download fails if its daemon sends nothing for this long.
-  Duration stall_timeout{};
-  // Set once the swarm has failed in a way that only the origin's stream can explain.
-  bool is_disabled = false;
-};
-
 // One attempt's part in the swarm of its version. The daemon exchanges the pieces. It gets a
 // descriptor of each file, through which it serves that file, also after this process has ended.
 class PeerSession {
@@ -43,7 +30,7 @@ class PeerSession {
   void Finish();
 
   PeerSocket& GetSocket() { return *socket_; }
-  PeerOptions& GetOptions() { return options_; }
+  std::optional<Bandwidth> GetMaxRate() const { return options_.max_rate; }
 
  private:
   enum class FileState : uint8_t { kUnknown, kPassed, kUnavailable };
@@ -58,7 +45,7 @@ class PeerSession {
   const SourceSnapshot& snapshot_;
   const Transaction& transaction_;
   const Directory& base_;
-  std::optional<PeerSocket> socket_;
+  std::unique_ptr<PeerSocket> socket_;
   bool has_tried_to_join_ = false;
   bool is_update_ = false;
   bool has_committed_ = false;

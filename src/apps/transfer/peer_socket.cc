@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <cstring>
 
+#include "client/local_protocol.h"
+#include "client/unix_socket.h"
 #include "file_system/posix_file_system.h"
 #include "transfer/result_macros.h"
 
@@ -13,6 +15,9 @@ namespace vantage::transfer {
 namespace {
 
 constexpr Duration kSendTimeout = 10s;
+constexpr Duration kJoinTimeout = 5s;
+constexpr size_t kChunksPerFrame = 2048;
+constexpr size_t kMaxNeedsFrameSize = size_t{64} << 10;
 constexpr size_t kReadSize = size_t{256} << 10;
 
 tl::unexpected<Error> MakeSocketError() {
@@ -21,9 +26,93 @@ tl::unexpected<Error> MakeSocketError() {
 
 }  // namespace
 
-PeerSocket::PeerSocket(Descriptor socket, const std::stop_token& stop_token)
-    : socket_(std::move(socket)),
-      stop_callback_(stop_token, [this] { shutdown(socket_.Get(), SHUT_RDWR); }) {}
+Result<std::unique_ptr<PeerSocket>> PeerSocket::Join(PeerOptions& options, JoinRequest request) {
+  ASSIGN_OR_RETURN(Descriptor descriptor,
+                   ConnectUnixSocket(GetPeerSocketPath(options.socket_path)));
+  auto socket = std::make_unique<PeerSocket>(options, std::move(descriptor));
+  request.origin = options.origin;
+  request.share = options.share;
+  RETURN_IF_ERROR(socket->Send(PeerFrame::kJoin, request.Encode()));
+  ASSIGN_OR_RETURN(const std::optional<Frame> reply, socket->Receive(kJoinTimeout));
+  if (!reply || reply->type != PeerFrame::kJoined) {
+    return MakeSocketError();
+  }
+  socket->max_file_count_ = ByteReader(reply->payload).ReadVarint();
+  return socket;
+}
+
+PeerSocket::PeerSocket(PeerOptions& options, Descriptor socket)
+    : options_(options),
+      socket_(std::move(socket)),
+      stop_callback_(options.stop_token, [this] { shutdown(socket_.Get(), SHUT_RDWR); }) {}
+
+Result<> PeerSocket::SendLayout(const PieceLayout& layout) {
+  for (std::span<const PieceChunk> chunks = layout.GetChunks(); !chunks.empty();) {
+    const size_t count = std::min(chunks.size(), kChunksPerFrame);
+    RETURN_IF_ERROR(Send(PeerFrame::kChunks, EncodeChunks(chunks.first(count))));
+    chunks = chunks.subspan(count);
+  }
+  return Send(PeerFrame::kServe);
+}
+
+Result<swarm::PieceSet> PeerSocket::StartDownload(
+    const PieceLayout& layout, std::optional<Bandwidth> max_rate,
+    const std::function<swarm::PieceNeed(swarm::PieceIndex index)>& get_need) {
+  swarm::PieceSet missing_pieces(layout.GetPieceCount());
+  Bytes needs;
+  for (swarm::PieceIndex index = 0; index < layout.GetPieceCount(); ++index) {
+    if (const swarm::PieceNeed need = get_need(index); need.size > 0) {
+      missing_pieces.Insert(index);
+      EncodeNeed(index, need, needs);
+    }
+    if (needs.size() >= kMaxNeedsFrameSize || index + 1 == layout.GetPieceCount()) {
+      RETURN_IF_ERROR(Send(PeerFrame::kNeeds, std::exchange(needs, {})));
+    }
+  }
+  const auto rate = static_cast<uint64_t>(max_rate.value_or(Bandwidth()).ToBytesPerSecond());
+  RETURN_IF_ERROR(Send(PeerFrame::kDownload, EncodeNumbers({rate})));
+  return missing_pieces;
+}
+
+Result<> PeerSocket::ReceivePieces(swarm::PieceSet missing_pieces,
+                                   const PieceHandler& store_piece) {
+  while (!missing_pieces.IsEmpty()) {
+    ASSIGN_OR_RETURN(const Frame frame, ReceivePiece());
+    ASSIGN_OR_RETURN(const swarm::PieceMessage piece, swarm::PieceMessage::Decode(frame.payload));
+    if (!missing_pieces.Contains(piece.index)) {
+      return MakeProtocolError("the daemon has sent a piece that is not needed");
+    }
+    ASSIGN_OR_RETURN(const bool is_valid, store_piece(piece, frame.type == PeerFrame::kPeerPiece));
+    RETURN_IF_ERROR(Send(PeerFrame::kVerdict, EncodeNumbers({piece.index, is_valid ? 1U : 0U})));
+    if (is_valid) {
+      missing_pieces.Erase(piece.index);
+    }
+  }
+  return {};
+}
+
+// Each failure is transient. The next attempt finds out whether the source has changed or the
+// access has ended.
+Result<PeerSocket::Frame> PeerSocket::ReceivePiece() {
+  const auto deadline = std::chrono::steady_clock::now() + options_.stall_timeout;
+  while (true) {
+    const Duration remaining_time = deadline - std::chrono::steady_clock::now();
+    ASSIGN_OR_RETURN(std::optional<Frame> frame, Receive(std::max(remaining_time, Duration())));
+    if (!frame) {
+      return MakeError(ErrorCode::kTimeout, "no piece has arrived for {:.0f} s",
+                       ToSeconds(options_.stall_timeout));
+    }
+    if (frame->type == PeerFrame::kFailure) {
+      ByteReader reader(frame->payload);
+      const Error error = local_protocol::ReadError(reader);
+      options_.is_disabled |= error.code != ErrorCode::kTimeout;
+      return MakeError(ErrorCode::kTimeout, "{}", error.message);
+    }
+    if (frame->type == PeerFrame::kOriginPiece || frame->type == PeerFrame::kPeerPiece) {
+      return std::move(*frame);
+    }
+  }
+}
 
 Result<> PeerSocket::Send(PeerFrame type, ByteView payload, const File* file) {
   Bytes frame = swarm::FrameParser::EncodeHeader(static_cast<uint8_t>(type), payload.size());

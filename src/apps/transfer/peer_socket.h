@@ -8,7 +8,21 @@
 
 namespace vantage::transfer {
 
-// A command's end of the socket of peer_protocol.h. Its calls block.
+// Outlives the attempts of one `get`.
+struct PeerOptions {
+  std::filesystem::path socket_path;
+  std::string origin;
+  std::string share;
+  std::optional<Bandwidth> max_rate;
+  std::stop_token stop_token;
+  // A download fails if its daemon sends no piece for this long.
+  Duration stall_timeout{};
+  // Set once a swarm has failed in a way that only the origin's stream can cure or explain.
+  bool is_disabled = false;
+};
+
+// A command's end of the socket of peer_protocol.h. Its calls block. A stop request fails the
+// running call and all later ones.
 class PeerSocket {
  public:
   struct Frame {
@@ -16,8 +30,22 @@ class PeerSocket {
     Bytes payload;
   };
 
-  // A stop request fails the running call and all later ones.
-  PeerSocket(Descriptor socket, const std::stop_token& stop_token);
+  // `options` must outlive the socket. It supplies the origin and the share of `request`.
+  static Result<std::unique_ptr<PeerSocket>> Join(PeerOptions& options, JoinRequest request);
+  PeerSocket(PeerOptions& options, Descriptor socket);
+
+  // The number of descriptors that the daemon takes.
+  uint64_t GetMaxFileCount() const { return max_file_count_; }
+  Result<> SendLayout(const PieceLayout& layout);
+  // Starts fetching the pieces for which `get_need` returns a size, and returns those.
+  Result<swarm::PieceSet> StartDownload(
+      const PieceLayout& layout, std::optional<Bandwidth> max_rate,
+      const std::function<swarm::PieceNeed(swarm::PieceIndex index)>& get_need);
+  // Runs until `store_piece` has returned true for each of `missing_pieces`. It returns false for
+  // an invalid payload.
+  using PieceHandler =
+      std::function<Result<bool>(const swarm::PieceMessage& piece, bool is_from_peer)>;
+  Result<> ReceivePieces(swarm::PieceSet missing_pieces, const PieceHandler& store_piece);
 
   // `file` accompanies the frame unless it is null.
   Result<> Send(PeerFrame type, ByteView payload = {}, const File* file = nullptr);
@@ -25,10 +53,13 @@ class PeerSocket {
   Result<std::optional<Frame>> Receive(Duration timeout);
 
  private:
+  Result<Frame> ReceivePiece();
   // Returns false after `timeout`.
   bool WaitUntilReady(int16_t events, Duration timeout) const;
 
+  PeerOptions& options_;
   Descriptor socket_;
+  uint64_t max_file_count_ = 0;
   std::stop_callback<std::function<void()>> stop_callback_;
   swarm::FrameParser parser_{kMaxPeerFrameSize};
   std::deque<Frame> frames_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -29,18 +28,16 @@ class PeerSource final : public ChunkSource {
   };
 
   std::span<Target> FindTargets(size_t chunk_index);
-  Result<> StartDownload();
-  Result<> HandlePiece(const PeerSocket::Frame& frame);
+  swarm::PieceNeed GetNeed(swarm::PieceIndex index);
+  Result<bool> StorePiece(const swarm::PieceMessage& piece, bool is_from_peer);
   // Returns false unless `payload` has the needed chunks of the piece.
   Result<bool> WritePiece(swarm::PieceIndex index, ByteView payload);
-  Error ConvertFailure(ByteView payload);
 
   PeerSession& session_;
   Transaction& transaction_;
   Progress& progress_;
   // Sorted by chunk from the start of Finish().
   std::vector<Target> targets_;
-  swarm::PieceSet missing_pieces_;
   // No other file is open.
   std::shared_ptr<IncomingFile> open_file_;
 };

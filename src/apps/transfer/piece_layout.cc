@@ -109,6 +109,18 @@ Result<IndexedLayout> IndexedLayout::Build(const SourceSnapshot& snapshot) {
   return result;
 }
 
+Sha256Digest ComputeManifestDigest(const std::vector<Chunk>& chunks) {
+  return ComputeSha256(PrependLabel("vantage manifest chunks", FileNode{chunks}.Encode()));
+}
+
+Result<PieceLayout> BuildManifestLayout(const std::vector<Chunk>& chunks) {
+  PieceLayout layout(/*total_size=*/0);
+  for (uint64_t offset = 0; const Chunk& chunk : chunks) {
+    RETURN_IF_ERROR(layout.AddChunk({chunk, 0, std::exchange(offset, offset + chunk.size)}));
+  }
+  return layout;
+}
+
 bool IsChunkSelected(ByteView selection, size_t chunk_index) {
   return selection.empty() || (chunk_index / 8 < selection.size() &&
                                (selection[chunk_index / 8] >> (chunk_index % 8) & 1) != 0);

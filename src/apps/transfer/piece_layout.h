@@ -68,6 +68,10 @@ struct IndexedLayout {
   boost::unordered_flat_map<Sha256Digest, uint32_t, DigestHash> chunk_indices;
 };
 
+// A manifest is distributed like a version with one file, whose chunks are Header::manifest_chunks.
+Sha256Digest ComputeManifestDigest(const std::vector<Chunk>& chunks);
+Result<PieceLayout> BuildManifestLayout(const std::vector<Chunk>& chunks);
+
 // Bit N % 8 of byte N / 8 stands for the piece's chunk N. An empty selection has every chunk.
 bool IsChunkSelected(ByteView selection, size_t chunk_index);
 // Returns the concatenated chunks of an untrusted payload, which are not verified yet.

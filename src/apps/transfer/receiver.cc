@@ -4,6 +4,7 @@
 #include "transfer/duplicate_source.h"
 #include "transfer/manifest_reader.h"
 #include "transfer/origin_source.h"
+#include "transfer/peer_manifest.h"
 #include "transfer/peer_source.h"
 #include "transfer/result_macros.h"
 #include "transfer/reuse_source.h"
@@ -20,6 +21,25 @@ constexpr Duration kMinProgressInterval = 2s;
 
 // A commit needs a further plan if a staged or kept file has changed.
 constexpr int kMaxPlanCount = 8;
+
+Result<> ReadManifestFile(const File& file, ManifestReader& reader, Progress& progress) {
+  MessageDecoder decoder;
+  Bytes buffer(kMaxChunkSize);
+  for (uint64_t offset = 0;;) {
+    ASSIGN_OR_RETURN(const std::optional<Message> message, decoder.TakeMessage());
+    if (message) {
+      progress.compared_byte_count += message->payload.size();
+      RETURN_IF_ERROR(reader.HandleMessage(message->type, message->payload));
+      continue;
+    }
+    ASSIGN_OR_RETURN(const size_t size, file.Read(offset, buffer));
+    if (size == 0) {
+      return reader.HandleMessage(MessageType::kEnd, {}).map([](bool) {});
+    }
+    decoder.AddBytes(ByteView(buffer).first(size));
+    offset += size;
+  }
+}
 
 }  // namespace
 
@@ -151,7 +171,16 @@ std::string Receiver::GetDisplayPath() const {
 
 Result<> Receiver::ReceiveManifest(MessageStream& messages) {
   ManifestReader reader(snapshot_, options_.transaction.is_tree, options_.transaction.excludes);
-  for (bool is_complete = false; !is_complete;) {
+  bool is_complete = false;
+  if (const std::vector<Chunk>& chunks = snapshot_.header.manifest_chunks; !chunks.empty()) {
+    const FilePointer file = options_.peers != nullptr && !options_.peers->is_disabled
+                                 ? FetchManifestFromPeers(*options_.peers, chunks).value_or(nullptr)
+                                 : nullptr;
+    is_complete = file != nullptr;
+    RETURN_IF_ERROR(file ? ReadManifestFile(*file, reader, options_.progress)
+                         : messages.Send(MessageType::kManifestRequest));
+  }
+  while (!is_complete) {
     ASSIGN_OR_RETURN(const Message message, messages.Receive());
     options_.progress.compared_byte_count += message.payload.size();
     ASSIGN_OR_RETURN(is_complete, reader.HandleMessage(message.type, message.payload));

@@ -1,5 +1,6 @@
 #include "transfer/sender.h"
 
+#include "swarm/messages.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/result_macros.h"
 
@@ -8,6 +9,31 @@ namespace {
 
 // The chunks and messages of one call of Advance().
 constexpr int kMaxStepCount = 64;
+
+void SplitManifest(SharedSnapshot& shared) {
+  for (const Bytes& batch : shared.manifest_batches) {
+    shared.manifest_size += batch.size();
+  }
+  const size_t chunk_size = swarm::GetManifestPieceSize(shared.manifest_size);
+  if (shared.manifest_size > chunk_size * kMaxManifestChunkCount) {
+    return;
+  }
+  Sha256Hasher hasher;
+  uint32_t size = 0;
+  uint64_t remaining_size = shared.manifest_size;
+  for (ByteView batch : shared.manifest_batches) {
+    while (!batch.empty()) {
+      const ByteView part = batch.first(std::min(batch.size(), chunk_size - size));
+      hasher.Update(part);
+      batch = batch.subspan(part.size());
+      size += part.size();
+      remaining_size -= part.size();
+      if (size == chunk_size || remaining_size == 0) {
+        shared.manifest_chunks.push_back({std::exchange(size, 0), hasher.Finish()});
+      }
+    }
+  }
+}
 
 }  // namespace
 
@@ -33,6 +59,7 @@ Result<std::shared_ptr<const SharedSnapshot>> SharedSnapshot::Create(SourceSnaps
     });
   }));
   shared->manifest_batches.push_back(encoder.TakeBatch());
+  SplitManifest(*shared);
   shared->snapshot = std::move(snapshot);
   return shared;
 }
@@ -41,6 +68,11 @@ Sender::Sender(MessageStream& messages, const Source& source, const SharedSnapsh
                Progress& progress)
     : messages_(messages), source_(source), shared_(shared), progress_(progress) {
   progress.SetTotals(shared.snapshot.header.file_count, shared.snapshot.header.byte_count);
+}
+
+void Sender::WithholdManifest() {
+  is_manifest_withheld_ = true;
+  batch_index_ = shared_.manifest_batches.size() + 1;
 }
 
 Result<Sender::State> Sender::Advance() {
@@ -97,6 +129,11 @@ void Sender::QueueManifestBatch() {
 }
 
 Result<> Sender::HandleNeed(const Message& message) {
+  if (message.type == MessageType::kManifestRequest &&
+      std::exchange(is_manifest_withheld_, false)) {
+    batch_index_ = 0;
+    return {};
+  }
   if (message.type != MessageType::kNeed) {
     return MakeProtocolError("unexpected message from the receiver");
   }

@@ -19,6 +19,9 @@ struct SharedSnapshot {
   SourceSnapshot snapshot;
   // The kEntry and kSegment messages, for MessageStream::QueueBatch().
   std::vector<Bytes> manifest_batches;
+  // Their concatenation, in the parts that a swarm exchanges. Empty if it is too large.
+  std::vector<Chunk> manifest_chunks;
+  uint64_t manifest_size = 0;
   // The segment of a file whose chunks follow its manifest unasked.
   std::optional<LocatedSegment> pushed_segment;
 };
@@ -32,6 +35,8 @@ class Sender {
   Sender(MessageStream& messages, const Source& source, const SharedSnapshot& shared,
          Progress& progress);
 
+  // Makes the manifest wait for a kManifestRequest. Call it before Advance().
+  void WithholdManifest();
   // Sends a bounded amount, and never waits for the stream.
   Result<State> Advance();
   // Calls Advance() until the result is kDone.
@@ -61,6 +66,7 @@ class Sender {
   const SharedSnapshot& shared_;
   Progress& progress_;
   size_t batch_index_ = 0;
+  bool is_manifest_withheld_ = false;
   std::optional<PendingChunks> pending_;
   Summary summary_;
 };

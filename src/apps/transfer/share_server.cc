@@ -290,9 +290,10 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   }
   ASSIGN_OR_RETURN(AcceptedDownload download,
                    AcceptDownload(worker.messages, request, open_share, worker.progress));
-  download.on_snapshot = [this, &worker, &share, source = download.source](const auto& snapshot,
-                                                                           Header& header) {
-    publisher_({share, worker.stream.GetPeer().name, source, snapshot}, header);
+  download.on_snapshot = [this, &worker, &share, source = download.source,
+                          published = std::shared_ptr<const PublishedSnapshot>()](
+                             const auto& snapshot, Header& header) mutable {
+    published = publisher_({share, source, snapshot}, worker.stream.GetPeer().name, header);
   };
   download.on_end = [&worker](const Result<Summary>& result) {
     worker.RecordResult(result.and_then(CheckFailures));

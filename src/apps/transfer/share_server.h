@@ -23,15 +23,16 @@ namespace vantage::transfer {
 Result<AuthorizedRequest> AuthorizeRequest(const Config& config, const Request& request,
                                            const client::Peer& peer);
 
-// A version whose manifest the member `reader` is about to get.
+// A version that a share is sending.
 struct PublishedSnapshot {
   ShareConfig share;
-  std::string reader;
   Source source;
   std::shared_ptr<const SharedSnapshot> snapshot;
 };
-// Sets the fields of `header` that describe the version's swarm.
-using SnapshotPublisher = std::function<void(const PublishedSnapshot& published, Header& header)>;
+// Sets the fields of `header` that describe the version's swarm to the member `reader`. The swarm
+// can read the source while the result exists.
+using SnapshotPublisher = std::function<std::shared_ptr<const PublishedSnapshot>(
+    PublishedSnapshot published, const std::string& reader, Header& header)>;
 
 // Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
 // daemon's local API, so disk I/O and hashing never run on the event loop. A request has a thread

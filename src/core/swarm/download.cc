@@ -131,7 +131,8 @@ bool Download::FinishPiece(PieceIndex index, bool is_valid) {
 
 // Readers that start together find each other only in their second announcements.
 Duration Download::GetMaxAnnouncementDelay() const {
-  return CountPeerSources() < GetTargetSourceCount()
+  return CountPeerSources() < GetTargetSourceCount() ||
+                 origin_state_ == TrackerReply::OriginState::kNoContent
              ? std::max<Duration>(runtime_.GetNow() - start_time_, kMinAnnouncementDelay)
              : Duration::max();
 }
@@ -226,8 +227,8 @@ void Download::CheckProgress() {
     return !entry.second->GetRequests().empty() && !entry.second->IsSilent(now);
   });
   const bool has_origin = origin_state_ != TrackerReply::OriginState::kNoContent;
-  const bool is_useless = (is_origin_lacking && !is_receiving) || (has_origin && sources_.empty()) ||
-                          now - progress_time_ >= kStallTimeout;
+  const bool is_useless = (is_origin_lacking && !is_receiving) ||
+                          (has_origin && sources_.empty()) || now - progress_time_ >= kStallTimeout;
   if (is_useless || (!has_origin && !is_receiving)) {
     Fail({is_useless ? ErrorCode::kIo : ErrorCode::kTimeout,
           fmt::format("no source has sent a piece for {:.0f} s", ToSeconds(now - progress_time_))});

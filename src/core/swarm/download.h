@@ -26,8 +26,9 @@ class DownloadObserver {
   virtual ~DownloadObserver() = default;
   // The observer verifies and stores `payload`, and later calls Download::FinishPiece().
   virtual void HandlePiece(PieceIndex index, ByteView payload, bool is_from_origin) = 0;
-  // No piece follows. kIo: the swarm cannot supply a piece, so only the origin's stream may. kDenied:
-  // the origin has withdrawn its authorization. kTimeout: the origin is gone, and peers lack a piece.
+  // No piece follows. kIo: the swarm cannot supply a piece, so only the origin's stream may.
+  // kDenied: the origin has withdrawn its authorization. kTimeout: the origin is gone, and peers
+  // lack a piece.
   virtual void HandleFailure(const Error& error) = 0;
 };
 

@@ -162,7 +162,8 @@ void SwarmHost::SetLimits(const OwnerLimits& limits) {
 }
 
 MemberCounts SwarmHost::Publish(const SwarmId& swarm, NodeId reader,
-                                PieceServer::ReaderCheck is_reader_allowed, std::function<void()> content_callback) {
+                                PieceServer::ReaderCheck is_reader_allowed,
+                                std::function<void()> content_callback) {
   if (publications_.size() >= kMaxPublicationCount && !publications_.contains(swarm)) {
     const auto oldest = std::ranges::min_element(
         publications_, {}, [](const auto& entry) { return entry.second.use_time; });
@@ -220,7 +221,8 @@ Result<Bytes> SwarmHost::HandleAnnouncement(const Certificate& member, ByteView 
     reply.status = TrackerReply::Status::kAccepted;
     if (announcement->is_downloading) {
       reply.grant = Grant::Issue(key_, swarm, member, runtime_.GetWallTime());
-      if ((reply.counts != MemberCounts() || announcement->missing_size > 0) && !HasContent(swarm)) {
+      if ((reply.counts != MemberCounts() || announcement->missing_size > 0) &&
+          !HasContent(swarm)) {
         publication->second.content_callback();
       }
       reply.origin_state = InviteReader(swarm, publication->second, id, *announcement);
@@ -239,11 +241,13 @@ TrackerReply::OriginState SwarmHost::InviteReader(const SwarmId& swarm, Publicat
   std::set<NodeId>& invited_readers = publication.invited_readers;
   invited_readers.erase(id);
   // In a large swarm, half of the origin's readers at least must pass its pieces on.
-  const bool is_preferred = announcement.is_serving ||
-                            publication.tracker.CountOtherMembers(id).reader_count < kMaxOriginReaderCount;
+  const bool is_preferred =
+      announcement.is_serving ||
+      publication.tracker.CountOtherMembers(id).reader_count < kMaxOriginReaderCount;
   if (announcement.missing_size == 0 ||
       std::ranges::count(announcement.known_sources, node_.GetRouter().GetContext().self) > 0 ||
-      server_.CountReaders(swarm) + invited_readers.size() >= kMaxOriginReaderCount / (is_preferred ? 1 : 2)) {
+      server_.CountReaders(swarm) + invited_readers.size() >=
+          kMaxOriginReaderCount / (is_preferred ? 1 : 2)) {
     return TrackerReply::OriginState::kFull;
   }
   invited_readers.insert(id);

@@ -79,7 +79,8 @@ class SwarmHost {
   // Call when `reader` learns of `swarm`. Starts or continues to track its members, for as long as
   // `is_reader_allowed` holds for them, and returns the others. `content_callback` runs whenever a
   // reader has other members and AddContent() is due.
-  MemberCounts Publish(const SwarmId& swarm, NodeId reader, PieceServer::ReaderCheck is_reader_allowed,
+  MemberCounts Publish(const SwarmId& swarm, NodeId reader,
+                       PieceServer::ReaderCheck is_reader_allowed,
                        std::function<void()> content_callback);
   // Makes this node a source of a published swarm, until it has had no reader for a few seconds.
   void AddContent(const SwarmId& swarm, std::shared_ptr<PieceStore> store, size_t piece_count);

@@ -10,6 +10,7 @@
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/syscall.h>
@@ -541,6 +542,14 @@ FileSystem& GetPosixFileSystem() {
 
 FilePointer AdoptFile(Descriptor descriptor, std::string display_path) {
   return std::make_shared<PosixFile>(std::move(descriptor), std::move(display_path));
+}
+
+Result<FilePointer> CreateMemoryFile() {
+  Descriptor descriptor(memfd_create("vantage", MFD_CLOEXEC));
+  if (!descriptor.IsOpen()) {
+    return MakeSystemError("cannot create a file in memory", errno);
+  }
+  return AdoptFile(std::move(descriptor), "memory");
 }
 
 int GetFileDescriptor(const File& file) {

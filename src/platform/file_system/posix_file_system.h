@@ -14,6 +14,8 @@ FileSystem& GetPosixFileSystem();
 DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
                                 Confinement confinement);
 FilePointer AdoptFile(Descriptor descriptor, std::string display_path);
+// Returns an empty file in memory, which has no name.
+Result<FilePointer> CreateMemoryFile();
 // `file` must be of this file system, and keeps the descriptor.
 int GetFileDescriptor(const File& file);
 

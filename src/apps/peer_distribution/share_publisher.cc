@@ -1,0 +1,119 @@
+#include "peer_distribution/share_publisher.h"
+
+#include <algorithm>
+#include <future>
+
+#include "file_system/posix_file_system.h"
+#include "transfer/result_macros.h"
+
+namespace vantage {
+namespace {
+
+// If the event loop takes longer, a download does without peers.
+constexpr Duration kPublicationTimeout = 2s;
+
+Result<std::shared_ptr<FilePieceStore>> LoadVersion(const transfer::PublishedSnapshot& published,
+                                                    const std::shared_ptr<LoopMailbox>& mailbox) {
+  const std::lock_guard lock(published.snapshot->mutex);
+  ASSIGN_OR_RETURN(transfer::IndexedLayout indexed,
+                   transfer::IndexedLayout::Build(published.snapshot->snapshot));
+  return std::make_shared<FilePieceStore>(
+      mailbox, std::move(indexed.layout),
+      [source = published.source, paths = std::move(indexed.paths)](uint32_t index) {
+        return source.OpenFile(paths[index]);
+      });
+}
+
+Result<std::shared_ptr<FilePieceStore>> LoadManifest(const transfer::PublishedSnapshot& published,
+                                                     const std::shared_ptr<LoopMailbox>& mailbox) {
+  ASSIGN_OR_RETURN(transfer::PieceLayout layout,
+                   transfer::BuildManifestLayout(published.snapshot->manifest_chunks));
+  ASSIGN_OR_RETURN(const transfer::FilePointer file, transfer::CreateMemoryFile());
+  for (uint64_t offset = 0; const Bytes& batch : published.snapshot->manifest_batches) {
+    RETURN_IF_ERROR(file->Write(std::exchange(offset, offset + batch.size()), batch));
+  }
+  return std::make_shared<FilePieceStore>(mailbox, std::move(layout),
+                                          [file](uint32_t) { return file; });
+}
+
+}  // namespace
+
+transfer::SnapshotPublisher SharePublisher::GetCallback() {
+  return [this, mailbox = mailbox_](transfer::PublishedSnapshot snapshot, const std::string& reader,
+                                    transfer::Header& header) {
+    PublishedPointer published;
+    if (!snapshot.share.allows_peers || !transfer::PieceLayout::IsDistributable(header)) {
+      return published;
+    }
+    const auto promise =
+        std::make_shared<std::promise<std::pair<PublishedPointer, transfer::Header>>>();
+    auto future = promise->get_future();
+    const auto publish =
+        [this, promise, header, reader_id = GetNodeId(reader),
+         own = std::make_shared<const transfer::PublishedSnapshot>(std::move(snapshot))] {
+          transfer::Header changed_header = header;
+          PublishedPointer shared = PublishSnapshot(own, reader_id, changed_header);
+          promise->set_value({std::move(shared), std::move(changed_header)});
+        };
+    if (mailbox->Post(publish) &&
+        future.wait_for(kPublicationTimeout) == std::future_status::ready) {
+      std::tie(published, header) = future.get();
+    }
+    return published;
+  };
+}
+
+SharePublisher::PublishedPointer SharePublisher::PublishSnapshot(PublishedPointer published,
+                                                                 NodeId reader,
+                                                                 transfer::Header& header) {
+  std::erase_if(published_, [](const auto& entry) { return entry.second.expired(); });
+  const transfer::SharedSnapshot& snapshot = *published->snapshot;
+  if (const PublishedPointer earlier = published_[&snapshot].lock();
+      earlier && earlier->share == published->share) {
+    published = earlier;
+  }
+  published_[&snapshot] = published;
+  const swarm::MemberCounts counts = PublishSwarm(published, header.version, reader, LoadVersion);
+  header.allows_peers = true;
+  header.reader_count = counts.reader_count;
+  header.holder_count = counts.holder_count;
+  if (swarm::IsManifestDistributed(snapshot.manifest_size, counts.reader_count) &&
+      !snapshot.manifest_chunks.empty()) {
+    header.manifest_chunks = snapshot.manifest_chunks;
+    PublishSwarm(published, transfer::ComputeManifestDigest(snapshot.manifest_chunks), reader,
+                 LoadManifest);
+  }
+  return published;
+}
+
+swarm::MemberCounts SharePublisher::PublishSwarm(const PublishedPointer& published,
+                                                 const Sha256Digest& digest, NodeId reader,
+                                                 StoreLoader load_store) {
+  const swarm::SwarmId swarm = swarm::ComputeSwarmId(own_id_, published->share.name, digest);
+  const auto is_reader_allowed = [this, name = published->share.name,
+                                  path = published->share.path](const Certificate& member) {
+    const auto share = std::ranges::find(config_.shares, name, &ShareConfig::name);
+    return share != config_.shares.end() && share->path == path && share->allows_peers &&
+           IsAllowed(share->allow, member);
+  };
+  return host_.Publish(
+      swarm, reader, is_reader_allowed, [this, swarm, load_store, weak = std::weak_ptr(published)] {
+        if (PublishedPointer strong = weak.lock(); strong && loading_swarms_.insert(swarm).second) {
+          LoadContent(swarm, std::move(strong), load_store);
+        }
+      });
+}
+
+void SharePublisher::LoadContent(const swarm::SwarmId& swarm, PublishedPointer published,
+                                 StoreLoader load_store) {
+  RunDetached([this, swarm, load_store, published = std::move(published), mailbox = mailbox_] {
+    mailbox->Post([this, swarm, store = load_store(*published, mailbox).value_or(nullptr)] {
+      loading_swarms_.erase(swarm);
+      if (store) {
+        host_.AddContent(swarm, store, store->GetLayout().GetPieceCount());
+      }
+    });
+  });
+}
+
+}  // namespace vantage
