@@ -192,6 +192,28 @@ def test_daemon_of_another_user_serves_private_files(cluster, office, home, read
     fetch_without_origin(office, home, reader, build)
 
 
+def test_office_serves_its_mirror(cluster, office, reader, build):
+    paris = cluster.add_node("paris", "office", ["--group", "artists"])
+    paris.config["mirror"] = [{"from": "london:builds/game", "path": str(get_copy(paris))}]
+    cluster.start()
+    wait_until(lambda: get_version_count(paris) == 1, "the mirror has the build")
+    fetch_without_origin(office, paris, reader, build)
+
+
+@requires_root
+def test_other_file_system_can_be_unmounted_after_a_lone_get(cluster, home, build):
+    cluster.start()
+    mount_point = cluster.directory / "removable"
+    mount_point.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mount_point], check=True)
+    try:
+        home.run("get", "london:builds/game", mount_point / "game")
+        assert describe_tree(mount_point / "game") == describe_tree(build)
+        assert get_version_count(home) == 0 and not list_open_files(home, "removable")
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
 def test_edited_holder_sends_no_other_bytes(cluster, office, home, reader, build):
     cluster.start()
     run_get(home, build)

@@ -197,6 +197,7 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .retry_timeout = mirror_.from.IsAnycast() ? 0s : 1h,
       .max_rate = mirror_.max_rate,
       .stop_token = stop.get_token(),
+      .is_volume_permanent = true,
       .retry_callback = [this](const Error& error) { RecordFailure(error.ToString()); }};
   const Result<TransferResult> result = RunTransfer(options, progress);
   const Result<> status = result.and_then([&](const TransferResult& transferred) {

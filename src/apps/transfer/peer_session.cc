@@ -122,9 +122,16 @@ Result<> PeerSession::PassFile(uint32_t file_index) {
     state = FileState::kUnavailable;
     return {};
   }
+  (*file)->GetStatus().map([this](const FileStatus& status) { RecordVolume(status); });
   state = FileState::kPassed;
   --descriptor_budget_;
   return socket_->Send(PeerFrame::kFile, EncodeNumbers({file_index}), file->get());
+}
+
+void PeerSession::RecordVolume(const FileStatus& status) {
+  if (std::exchange(last_device_, status.device) != status.device) {
+    is_lasting_ &= options_.is_volume_permanent || IsSystemVolume(status);
+  }
 }
 
 void PeerSession::Finish() {
@@ -135,8 +142,8 @@ void PeerSession::Finish() {
 
 Result<> PeerSession::FinishServing() {
   ASSIGN_OR_RETURN(const FileStatus status, base_.GetChildStatus(transaction_.GetTargetPath()));
-  const bool is_lasting = IsSystemVolume(status);
-  if (!is_lasting && counts_.reader_count == 0) {
+  RecordVolume(status);
+  if (!is_lasting_ && counts_.reader_count == 0) {
     return {};
   }
   RETURN_IF_ERROR(socket_ ? Result<>() : Connect(/*replaces_holding=*/false));
@@ -147,7 +154,7 @@ Result<> PeerSession::FinishServing() {
   std::vector<swarm::PieceIndex> indices(layout_->layout.GetPieceCount());
   std::iota(indices.begin(), indices.end(), 0);
   RETURN_IF_ERROR(OfferPieces(indices));
-  return socket_->Send(PeerFrame::kFinish, EncodeNumbers({is_lasting ? 1U : 0U}));
+  return socket_->Send(PeerFrame::kFinish, EncodeNumbers({is_lasting_ ? 1U : 0U}));
 }
 
 }  // namespace vantage::transfer

@@ -39,6 +39,7 @@ class PeerSession {
   void UpdateCounts();
   Result<> SendLayout();
   Result<> PassFile(uint32_t file_index);
+  void RecordVolume(const FileStatus& status);
   Result<> FinishServing();
 
   PeerOptions& options_;
@@ -49,6 +50,9 @@ class PeerSession {
   bool has_tried_to_join_ = false;
   bool is_update_ = false;
   bool has_committed_ = false;
+  // True while the daemon may keep every passed file open indefinitely.
+  bool is_lasting_ = true;
+  std::optional<uint64_t> last_device_;
   swarm::MemberCounts counts_;
   std::chrono::steady_clock::time_point poll_time_;
   uint64_t descriptor_budget_ = 0;

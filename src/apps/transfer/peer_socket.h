@@ -15,6 +15,7 @@ struct PeerOptions {
   std::string share;
   std::optional<Bandwidth> max_rate;
   std::stop_token stop_token;
+  bool is_volume_permanent = false;
   // A download fails if its daemon sends no piece for this long.
   Duration stall_timeout{};
   // Set once a swarm has failed in a way that only the origin's stream can cure or explain.

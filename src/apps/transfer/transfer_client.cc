@@ -360,6 +360,7 @@ class Download {
                      .share = command_.options.remote.share,
                      .max_rate = command_.options.max_rate,
                      .stop_token = command_.options.stop_token,
+                     .is_volume_permanent = command_.options.is_volume_permanent,
                      .stall_timeout = std::max(command_.options.retry_timeout, kMinStallTimeout)};
   // For a file and for a tree. Only one remains once the source's type is known.
   std::array<std::unique_ptr<Receiver>, 2> receivers_;

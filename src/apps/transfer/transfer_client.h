@@ -35,6 +35,8 @@ struct TransferOptions {
   std::optional<Bandwidth> max_rate;
   // A stop makes the transfer fail soon. It keeps its partial data.
   std::stop_token stop_token;
+  // kGet: the daemon may keep the files open for peers, whatever file system they are on.
+  bool is_volume_permanent = false;
   // Runs before each retry, and while the transfer waits for another.
   std::function<void(const Error& error)> retry_callback;
   // With any:, runs before each attempt.

@@ -75,7 +75,9 @@ Instant SourceLink::PredictArrival(PieceIndex index, size_t size, Instant now) {
   for (const Request& request : requests_) {
     backlog_size += static_cast<double>(request.size);
     if (request.index == index) {
-      return std::max(now, request.time + rtt_) + GetSilence(now) +
+      // A source can also send other frames in place of the piece.
+      return std::max(now, request.time + rtt_) +
+             std::max(GetSilence(now), (now - request.time) / 4) +
              rate.GetTransferTime(std::max(backlog_size, 0.0));
     }
   }
