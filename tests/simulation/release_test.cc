@@ -155,9 +155,10 @@ class HolderTest : public testing::Test {
   std::optional<WorkloadRunner> runner_;
 };
 
+// A trial of a relay can lower the rate by a quarter for most of the interval.
 TEST_F(HolderTest, ServesAtTheRateOfItsUplink) {
   Start();
-  EXPECT_GT(MeasureServedMbit(), 8);
+  EXPECT_GT(MeasureServedMbit(), 6.5);
 }
 
 TEST_F(HolderTest, ObeysTheOwnersRateCap) {

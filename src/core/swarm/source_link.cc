@@ -10,8 +10,8 @@ constexpr Duration kRecentRateTime = 300ms;
 constexpr Duration kLastingRateTime = 2s;
 // A lost packet delays a request or a piece by about one more round trip.
 constexpr double kDepthRttCount = 2;
-// For the source's disk and for bulk's wait at both uplinks.
-constexpr Duration kDepthMargin = 100ms;
+// For the source's disk, for bulk's wait at both uplinks, and for the timeout of a lost request.
+constexpr Duration kDepthMargin = 400ms;
 constexpr Duration kMinSilenceTimeout = 1500ms;
 constexpr Duration kAnswerTimeout = 3s;
 
