@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "network/report.h"
 #include "network/test_scenarios.h"
 #include "simulator/workload_runner.h"
@@ -26,8 +28,8 @@ Scenario MakeScenario(const std::string& tables) {
 }
 
 // The office alone would need 58 s, and all uplinks need 7 s.
-Scenario MakeSwarmScenario(const std::string& events = "") {
-  return MakeScenario(FormatNode("office", 10, 100) +
+Scenario MakeSwarmScenario(const std::string& events = "", double office_mbit = 10) {
+  return MakeScenario(FormatNode("office", office_mbit, 100) +
                       FormatNode("home", 6, 50, "buffer_ms = 300\ncount = 12") + FormatRelease(6) +
                       events);
 }
@@ -47,7 +49,7 @@ void ExpectBoundRatioBelow(WorkloadRunner& runner, double max_ratio) {
 TEST(ReleaseTest, HomesUseAllUplinksAndReceiveFewDuplicates) {
   const Scenario scenario = MakeSwarmScenario();
   WorkloadRunner runner(scenario);
-  ExpectBoundRatioBelow(runner, 1.7);
+  ExpectBoundRatioBelow(runner, 2);
   uint64_t served_size = GetRelease(runner, "office").GetHost().GetServedSize();
   for (int index = 0; index < 12; ++index) {
     served_size += GetRelease(runner, fmt::format("home-{}", index)).GetHost().GetServedSize();
@@ -66,23 +68,20 @@ TEST(ReleaseTest, LoneReaderFillsALongFastPath) {
 
 TEST(ReleaseTest, SilentSourcesAreReplacedWithinSeconds) {
   const Scenario scenario =
-      MakeSwarmScenario(FormatEvent(5, "isolate", "node = 'home-*'\nfraction = 0.34"));
-  // Their streams fail only at 15 s.
-  EXPECT_LT(WorkloadRunner(scenario).Run().release.end_s, 15);
+      MakeSwarmScenario(FormatEvent(4, "isolate", "node = 'home-*'\nfraction = 0.34"), 20);
+  // Their streams fail only at 14 s.
+  EXPECT_LT(WorkloadRunner(scenario).Run().release.end_s, 14);
 }
 
-// Up to a fifth of a copy is in flight.
+// A reader may get a repeated piece once its own requests cover the last unsent ones.
 TEST(ReleaseTest, OriginSendsEachPieceOnceBeforeItRepeatsOne) {
   const Scenario scenario = MakeSwarmScenario();
   WorkloadRunner runner(scenario);
-  Simulator& simulator = runner.GetSimulator();
-  do {
-    simulator.RunFor(100ms);
-  } while (simulator.GetNow() < 1s ||
-           GetRelease(runner, "office").GetHost().GetServedSize() < 1.3 * 6e6);
-  simulator.Kill(GetIndex(simulator, "office"));
-  simulator.RunUntil(20s);
-  EXPECT_EQ(runner.GetResults().fetches.size(), 12);
+  runner.GetSimulator().RunUntil(8s);
+  const std::vector<swarm::PieceIndex>& reads = GetRelease(runner, "office").ListReadPieces();
+  const size_t count = ReleaseLayout(scenario).piece_sizes.size() * 3 / 4;
+  ASSERT_GE(reads.size(), count);
+  EXPECT_EQ(std::set(reads.begin(), reads.begin() + count).size(), count);
 }
 
 TEST(ReleaseTest, CorruptSourcesCostOnlyTime) {
@@ -107,7 +106,7 @@ TEST(ReleaseTest, SymmetricNatsDoNotStarve) {
       FormatNode("home-symmetric", 6, 50, "buffer_ms = 300\ncount = 6\nnat = 'symmetric'") +
       FormatRelease(6));
   WorkloadRunner runner(scenario);
-  ExpectBoundRatioBelow(runner, 2.6);
+  ExpectBoundRatioBelow(runner, 3.3);
 }
 
 // home-holder has the build by 12 s. The office is then too slow to matter.

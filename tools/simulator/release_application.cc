@@ -33,9 +33,11 @@ class MemoryStore final : public swarm::PieceStore {
       : runtime_(runtime), sizes_(sizes) {}
 
   void ReadPiece(swarm::PieceIndex index, Bytes /*selection*/, Callback callback) override {
+    read_indices_.push_back(index);
     reads_.emplace_back(index, std::move(callback));
     timer_.ArmNoLaterThan(runtime_.GetNow() + kDiskDelay);
   }
+  const std::vector<swarm::PieceIndex>& GetReadIndices() const { return read_indices_; }
   void Corrupt() { is_corrupt_ = true; }
 
  private:
@@ -53,6 +55,7 @@ class MemoryStore final : public swarm::PieceStore {
   const std::vector<uint32_t>& sizes_;
   Timer timer_{runtime_, [this] { FinishReads(); }};
   std::vector<std::pair<swarm::PieceIndex, Callback>> reads_;
+  std::vector<swarm::PieceIndex> read_indices_;
   bool is_corrupt_ = false;
 };
 
@@ -178,6 +181,10 @@ ReleaseApplication::ReleaseApplication(const ProcessContext& process, const Simu
 ReleaseApplication::~ReleaseApplication() = default;
 
 void ReleaseApplication::CorruptServedPieces() { build_->GetStore().Corrupt(); }
+
+const std::vector<swarm::PieceIndex>& ReleaseApplication::ListReadPieces() const {
+  return build_->GetStore().GetReadIndices();
+}
 
 void ReleaseApplication::StartFetch() {
   build_->Leave();

@@ -40,6 +40,8 @@ class ReleaseApplication final : StreamListener, StreamHandler {
   // For tests.
   swarm::SwarmHost& GetHost() { return host_; }
   void CorruptServedPieces();
+  // In the order in which this node has read them for others.
+  const std::vector<swarm::PieceIndex>& ListReadPieces() const;
   WallTime GetWallTime() const { return runtime_.GetWallTime(); }
 
  private:

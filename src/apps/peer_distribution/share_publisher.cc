@@ -32,8 +32,8 @@ Result<std::shared_ptr<FilePieceStore>> LoadManifest(const transfer::PublishedSn
   for (uint64_t offset = 0; const Bytes& batch : published.snapshot->manifest_batches) {
     RETURN_IF_ERROR(file->Write(std::exchange(offset, offset + batch.size()), batch));
   }
-  return std::make_shared<FilePieceStore>(mailbox, std::move(layout),
-                                          [file](uint32_t) { return file; });
+  return std::make_shared<FilePieceStore>(
+      mailbox, std::move(layout), [file](uint32_t) { return Result<transfer::FilePointer>(file); });
 }
 
 }  // namespace
