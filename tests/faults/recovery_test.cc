@@ -230,7 +230,7 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundAmongSimilarOnes) {
   }
 }
 
-// Known bug: once every route has failed, they take turns in races of three.
+// Once every route has failed, they take turns.
 TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundSoonAfterItsOwnOutage) {
   constexpr int kRelayCount = 12;
   Duration longest_stall{};
@@ -245,7 +245,7 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundSoonAfterItsOwnOutage) {
     harness.DeclareNoRoute(kServer, 2500ms);
     longest_stall = std::max(longest_stall, harness.DrainAndCheck().longest_stall);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ToSeconds(longest_stall), 3), "longest_stall");
+  EXPECT_LT(ToSeconds(longest_stall), 3);
 }
 
 // A shared office that is silent has a small retry budget.

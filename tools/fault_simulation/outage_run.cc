@@ -33,7 +33,6 @@ struct Mesh {
   explicit Mesh(RandomSource& random)
       : has_home_relays(random() % 3 == 0),
         usable_count(1 + (random() % 2)),
-        // A home keeps links to 12 others.
         relay_count(usable_count + (random() % (has_home_relays ? 11 : 23))) {}
 
   std::string GetRelayName(NodeIndex index) const {

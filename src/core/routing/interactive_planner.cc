@@ -47,7 +47,10 @@ InteractivePlanner::InteractivePlanner(const RoutingContext& context, CircuitTab
 void InteractivePlanner::StartConvergence() {
   convergence_end_ = context_.GetNow() + kConvergenceTime;
   is_direct_check_due_ = true;
-  ranker_.ExpectChanges();
+  // The map has the routes to an office, and few sessions to a shared one search for more.
+  if (!circuits_.HasSharedOffice()) {
+    ranker_.ExpectChanges();
+  }
 }
 
 void InteractivePlanner::SetState(State state) {

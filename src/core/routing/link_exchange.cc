@@ -54,11 +54,12 @@ void LinkExchange::RequestTrain(NodeId neighbor) {
 }
 
 void LinkExchange::MeasureCapacity(NodeId neighbor, bool is_renewal) {
-  const NodeLoad load = links_.GetOwnLoad();
-  if (is_renewal || load.uplink.capacity == Bandwidth()) {
+  const Bandwidth uplink = links_.GetOwnLoad().uplink.capacity;
+  const Bandwidth downlink = links_.GetOwnLoad().downlink.capacity;
+  if (uplink == Bandwidth() || (is_renewal && uplink <= downlink)) {
     Handle(neighbor, TrainRequest{kMinTrainLength});
   }
-  if (is_renewal || load.downlink.capacity == Bandwidth()) {
+  if (downlink == Bandwidth() || (is_renewal && downlink < uplink)) {
     RequestTrain(neighbor);
   }
 }
@@ -94,7 +95,9 @@ std::vector<ReportedLink> LinkExchange::SelectReportedLinks() {
   std::vector<ReportedLink> others;
   size_t office_count = 0;
   size_t home_count = 0;
-  for (const ReportedLink& link : links_.ListOwnRelayLinks()) {
+  std::vector<ReportedLink> links = links_.ListOwnRelayLinks();
+  std::ranges::stable_sort(links, {}, &ReportedLink::rtt);
+  for (const ReportedLink& link : links) {
     const bool is_near = link.is_office ? ++office_count <= kReportedOfficeCount
                                         : ++home_count <= kReportedNearHomeCount;
     (is_near ? selected : others).push_back(link);

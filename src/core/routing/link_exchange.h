@@ -21,6 +21,7 @@ class LinkExchange {
   // which a low estimate keeps away from that link.
   void RequestTrain(NodeId neighbor);
   // Exchanges a train in each direction whose capacity is unknown, as it is at an idle home.
+  // If `is_renewal`, also in the slower one.
   void MeasureCapacity(NodeId neighbor, bool is_renewal);
 
   void Handle(NodeId peer, const LinkQuery& query) { context_.Send(peer, CreateReport(query)); }

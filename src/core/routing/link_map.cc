@@ -114,7 +114,7 @@ void LinkMap::StoreMeasurement(const Measurement& measurement) {
     return;
   }
   entry->second = measurement;
-  InvalidateOwnLinks(true);
+  HandleRecordChange(measurement.link.peer);
   if (!is_new) {
     return;
   }
@@ -132,7 +132,7 @@ void LinkMap::StoreMeasurement(const Measurement& measurement) {
   }
 }
 
-void LinkMap::ForgetMeasurement(NodeId peer) { InvalidateOwnLinks(measurements_.erase(peer) > 0); }
+void LinkMap::ForgetMeasurement(NodeId peer) { version_ += measurements_.erase(peer); }
 
 void LinkMap::ForgetOldMeasurements(const std::function<bool(NodeId)>& is_needed) {
   const auto old =
@@ -140,14 +140,16 @@ void LinkMap::ForgetOldMeasurements(const std::function<bool(NodeId)>& is_needed
         return entry.second.time + (3 * kMapRefreshInterval) < context_.GetNow() &&
                !entry.second.link.is_office && !is_needed(entry.first);
       });
-  InvalidateOwnLinks(old != measurements_.end());
+  version_ += old != measurements_.end() ? 1 : 0;
   measurements_.erase(old, measurements_.end());
 }
 
-void LinkMap::InvalidateOwnLinks(bool has_changed) {
-  if (has_changed) {
+void LinkMap::HandleRecordChange(NodeId member) {
+  if (const auto found = measurements_.find(member); found != measurements_.end()) {
+    const MemberRecordPtr record = context_.members.FindRecord(member);
+    found->second.is_relay = record && record->relay_enabled;
+    found->second.link.is_office = record && record->IsOffice();
     ++version_;
-    own_relay_links_.reset();
   }
 }
 
@@ -163,19 +165,14 @@ bool LinkMap::ShareSite(NodeId first, NodeId second) const {
          std::chrono::abs(left->link.rtt - right->link.rtt) < kSiteRadius;
 }
 
-const std::vector<ReportedLink>& LinkMap::ListOwnRelayLinks() {
-  if (own_relay_links_) {
-    return *own_relay_links_;
-  }
-  std::vector<ReportedLink>& links = own_relay_links_.emplace();
+std::vector<ReportedLink> LinkMap::ListOwnRelayLinks() const {
+  std::vector<ReportedLink> links;
+  links.reserve(measurements_.size());
   for (const auto& [peer, measurement] : measurements_) {
-    const MemberRecordPtr record = context_.members.FindRecord(peer);
-    if (measurement.is_reachable && record && record->relay_enabled) {
+    if (measurement.is_reachable && measurement.is_relay) {
       links.push_back(measurement.link);
-      links.back().is_office = record->IsOffice();
     }
   }
-  std::ranges::stable_sort(links, {}, &ReportedLink::rtt);
   return links;
 }
 

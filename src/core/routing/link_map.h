@@ -58,6 +58,8 @@ class LinkMap {
     ReportedLink link;
     Instant time;
     bool is_reachable = false;
+    // From its record.
+    bool is_relay = false;
   };
 
   struct Report {
@@ -74,6 +76,7 @@ class LinkMap {
 
   // Changes whenever a route estimate may have changed.
   uint64_t GetVersion() const { return version_; }
+  Instant GetStartTime() const { return start_time_; }
 
   // `rtt` is std::nullopt if `peer` did not answer.
   void RecordProbe(NodeId peer, std::optional<Duration> rtt);
@@ -91,10 +94,9 @@ class LinkMap {
   const Measurement* FindMeasurement(NodeId peer) const;
   // True if the two are equally far from this node, as the homes of one site are.
   bool ShareSite(NodeId first, NodeId second) const;
-  // The reachable members that relay, nearest first. Valid until the next change.
-  const std::vector<ReportedLink>& ListOwnRelayLinks();
-  // Call when a member's record has changed.
-  void HandleRecordChange(NodeId member) { InvalidateOwnLinks(measurements_.contains(member)); }
+  // The reachable members that relay, sorted by peer.
+  std::vector<ReportedLink> ListOwnRelayLinks() const;
+  void HandleRecordChange(NodeId member);
 
   void StoreReport(NodeId reporter, const LinkReport& report);
   // `links` is sorted by peer. What `relay` has recently reported itself takes precedence.
@@ -110,16 +112,15 @@ class LinkMap {
  private:
   void StoreMeasurement(const Measurement& measurement);
   Report& AcquireReport(NodeId reporter);
-  void InvalidateOwnLinks(bool has_changed);
 
   const ControlContext& context_;
   boost::container::flat_map<NodeId, Measurement> measurements_;
   boost::container::flat_map<NodeId, Report> reports_;
-  std::optional<std::vector<ReportedLink>> own_relay_links_;
   Instant next_sampling_time_ = kDistantPast;
   NodeLoad own_load_;
   Instant own_load_expiry_ = kDistantPast;
   uint64_t version_ = 1;
+  Instant start_time_ = context_.GetNow();
 };
 
 }  // namespace vantage

@@ -288,14 +288,14 @@ void NeighborSelector::ApplySelection(const std::map<NodeId, Duration>& interval
 void NeighborSelector::QueryReport(NodeId peer, Neighbor& neighbor) {
   const bool is_first_query = std::exchange(neighbor.query_time, context_.GetNow()) == kDistantPast;
   context_.Send(peer, LinkQuery{});
-  // The homes of a mesh that starts would send their first trains at the same moment.
   const std::vector<NodeId>& offices = directory_.GetRendezvousOffices();
+  // At the first query, the homes of a mesh that starts would all send their trains together.
   if (is_first_query || !Contains(offices, peer)) {
     return;
   }
   exchange_.MeasureCapacity(peer, /*is_renewal=*/peer == offices.front() &&
                                       round_timer_.GetInterval() == kMaxRoundInterval);
-  // Meanwhile each answer names other relays to probe, so few are requested.
+  // While a mesh starts, each answer names other relays to probe, so few are requested.
   if (context_.GetNow() >= neighbor.next_map_query_time) {
     neighbor.next_map_query_time = context_.GetNow() + (4 * round_timer_.GetInterval());
     map_.Query(peer);

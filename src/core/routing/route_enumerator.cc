@@ -35,7 +35,6 @@ class RouteEnumerator {
         options_(options),
         first_hops_(links.ListOwnRelayLinks()) {
     std::erase_if(first_hops_, [peer](const ReportedLink& link) { return link.peer == peer; });
-    std::ranges::sort(first_hops_, {}, &ReportedLink::peer);
     if (const LinkMap::Measurement* direct = links.FindMeasurement(peer);
         direct != nullptr && direct->is_reachable) {
       best_rtt_ = direct->link.rtt;
@@ -105,15 +104,17 @@ class RouteEnumerator {
         routes.push_back({{first.peer, last.peer}, rtt, first.loss + middle.loss + last.loss});
       }
     };
-    for (const ReportedLink& first : first_hops_) {
-      if (const LinkMap::Report* report = FindUsefulReport(first)) {
-        JoinLinks(report->links, last_hops_,
+    const std::vector<ReportedLink> first_hops = ListShortHops(first_hops_);
+    const std::vector<ReportedLink> last_hops = ListShortHops(last_hops_);
+    for (const ReportedLink& first : first_hops) {
+      if (const LinkMap::Report* report = links_.FindReport(first.peer)) {
+        JoinLinks(report->links, last_hops,
                   [&](const auto& middle, const auto& last) { add(first, middle, last); });
       }
     }
-    for (const ReportedLink& last : last_hops_) {
-      if (const LinkMap::Report* report = FindUsefulReport(last)) {
-        JoinLinks(first_hops_, report->links,
+    for (const ReportedLink& last : last_hops) {
+      if (const LinkMap::Report* report = links_.FindReport(last.peer)) {
+        JoinLinks(first_hops, report->links,
                   [&](const auto& first, const auto& middle) { add(first, middle, last); });
       }
     }
@@ -245,8 +246,9 @@ class RouteEnumerator {
     }
   }
 
-  const LinkMap::Report* FindUsefulReport(const ReportedLink& link) const {
-    return link.rtt < best_rtt_ ? links_.FindReport(link.peer) : nullptr;
+  std::vector<ReportedLink> ListShortHops(std::vector<ReportedLink> hops) const {
+    std::erase_if(hops, [this](const ReportedLink& hop) { return hop.rtt >= best_rtt_; });
+    return hops;
   }
 
   // The record need not be held, because nodes report links only to members that relay.

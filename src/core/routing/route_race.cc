@@ -1,6 +1,7 @@
 #include "routing/route_race.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <ranges>
 #include <utility>
@@ -14,6 +15,8 @@ constexpr size_t kMaxRaceCircuitCount = kMaxCircuitsPerSession - 1;
 constexpr Duration kMinRaceInterval = 400ms;
 // Leaves time for a second race within the 3 s after an outage ends.
 constexpr Duration kMaxRaceInterval = 800ms;
+// Each of a few routes is tried again this often, because any may be the first to recover.
+constexpr Duration kRetryCycle = 1600ms;
 // The timeouts of a peer that reports overload are most likely due to that, on any route.
 constexpr Duration kOverloadedPeerRaceDelay = 1s;
 // While the route leaves a packet unanswered, an active session has a race of kRaceWidth at least
@@ -92,11 +95,14 @@ void RouteRace::Update(const TrackedCircuit& current, bool is_in_doubt) {
   const bool is_repeated = first_race_time_ < now;
   ranker_.SetExhaustive(is_repeated);
   first_race_time_ = std::min(first_race_time_, now);
+  const double cycle_fraction =
+      ToSeconds(now - std::max(last_full_race_time_, now - kRetryCycle)) / ToSeconds(kRetryCycle);
   last_full_race_time_ = is_full ? now : last_full_race_time_;
   next_race_time_ = now + context_.control.DrawInterval(race_interval_);
   race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
   const std::vector<RouteCandidate> candidates =
-      is_repeated ? SelectRepeatedCandidates(is_full) : SelectCandidates(is_full ? kRaceWidth : 1);
+      is_repeated ? SelectRepeatedCandidates(is_full, cycle_fraction)
+                  : SelectCandidates(is_full ? kRaceWidth : 1);
   was_race_empty_ = candidates.empty();
   for (const RouteCandidate& candidate : candidates) {
     circuits_.OpenWithoutBudget(candidate);
@@ -115,7 +121,8 @@ std::vector<RouteCandidate> RouteRace::ListUnopenedCandidates() {
 // Any relay may be the only one that works. So a full race takes every route that this outage has
 // not tried, as far as the session has room, and the others take turns. Fallback routes take
 // turns in the room that remains.
-std::vector<RouteCandidate> RouteRace::SelectRepeatedCandidates(bool is_full) {
+std::vector<RouteCandidate> RouteRace::SelectRepeatedCandidates(bool is_full,
+                                                                double cycle_fraction) {
   std::vector<RouteCandidate> candidates;
   std::vector<RouteCandidate> fallbacks;
   std::ranges::partition_copy(ListUnopenedCandidates(), std::back_inserter(fallbacks),
@@ -130,8 +137,14 @@ std::vector<RouteCandidate> RouteRace::SelectRepeatedCandidates(bool is_full) {
                            &RouteCandidate::failure_time);
   const size_t room =
       kMaxRaceCircuitCount - std::min(kMaxRaceCircuitCount, circuits_.GetCircuits().size());
-  const size_t count = std::min(room, is_full ? std::max(kRaceWidth, untried_count) : 1);
-  has_untried_route_ = is_full && untried_count > count;
+  // No race could go through the many routes of a large mesh in time, so those are spared the load.
+  const auto due_count =
+      static_cast<size_t>(candidates.size() <= 2 * kMaxRaceCircuitCount
+                              ? std::ceil(cycle_fraction * static_cast<double>(candidates.size()))
+                              : 0);
+  const size_t count =
+      std::min(room, is_full ? std::max({kRaceWidth, untried_count, due_count}) : 1);
+  has_untried_route_ = is_full && std::max(untried_count, due_count) > count;
   candidates.resize(std::min(candidates.size(), count));
   AppendDisjointRoutes(std::move(fallbacks),
                        std::min(room - candidates.size(), is_full ? kRaceWidth : 1), candidates);

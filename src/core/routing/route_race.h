@@ -19,7 +19,7 @@ class RouteRace {
   void HandleLinkUp();
   // Call when the route works again.
   void EndOutage();
-  // True if the last race had no room for a route that this outage has not tried.
+  // True if the last race had no room for a route that is untried, or whose turn had come.
   bool HasUntriedRoute() const { return has_untried_route_; }
   // True if the session should keep all its circuits, whose probes find the end of an outage sooner
   // than the next race would.
@@ -29,7 +29,8 @@ class RouteRace {
   // A stream waits for a route, and trying several at once would harm nobody.
   bool IsRouteUrgent() const { return circuits_.IsActive() && !circuits_.IsPeerOverloaded(); }
   std::vector<RouteCandidate> SelectCandidates(size_t max_count);
-  std::vector<RouteCandidate> SelectRepeatedCandidates(bool is_full);
+  // `cycle_fraction` of the routes have their turn.
+  std::vector<RouteCandidate> SelectRepeatedCandidates(bool is_full, double cycle_fraction);
   // The candidates that have no circuit, best first.
   std::vector<RouteCandidate> ListUnopenedCandidates();
 

@@ -11,7 +11,7 @@ namespace {
 // About twice the candidates.
 constexpr size_t kMaxMeasurementCount = 64;
 constexpr size_t kMaxLostRouteCount = 3;
-// The interval is a third of the time since changes were last expected, within these bounds.
+// The interval is a quarter of the time since changes were last expected, within these bounds.
 constexpr Duration kMinEnumerationInterval = 200ms;
 constexpr Duration kMaxEnumerationInterval = 20s;
 // From the length of a host's stall to the shortest hold-down.
@@ -35,12 +35,14 @@ RouteRanker::RouteRanker(const RoutingContext& context, NodeId peer)
       peer_(peer),
       salt_(context.control.runtime.GetRandom()()),
       costs_(context, peer),
-      attention_time_(context.GetNow()) {}
+      attention_time_(context.links.GetStartTime()) {}
 
-// Enumeration is the costly part, so it becomes rarer as the session ages.
+// Enumeration is the costly part, so it is frequent only after a start, a search or a fault.
 const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
   const Instant now = context_.GetNow();
-  if (now >= next_enumeration_time_ && link_map_version_ != context_.links.GetVersion()) {
+  const Duration interval = std::clamp<Duration>((now - attention_time_) / 4,
+                                                 kMinEnumerationInterval, kMaxEnumerationInterval);
+  if (now - interval >= enumeration_time_ && link_map_version_ != context_.links.GetVersion()) {
     context_.links.RecordLink(peer_);
     if (context_.UsesRelays()) {
       const auto has_failed = [this](const Route& route) {
@@ -54,9 +56,7 @@ const std::vector<RouteCandidate>& RouteRanker::ListCandidates() {
                                  {has_failed, is_exhaustive_, FindImpairedDirectRtt(), salt_});
     }
     link_map_version_ = context_.links.GetVersion();
-    next_enumeration_time_ =
-        now + std::clamp<Duration>((now - attention_time_) / 3, kMinEnumerationInterval,
-                                   kMaxEnumerationInterval);
+    enumeration_time_ = now;
     ranking_expiry_ = kDistantPast;
   }
   if (now >= ranking_expiry_ || hop_table_version_ != context_.hops.GetVersion()) {
@@ -84,7 +84,7 @@ void RouteRanker::HandleDegradation(const Route& route) {
   if (now >= std::exchange(degradation_expiry_, now + kMaxEnumerationInterval)) {
     ++degradation_count_;
     link_map_version_ = 0;
-    next_enumeration_time_ = kDistantPast;
+    enumeration_time_ = kDistantPast;
   }
 }
 
@@ -104,16 +104,10 @@ std::vector<RouteCandidate> RouteRanker::ListLostRoutes() const {
   return routes;
 }
 
-void RouteRanker::ExpectChanges() {
-  attention_time_ = context_.GetNow();
-  next_enumeration_time_ =
-      std::min(next_enumeration_time_, attention_time_ + kMinEnumerationInterval);
-}
-
 void RouteRanker::SetExhaustive(bool is_exhaustive) {
   if (std::exchange(is_exhaustive_, is_exhaustive) != is_exhaustive) {
     link_map_version_ = 0;
-    next_enumeration_time_ = kDistantPast;
+    enumeration_time_ = kDistantPast;
   }
 }
 

@@ -44,8 +44,8 @@ class RouteRanker {
   // The fastest routes that circuits have measured and the candidates lack. After a long outage,
   // the LinkMap lacks the failed hop for minutes.
   std::vector<RouteCandidate> ListLostRoutes() const;
-  // Makes the candidates follow the LinkMap closely again, as they do in a new session.
-  void ExpectChanges();
+  // Makes the candidates follow the LinkMap closely again, as they do in a new node.
+  void ExpectChanges() { attention_time_ = context_.GetNow(); }
   // The interactive circuit, on `route`, has an excess delay.
   void HandleDegradation(const Route& route);
   // Counts the calls of that after a pause.
@@ -118,7 +118,7 @@ class RouteRanker {
   Instant degradation_expiry_ = kDistantPast;
   size_t degradation_count_ = 0;
   Instant attention_time_;
-  Instant next_enumeration_time_ = kDistantPast;
+  Instant enumeration_time_ = kDistantPast;
   Instant ranking_expiry_ = kDistantPast;
 };
 

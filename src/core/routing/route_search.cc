@@ -19,6 +19,7 @@ void RouteSearch::Advance() {
   const LinkMap::Report* report = context_.links.FindReport(peer_);
   if (query_time_ && report != nullptr && report->links_time > *query_time_) {
     query_time_.reset();
+    ranker_.ExpectChanges();
     if (const Duration best_rtt = GetBestRtt(); best_rtt > kMinSearchRtt) {
       ProbePeerNeighbors(best_rtt);
     }
