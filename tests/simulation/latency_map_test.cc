@@ -15,7 +15,7 @@ Scenario MakeCities(const std::string& tables = "") {
           FormatNode("home-far", 30, 30) + FormatPath("*", "*", 12) +
           FormatPath("*", "office", 250) + FormatPath("*", "home-far", 50) + tables +
           FormatRequests(),
-      "settle_s = 10\nduration_s = 10\nwarmup_s = 0");
+      "settle_s = 10\nduration_s = 30\nwarmup_s = 0");
 }
 
 TEST(LatencyMapTest, FirstRequestUsesTheRelayOfAnotherCity) {
@@ -35,7 +35,7 @@ TEST(LatencyMapTest, FalseRowCostsOnlyATrial) {
   Simulator& simulator = runner.GetSimulator();
   const NodeId office = GetNodeId("office");
   Duration trial_time{};
-  for (Duration time = -8s; time < 10s; time += 50ms) {
+  for (Duration time = -8s; time < 30s; time += 50ms) {
     simulator.RunUntil(time);
     WakeRouter(simulator, "home-false")
         .GetContext()

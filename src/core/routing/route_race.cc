@@ -16,7 +16,7 @@ constexpr Duration kMinRaceInterval = 400ms;
 // Leaves time for a second race within the 3 s after an outage ends.
 constexpr Duration kMaxRaceInterval = 800ms;
 // Each of a few routes is tried again this often, because any may be the first to recover.
-constexpr Duration kRetryCycle = 1600ms;
+constexpr Duration kRetryCycle = 1s;
 // The timeouts of a peer that reports overload are most likely due to that, on any route.
 constexpr Duration kOverloadedPeerRaceDelay = 1s;
 // While the route leaves a packet unanswered, an active session has a race of kRaceWidth at least
