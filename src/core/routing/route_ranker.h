@@ -44,6 +44,7 @@ class RouteRanker {
   // The fastest routes that circuits have measured and the candidates lack. After a long outage,
   // the LinkMap lacks the failed hop for minutes.
   std::vector<RouteCandidate> ListLostRoutes() const;
+  RouteCandidate CreateCandidate(const RouteEstimate& estimate) const;
   // Makes the candidates follow the LinkMap closely again, as they do in a new node.
   void ExpectChanges() { attention_time_ = context_.GetNow(); }
   // The interactive circuit, on `route`, has an excess delay.
@@ -96,7 +97,6 @@ class RouteRanker {
   // See EnumerationOptions.
   std::optional<Duration> FindImpairedDirectRtt();
   void RankCandidates();
-  RouteCandidate CreateCandidate(const RouteEstimate& estimate) const;
   // Returns a fixed random key in (0, 1). The route with the highest key is a sample weighted by
   // spare capacity.
   double GetSamplingKey(const Route& route) const;

@@ -47,6 +47,12 @@ void RouteTester::Start(const TrackedCircuit& current,
   for (const RouteCandidate& candidate : ranker_.ListLostRoutes()) {
     consider(candidate, /*is_lost=*/true);
   }
+  // The LinkMap may still have a round trip from the fault for a route that is now the standby.
+  for (const TrackedCircuit& circuit : circuits_.GetCircuits()) {
+    if (circuit.IsWorking() && circuit.penalty > Duration::zero()) {
+      consider(ranker_.CreateCandidate({circuit.route, circuit.base_rtt}), /*is_lost=*/false);
+    }
+  }
   has_room_ = circuits_.HasRoomForCopies();
   if (!best || (!has_room_ && context_.GetNow() < best->retry_time + kUnmirroredTestDelay)) {
     return;
