@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from cluster import TIMEOUT, VANTAGE, wait_until
+from disks import mount_directory, mount_tmpfs
 from members import revoke
 from shares import (add_share, allow_group_access, describe_tree, is_reserved, list_files,
                     make_user_wrapper, requires_root, update_share, write_random_file)
@@ -201,17 +202,47 @@ def test_office_serves_its_mirror(cluster, office, reader, build):
 
 
 @requires_root
-def test_other_file_system_can_be_unmounted_after_a_lone_get(cluster, home, build):
+@pytest.mark.parametrize("kind", ["tmpfs", "symlink", "bind"])
+def test_other_mount_is_not_busy_after_a_lone_get(cluster, home, build, kind):
     cluster.start()
-    mount_point = cluster.directory / "removable"
-    mount_point.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", mount_point], check=True)
-    try:
-        home.run("get", "london:builds/game", mount_point / "game")
+    directory = cluster.directory / "bound"
+    directory.mkdir()
+    command = ["mount", "--bind", directory] if kind == "bind" else ["mount", "-t", "tmpfs", "none"]
+    with mount_directory(command, cluster.directory / "removable") as mount_point:
+        destination = mount_point / "game"
+        if kind == "symlink":
+            destination.mkdir()
+            destination = get_copy(home)
+            destination.symlink_to(mount_point / "game")
+        home.run("get", "london:builds/game", destination)
         assert describe_tree(mount_point / "game") == describe_tree(build)
         assert get_version_count(home) == 0 and not list_open_files(home, "removable")
-    finally:
-        subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+@requires_root
+def test_deleted_build_leaves_its_space_to_the_next(cluster, office, home, reader, build):
+    cluster.start()
+    with mount_tmpfs(cluster.directory / "disk", "9M") as disk, start_get(reader, *SLOW):
+        wait_until(lambda: has_staged_data(cluster.directory), "another reader has begun")
+        home.run("get", "london:builds/game", disk / "game")
+        wait_until(lambda: get_version_count(home) == 1, "the daemon holds the version")
+        shutil.rmtree(disk / "game")
+        write_random_file(build / "level-1", FILE_SIZE)
+        home.run("get", "london:builds/game", disk / "game")
+        assert describe_tree(disk / "game") == describe_tree(build)
+
+
+def test_origin_serves_a_reader_that_joins_long_after_its_manifest(cluster, office, home, reader,
+                                                                  build):
+    cluster.start()
+    run_get(home, build)
+    home.stop(signal.SIGKILL)
+    # The second connection is the one to the swarm.
+    delay = ["strace", "-o/dev/null", "-einject=connect:delay_enter=13s:when=2"]
+    with start_get(reader, wrapper=delay) as process:
+        assert finish_get(process, reader, build)["elapsed_s"] > 13
+    assert get_served_bytes(office) >= BUILD_SIZE
+    assert office.read_log().count("member=reader") <= 1
 
 
 def test_edited_holder_sends_no_other_bytes(cluster, office, home, reader, build):

@@ -121,13 +121,29 @@ Result<> Holding::Join(const transfer::JoinRequest& request) {
   is_manifest_ = request.is_manifest;
   participant_.emplace(
       context_.host, membership_.swarm, membership_.origin, [this](swarm::MemberCounts counts) {
-        if (output_.IsEmpty()) {
+        if (is_join_confirmed_ && output_.IsEmpty()) {
           SendFrame(PeerFrame::kCounts,
                     transfer::EncodeNumbers({counts.reader_count, counts.holder_count}));
         }
       });
-  SendFrame(PeerFrame::kJoined, transfer::EncodeNumbers({membership_.max_file_count}));
+  // The download may need the space of a build that its user has just deleted.
+  RunDetached([other_files = std::exchange(membership_.other_files, {}), mailbox = context_.mailbox,
+               self = std::weak_ptr(self_)] {
+    std::ranges::for_each(other_files, &PassedFiles::CloseDeletedFiles);
+    mailbox->Post([self] {
+      if (const auto holding = self.lock()) {
+        (*holding)->ConfirmJoin();
+      }
+    });
+  });
   return {};
+}
+
+void Holding::ConfirmJoin() {
+  is_join_confirmed_ = true;
+  if (HasCommand()) {
+    SendFrame(PeerFrame::kJoined, transfer::EncodeNumbers({membership_.max_file_count}));
+  }
 }
 
 Result<> Holding::HandleServingFrame(PeerFrame type, ByteView payload) {

@@ -19,6 +19,8 @@ class Holding final : private swarm::DownloadObserver {
     swarm::SwarmId swarm{};
     NodeId origin{};
     size_t max_file_count = 0;
+    // Those of the other holdings, also of the ones that have just ended.
+    std::vector<std::shared_ptr<PassedFiles>> other_files;
   };
 
   struct Context {
@@ -41,6 +43,7 @@ class Holding final : private swarm::DownloadObserver {
   }
   bool IsServingVersion() const { return participant_ && store_ && !is_manifest_; }
   bool HasCommand() const { return socket_.has_value(); }
+  std::shared_ptr<PassedFiles> GetFiles() const { return files_; }
   // The descriptors that it has, or that its command may still pass.
   size_t CountDescriptors() const;
   size_t CountChunks() const { return store_ ? store_->GetLayout().GetChunks().size() : 0; }
@@ -52,6 +55,7 @@ class Holding final : private swarm::DownloadObserver {
   Result<> ReadInput();
   Result<> HandleFrame(transfer::PeerFrame type, ByteView payload);
   Result<> Join(const transfer::JoinRequest& request);
+  void ConfirmJoin();
   Result<> HandleServingFrame(transfer::PeerFrame type, ByteView payload);
   void AddFile(uint32_t index);
   void CloseSocket();
@@ -69,6 +73,7 @@ class Holding final : private swarm::DownloadObserver {
 
   Membership membership_;
   bool is_manifest_ = false;
+  bool is_join_confirmed_ = false;
   // Until it is complete.
   std::optional<transfer::PieceLayout> layout_;
   std::vector<swarm::PieceNeed> needs_;
@@ -81,6 +86,8 @@ class Holding final : private swarm::DownloadObserver {
   Instant use_time_;
   uint64_t read_count_ = 0;
   std::optional<swarm::Participant> participant_;
+  // Expires with the holding.
+  std::shared_ptr<Holding*> self_ = std::make_shared<Holding*>(this);
 };
 
 }  // namespace vantage

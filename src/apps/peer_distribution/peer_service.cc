@@ -80,11 +80,22 @@ Result<Holding::Membership> PeerService::AdmitCommand(const transfer::JoinReques
       (earlier != holdings_.end() && (earlier->HasCommand() || !request.replaces_holding))) {
     return MakeError(ErrorCode::kOverloaded, "this node is already in the swarm");
   }
+  std::vector<std::shared_ptr<PassedFiles>> other_files;
+  for (const Holding& holding : holdings_) {
+    if (holding.IsServingVersion() && request.replaces_holding && !request.is_manifest) {
+      other_files.push_back(holding.GetFiles());
+    }
+  }
   if (earlier != holdings_.end()) {
     holdings_.erase(earlier);
   }
-  // From the newest, keeps the holdings that leave room for this one.
-  const size_t needed_count = std::min<uint64_t>(request.file_count, max_descriptor_count_);
+  const size_t max_file_count = EvictHoldings(config_.relay.enabled ? request.file_count : 0);
+  return Holding::Membership{swarm, origin, max_file_count, std::move(other_files)};
+}
+
+size_t PeerService::EvictHoldings(uint64_t file_count) {
+  // From the newest, keeps the holdings that leave room for a new one.
+  const size_t needed_count = std::min<uint64_t>(file_count, max_descriptor_count_);
   size_t descriptor_count = 0;
   size_t chunk_count = 0;
   size_t holding_count = 0;
@@ -103,8 +114,7 @@ Result<Holding::Membership> PeerService::AdmitCommand(const transfer::JoinReques
   }
   const size_t free_count =
       max_descriptor_count_ - std::min(max_descriptor_count_, descriptor_count);
-  return Holding::Membership{swarm, origin,
-                             config_.relay.enabled ? std::min(needed_count, free_count) : 0};
+  return std::min(needed_count, free_count);
 }
 
 void PeerService::RunMaintenance() {

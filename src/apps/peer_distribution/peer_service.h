@@ -34,6 +34,8 @@ class PeerService {
  private:
   void AddHolding(Descriptor socket);
   Result<Holding::Membership> AdmitCommand(const transfer::JoinRequest& request);
+  // Returns how many descriptors a new holding of `file_count` files may take.
+  size_t EvictHoldings(uint64_t file_count);
   void RunMaintenance();
 
   EventLoop& loop_;

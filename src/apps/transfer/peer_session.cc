@@ -1,10 +1,9 @@
 #include "transfer/peer_session.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <numeric>
 
+#include "file_system/posix_file_system.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
@@ -22,8 +21,11 @@ constexpr Duration kPollInterval = 20ms;
 bool IsSystemVolume(const FileStatus& file) {
   constexpr std::array kDirectories = {"/", "/home", "/opt", "/srv", "/tmp", "/var", "/dev/shm"};
   return std::ranges::any_of(kDirectories, [&](const char* path) {
-    struct stat status{};
-    return stat(path, &status) == 0 && status.st_dev == file.device;
+    const Result<FileStatus> status =
+        GetPosixFileSystem()
+            .OpenRoot(path, path, Confinement::kNone)
+            .and_then([](const DirectoryPointer& directory) { return directory->GetStatus(); });
+    return status && status->mount_id == file.mount_id;
   });
 }
 
@@ -62,7 +64,7 @@ bool PeerSession::TryActivate(bool has_origin_failed) {
   const bool is_useful = is_update_ && !has_origin_failed
                              ? counts_.reader_count >= kMinUpdateReaderCount
                              : counts_ != swarm::MemberCounts();
-  if (socket_ && is_useful && !SendLayout()) {
+  if (socket_ && is_useful && !options_.IsSuspended() && !SendLayout()) {
     socket_.reset();
   }
   return IsActive();
@@ -129,7 +131,7 @@ Result<> PeerSession::PassFile(uint32_t file_index) {
 }
 
 void PeerSession::RecordVolume(const FileStatus& status) {
-  if (std::exchange(last_device_, status.device) != status.device) {
+  if (std::exchange(last_mount_id_, status.mount_id) != status.mount_id) {
     is_lasting_ &= options_.is_volume_permanent || IsSystemVolume(status);
   }
 }
@@ -141,7 +143,9 @@ void PeerSession::Finish() {
 }
 
 Result<> PeerSession::FinishServing() {
-  ASSIGN_OR_RETURN(const FileStatus status, base_.GetChildStatus(transaction_.GetTargetPath()));
+  ASSIGN_OR_RETURN(const FileStatus status,
+                   base_.OpenFile(transaction_.GetTargetPath(), OpenMode::kRead)
+                       .and_then([](const FilePointer& root) { return root->GetStatus(); }));
   RecordVolume(status);
   if (!is_lasting_ && counts_.reader_count == 0) {
     return {};

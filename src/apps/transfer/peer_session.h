@@ -52,7 +52,7 @@ class PeerSession {
   bool has_committed_ = false;
   // True while the daemon may keep every passed file open indefinitely.
   bool is_lasting_ = true;
-  std::optional<uint64_t> last_device_;
+  std::optional<uint64_t> last_mount_id_;
   swarm::MemberCounts counts_;
   std::chrono::steady_clock::time_point poll_time_;
   uint64_t descriptor_budget_ = 0;

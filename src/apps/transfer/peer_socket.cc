@@ -105,7 +105,9 @@ Result<PeerSocket::Frame> PeerSocket::ReceivePiece() {
     if (frame->type == PeerFrame::kFailure) {
       ByteReader reader(frame->payload);
       const Error error = local_protocol::ReadError(reader);
-      options_.is_disabled |= error.code != ErrorCode::kTimeout;
+      if (error.code != ErrorCode::kTimeout) {
+        options_.Suspend();
+      }
       return MakeError(ErrorCode::kTimeout, "{}", error.message);
     }
     if (frame->type == PeerFrame::kOriginPiece || frame->type == PeerFrame::kPeerPiece) {

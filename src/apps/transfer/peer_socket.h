@@ -18,8 +18,11 @@ struct PeerOptions {
   bool is_volume_permanent = false;
   // A download fails if its daemon sends no piece for this long.
   Duration stall_timeout{};
-  // Set once a swarm has failed in a way that only the origin's stream can cure or explain.
-  bool is_disabled = false;
+  std::chrono::steady_clock::time_point resumption_time;
+
+  // Call it when a swarm has failed in a way that only the origin's stream can cure or explain.
+  void Suspend() { resumption_time = std::chrono::steady_clock::now() + 5min; }
+  bool IsSuspended() const { return std::chrono::steady_clock::now() < resumption_time; }
 };
 
 // A command's end of the socket of peer_protocol.h. Its calls block. A stop request fails the

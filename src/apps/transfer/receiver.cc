@@ -89,8 +89,8 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
   snapshot_.manifest = {};
   snapshot_.segments = {};
   RETURN_IF_ERROR(ReceiveManifest(messages));
-  if (options_.peers != nullptr && !options_.peers->is_disabled && !options_.is_dry_run &&
-      header.allows_peers && PieceLayout::IsDistributable(header)) {
+  if (options_.peers != nullptr && !options_.is_dry_run && header.allows_peers &&
+      PieceLayout::IsDistributable(header)) {
     peers_.emplace(*options_.peers, snapshot_, *transaction_, *options_.transaction.base);
   }
   Result<Summary> summary = ReceiveFiles(messages);
@@ -139,7 +139,12 @@ Result<bool> Receiver::FetchFromBestSource(MessageStream& messages) {
           const uint64_t count = std::max<uint64_t>(progress.finished_byte_count, reported_count);
           return Need{.reused_byte_count = count - std::exchange(reported_count, count)}.Encode();
         });
-    return FetchFiles(messages).map([] { return true; });
+    return FetchFiles(messages).map([] { return true; }).or_else([&](const Error& error) {
+      // With a working origin, a retry must not depend on what has just failed.
+      if (error.code == ErrorCode::kTimeout && !messages.GetStream().GetError()) {
+        options_.peers->Suspend();
+      }
+    });
   }
   may_switch_to_peers_ = true;
   const Result<> status = FetchFiles(messages);
@@ -173,7 +178,7 @@ Result<> Receiver::ReceiveManifest(MessageStream& messages) {
   ManifestReader reader(snapshot_, options_.transaction.is_tree, options_.transaction.excludes);
   bool is_complete = false;
   if (const std::vector<Chunk>& chunks = snapshot_.header.manifest_chunks; !chunks.empty()) {
-    const FilePointer file = options_.peers != nullptr && !options_.peers->is_disabled
+    const FilePointer file = options_.peers != nullptr && !options_.peers->IsSuspended()
                                  ? FetchManifestFromPeers(*options_.peers, chunks).value_or(nullptr)
                                  : nullptr;
     is_complete = file != nullptr;

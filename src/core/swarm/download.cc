@@ -204,6 +204,11 @@ void Download::HandlePiece(SourceLink& source, const PieceMessage& piece) {
 }
 
 void Download::HandleTimer() {
+  // A suspend of this machine is no fault of the sources.
+  const Instant now = runtime_.GetNow();
+  if (now - std::exchange(check_time_, now) > kPeerOnlyTimeout / 2) {
+    progress_time_ = now;
+  }
   timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kCheckInterval, 0.2));
   CheckSources();
   ReplaceSlowestSource();

@@ -115,6 +115,7 @@ class Download final : private StreamHandler {
 
   Instant start_time_ = runtime_.GetNow();
   Instant progress_time_ = start_time_;
+  Instant check_time_ = start_time_;
   Instant replacement_time_ = start_time_;
   bool is_serving_ = false;
   bool has_failed_ = false;
