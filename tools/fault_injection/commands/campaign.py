@@ -4,7 +4,7 @@ import contextlib
 import functools
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -27,6 +27,20 @@ RECOVERY_TIMEOUT_S = 60
 def repeat_step(studio: Studio, step: Step, generator: random.Random) -> None:
     while not studio.stop_event.is_set():
         step(generator)
+
+
+@contextlib.contextmanager
+def run_users(studio: Studio, seed: int, steps: list[Step]) -> Iterator[None]:
+    """Repeat each step in a thread of its own, until the block ends."""
+    with ThreadPoolExecutor(len(steps)) as executor:
+        users = [executor.submit(repeat_step, studio, step, random.Random(f"{seed} {index}"))
+                 for index, step in enumerate(steps)]
+        try:
+            yield
+        finally:
+            studio.stop_event.set()
+        for user in users:
+            user.result()
 
 
 def record_recovery(studio: Studio, transfers: TransferWorkload, edited_tree: EditedTreeWorkload,
@@ -63,14 +77,7 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
               for host in studio.member_hosts),
             *(functools.partial(step, host) for host in studio.revoked_member_hosts
               for step in (membership.use_revoked_member, membership.join_again))]
-        with ThreadPoolExecutor(len(steps)) as executor:
-            users = [executor.submit(repeat_step, studio, step, random.Random(f"{seed} {index}"))
-                     for index, step in enumerate(steps)]
-            try:
-                rounds.run_rounds(round_count)
-            finally:
-                studio.stop_event.set()
-            for user in users:
-                user.result()
+        with run_users(studio, seed, steps):
+            rounds.run_rounds(round_count)
         record_recovery(studio, transfers, edited_tree, transactions, membership)
     return studio.history.operations

@@ -27,6 +27,10 @@ class Kind(enum.StrEnum):
     ACCESS = enum.auto()
     # After faults are repaired, nodes become ready and commands succeed.
     RECOVER = enum.auto()
+    # A program reads the index of the build that a mirror has.
+    READ_MIRROR = enum.auto()
+    # A node is down, paused or cut off.
+    FAULT = enum.auto()
 
 
 @dataclasses.dataclass
@@ -53,6 +57,7 @@ class Operation:
     # What a transfer reported: its version, or the name of its error.
     version: str = ""
     error: str = ""
+    peer_byte_count: int = 0
     member: str = ""
     # Distinguishes the holders of one member name.
     identity: str = ""

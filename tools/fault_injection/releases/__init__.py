@@ -1,0 +1,1 @@
+"""The fault campaign for releases: peer distribution, mirrors and `any:`."""
