@@ -7,9 +7,10 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
-from cluster import wait_until
+from cluster import TIMEOUT, wait_until
 from policies import apply_policy
 from shares import (WITHOUT_CAPABILITIES, add_share, allow_group_access, is_public, list_files,
                     list_paths, make_user_wrapper, read_texts, requires_root, update_share,
@@ -82,6 +83,21 @@ def test_mirror_keeps_extra_entries_by_default_and_repairs_its_copy(home, share,
     wait_for_state(home, "current")
     (copy / "a").unlink()
     wait_for_texts(copy, {"a": "1", "own": "mine"})
+
+
+@pytest.mark.parametrize("edit", [lambda path: path.write_text("2"), Path.unlink,
+                                  lambda path: path.with_name("extra").touch()],
+                         ids=["written", "deleted", "added"])
+def test_edit_right_after_a_commit_is_repaired(home, share, tmp_path, edit):
+    # The daemon reads the metadata of these before that of the edited file.
+    texts = publish_build(share, "1", {f"many/{index}": "1" for index in range(3000)} | {"z/a": "1"})
+    copy = set_mirror(home, tmp_path / "copy", delete=True)
+    deadline = time.monotonic() + TIMEOUT
+    while not (copy / "z/a").exists() or len(os.listdir(copy)) > 2:
+        assert time.monotonic() < deadline
+        time.sleep(0.0005)
+    edit(copy / "z/a")
+    wait_for_texts(copy, texts)
 
 
 def test_restarts_cost_no_transfer_and_miss_no_version(office, home, share, tmp_path):

@@ -7,11 +7,26 @@
 #include "base/text.h"
 #include "file_system/posix_file_system.h"
 #include "io/durable_file.h"
+#include "io/system.h"
 #include "transfer/marker.h"
 #include "transfer/result_macros.h"
 #include "transfer/transfer_client.h"
 
 namespace vantage::transfer {
+namespace {
+
+// A file system may round or refuse the source's times, so only a recent one shows an edit.
+bool IsEdited(const Entry& actual, const std::optional<Entry>& expected, WallTime start_time) {
+  if (expected && (actual.type != expected->type || actual.size != expected->size ||
+                   actual.text != expected->text)) {
+    return true;
+  }
+  const WallTime time{std::chrono::seconds(actual.time_s)};
+  return actual.type == EntryType::kFile && time >= start_time && time <= ReadWallClock() &&
+         (!expected || actual.time_s != expected->time_s || actual.time_ns != expected->time_ns);
+}
+
+}  // namespace
 
 LocalCopy::LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory)
     : mirror_(std::move(mirror)),
@@ -28,12 +43,29 @@ bool LocalCopy::Matches(const SourceIdentity& identity) const {
   const auto is_stored = [&](const Sha256Digest& record) {
     return std::ranges::equal(record, *stored);
   };
-  return stored && ComputeRecord(identity).map(is_stored).value_or(false);
+  const auto skip_entry = [](const Entry&) { return Result<>(); };
+  return stored && ComputeRecord(identity, skip_entry).map(is_stored).value_or(false);
 }
 
-Result<> LocalCopy::RecordMatch(const SourceIdentity& identity) const {
-  ASSIGN_OR_RETURN(const Sha256Digest record, ComputeRecord(identity));
-  return WriteDurableFile(record_path_, record, ExistingFile::kReplace);
+Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& manifest,
+                                WallTime start_time) const {
+  size_t missing_count = 0;
+  RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry&) {
+    ++missing_count;
+    return Result<>();
+  }));
+  bool is_edited = false;
+  const auto check_entry = [&](const Entry& actual) {
+    return manifest.FindEntry(actual.path).map([&](const std::optional<Entry>& expected) {
+      missing_count -= expected ? 1 : 0;
+      is_edited |=
+          (expected || mirror_.deletes_extra_entries) && IsEdited(actual, expected, start_time);
+    });
+  };
+  ASSIGN_OR_RETURN(const Sha256Digest record, ComputeRecord(identity, check_entry));
+  return is_edited || missing_count > 0
+             ? Result<>()
+             : WriteDurableFile(record_path_, record, ExistingFile::kReplace);
 }
 
 Result<> LocalCopy::MarkIfUnfilled() const {
@@ -53,7 +85,8 @@ Result<DirectoryPointer> LocalCopy::OpenBase() const {
   return OpenLocalBase(GetTransferPath(), mirror_.confinement_directory);
 }
 
-Result<Sha256Digest> LocalCopy::ComputeRecord(const SourceIdentity& identity) const {
+Result<Sha256Digest> LocalCopy::ComputeRecord(const SourceIdentity& identity,
+                                              const Manifest::Visitor& visit) const {
   Sha256Hasher hasher;
   hasher.Update(identity.version);
   hasher.Update(identity.attribute_digest);
@@ -69,7 +102,7 @@ Result<Sha256Digest> LocalCopy::ComputeRecord(const SourceIdentity& identity) co
     }
     hasher.Update(AsBytes(entry.path + '\0'));
     hasher.Update(entry.Encode());
-    return Result<>();
+    return visit(entry);
   }));
   return hasher.Finish();
 }

@@ -17,15 +17,18 @@ class LocalCopy {
   std::string GetTransferPath() const;
   // Reads the metadata of the copy, but no content.
   bool Matches(const SourceIdentity& identity) const;
-  // Call it after a transfer of `identity` without failures.
-  Result<> RecordMatch(const SourceIdentity& identity) const;
+  // Call it after a transfer that began at `start_time` has committed `manifest` without failures.
+  // Records nothing if another program has changed the copy since that commit.
+  Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest,
+                       WallTime start_time) const;
   // Marks an empty directory as incomplete until the next transfer. Otherwise a share would
   // offer it as a version, and a reader's --delete would remove everything.
   Result<> MarkIfUnfilled() const;
 
  private:
   Result<DirectoryPointer> OpenBase() const;
-  Result<Sha256Digest> ComputeRecord(const SourceIdentity& identity) const;
+  Result<Sha256Digest> ComputeRecord(const SourceIdentity& identity,
+                                     const Manifest::Visitor& visit) const;
 
   const MirrorConfig mirror_;
   const std::filesystem::path record_path_;

@@ -199,11 +199,13 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .stop_token = stop.get_token(),
       .is_volume_permanent = true,
       .retry_callback = [this](const Error& error) { RecordFailure(error.ToString()); }};
+  const WallTime start_time = ReadWallClock();
   const Result<TransferResult> result = RunTransfer(options, progress);
   const Result<> status = result.and_then([&](const TransferResult& transferred) {
     return CheckFailures(transferred.summary).and_then([&] {
       // The source can have changed since `identity` was sent. Its next state then differs too.
-      return copy_.RecordMatch({transferred.version, identity.attribute_digest});
+      return copy_.RecordMatch({transferred.version, identity.attribute_digest},
+                               transferred.manifest.value(), start_time);
     });
   });
   entry->Finish(status);

@@ -45,6 +45,8 @@ class Receiver {
   Result<Summary> Receive(MessageStream& messages, const Header& header);
   // Saves a later transfer from this destination from hashing the files that Receive() committed.
   void CacheReceivedHashes();
+  // Call it last, after Receive() has succeeded.
+  Manifest TakeManifest() { return std::move(snapshot_.manifest); }
 
  private:
   std::string GetDisplayPath() const;

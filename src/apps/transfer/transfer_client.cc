@@ -280,6 +280,7 @@ class Download {
     command_.result.version = header.version;
     peers_.origin = command_.node;
     ASSIGN_OR_RETURN(command_.result.summary, receiver.Receive(messages, header));
+    command_.result.manifest = receiver.TakeManifest();
     // The server only logs the result, so it gets no local path and need not receive it.
     const Summary report{.failures = {command_.result.summary.failures.total_count}};
     static_cast<void>(messages.Send(MessageType::kDone, report.Encode()).and_then([&] {

@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string>
 
+#include "transfer/manifest.h"
 #include "transfer/progress.h"
 #include "transfer/remote_path.h"
 
@@ -48,6 +49,8 @@ struct TransferResult {
   Version version{};
   // Names a kPut in the share's history.
   std::string commit_id;
+  // What a kGet has committed.
+  std::optional<Manifest> manifest;
 };
 
 // Opens the directory from which `local_path` is resolved.
