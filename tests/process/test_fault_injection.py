@@ -1,4 +1,4 @@
-"""Short fault campaigns on real daemons: for streams, and for transfers and membership."""
+"""Short fault campaigns on real daemons: for streams, transfers, membership and releases."""
 
 import re
 from collections import Counter
@@ -10,6 +10,8 @@ from fault_injection.campaign import run_campaign
 from fault_injection.commands import campaign as command_campaign
 from fault_injection.commands.checker import check_history
 from fault_injection.commands.history import Kind
+from fault_injection.releases import campaign as release_campaign
+from fault_injection.releases import checker as release_checker
 
 
 @requires_emulator
@@ -34,3 +36,11 @@ def test_transfers_and_membership_are_correct_under_faults(tmp_path: Path) -> No
                for kind in (Kind.GET, Kind.PUT, Kind.GET_TREE, Kind.GET_BEFORE)) > 20
     assert any(operation.error == "conflict" for operation in operations)
     assert min(success_counts[kind] for kind in (Kind.JOIN, Kind.REVOKE, Kind.ACCESS)) > 3
+
+
+@requires_emulator
+def test_releases_are_correct_under_faults(tmp_path: Path) -> None:
+    operations = release_campaign.run_campaign(tmp_path, round_count=4, seed=1, binary=VANTAGE)
+
+    assert release_checker.check_history(operations) == []
+    assert sum(operation.peer_byte_count > 0 for operation in operations) > 3

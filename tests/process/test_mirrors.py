@@ -90,7 +90,8 @@ def test_mirror_keeps_extra_entries_by_default_and_repairs_its_copy(home, share,
                          ids=["written", "deleted", "added"])
 def test_edit_right_after_a_commit_is_repaired(home, share, tmp_path, edit):
     # The daemon reads the metadata of these before that of the edited file.
-    texts = publish_build(share, "1", {f"many/{index}": "1" for index in range(3000)} | {"z/a": "1"})
+    texts = {f"many/{index}": "1" for index in range(3000)}
+    texts = publish_build(share, "1", texts | {"z/a": "1"})
     copy = set_mirror(home, tmp_path / "copy", delete=True)
     deadline = time.monotonic() + TIMEOUT
     while not (copy / "z/a").exists() or len(os.listdir(copy)) > 2:
