@@ -119,13 +119,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", help="on the file system to measure")
     parser.add_argument("workloads", nargs="*", default=WORKLOADS, help=" ".join(WORKLOADS))
-    parser.add_argument("--vantage", type=os.path.abspath, default="build/release/bin/vantage")
+    parser.add_argument("--vantage", default="build/release/bin/vantage")
     parser.add_argument("--rate-mbit", type=int, help="for both directions together")
     parser.add_argument("--rsync", action="store_true", help="also time its first copy")
     parser.add_argument("--wrapper", default="", help="runs each command, as `perf record` does")
     options = parser.parse_intermixed_args()
     if [name for _, name in socket.if_nameindex()] != ["lo"]:
         parser.error("run it under `unshare --net`")
+    options.vantage = os.path.abspath(options.vantage)
     run_shell("ip link set lo up mtu 1500")
     if options.rate_mbit:
         run_shell(f"tc qdisc add dev lo root tbf rate {options.rate_mbit}mbit latency 50ms "

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
+#include "transfer/task_queue.h"
 
 namespace vantage::transfer {
 namespace {
@@ -84,8 +85,8 @@ Result<> Committer::BuildStages() {
                         ? directory.Sync(SyncScope::kVolume)
                         : Result<>();
   if (result) {
-    RETURN_IF_ERROR(VisitStages(std::bind_front(&Committer::BuildStage, this)));
-    result = SyncStages(/*includes_content=*/true);
+    RETURN_IF_ERROR(VisitInParallel(stages_, [this](auto& item) { return BuildStage(item.first, item.second); }));
+    result = SyncStages(SyncStep::kContent);
   }
   if (!result && !HasFileError(result, FileError::kNotFound)) {
     // The kernel reports a write error once, and keeps the unwritten pages readable.
@@ -95,7 +96,9 @@ Result<> Committer::BuildStages() {
   return result;
 }
 
-Result<> Committer::BuildStage(const Directory& directory, const std::string& path, Stage& stage) {
+Result<> Committer::BuildStage(const std::string& path, Stage& stage) {
+  ASSIGN_OR_RETURN(const DirectoryPointer parent, destination_.home->OpenDirectory(path));
+  const Directory& directory = *parent;
   const std::vector<Change>& changes = plan_.changes.at(path);
   // Another source may have created the placeholder, and a stage is as public as its directory.
   if (changes.front().name == kUncommittedName) {
@@ -207,17 +210,21 @@ Error Committer::ExplainCreationError(const Directory& parent, const Entry& entr
              : MakeConflictError(display_path).value();
 }
 
-Result<> Committer::SyncStages(bool includes_content) {
+Result<> Committer::SyncStages(SyncStep step) {
   std::set<uint64_t> synced_devices;
   return VisitStages([&](const Directory& directory, const std::string&, Stage& stage) -> Result<> {
-    if (UsesVolumeSync(directory) && (includes_content || stages_.size() > kMaxSingleSyncCount)) {
+    if (UsesVolumeSync(directory) && (step == SyncStep::kContent || stages_.size() > kMaxSingleSyncCount)) {
       ASSIGN_OR_RETURN(const FileStatus status, directory.GetStatus());
       return synced_devices.insert(status.device).second ? directory.Sync(SyncScope::kVolume)
                                                          : Result<>();
     }
+    // The entries have been synced one by one, and the step kMarkers follows.
+    if (step == SyncStep::kContent) {
+      return {};
+    }
     for (const std::string& path : {stage.GetPath(), stage.container_name}) {
       // A lock may have been revoked after its last use.
-      ASSIGN_OR_RETURN(const auto part, AllowMissing(directory.OpenDirectory(path)));
+      ASSIGN_OR_RETURN(const auto part, step == SyncStep::kChanges && path == stage.container_name ? std::nullopt : AllowMissing(directory.OpenDirectory(path)));
       RETURN_IF_ERROR(part ? (*part)->Sync() : Result<>());
     }
     return directory.Sync();
@@ -280,8 +287,11 @@ Result<> Committer::ActivateMarkers() {
   const bool is_atomic = plan_.changes.size() == 1 && plan_.failed_names.empty() &&
                          plan_.changes.begin()->second.size() == 1 &&
                          plan_.changes.begin()->second.front().kind != ChangeKind::kRespell;
-  RETURN_IF_ERROR(RenameStages(is_atomic ? kAtomicSuffix : kApplyingSuffix));
-  return SyncStages(/*includes_content=*/false);
+  return MarkStages(is_atomic ? kAtomicSuffix : kApplyingSuffix);
+}
+
+Result<> Committer::MarkStages(std::string_view suffix) {
+  return RenameStages(suffix).and_then([this] { return SyncStages(SyncStep::kMarkers); });
 }
 
 Result<> Committer::DeactivateMarkers() {
@@ -305,7 +315,7 @@ Result<> Committer::ApplyChanges(const SnapshotTable& expected) {
         }
         return {};
       }));
-  return SyncStages(/*includes_content=*/false);
+  return SyncStages(SyncStep::kChanges);
 }
 
 Result<> Committer::ApplyChange(const Directory& directory, const std::string& path, Stage& stage,
@@ -332,7 +342,7 @@ Result<> Committer::ApplyChange(const Directory& directory, const std::string& p
     }
   }
   if (change.kind == ChangeKind::kReplace && stage.name.ends_with(kAtomicSuffix)) {
-    RETURN_IF_ERROR(RenameStages(kApplyingSuffix).and_then([this] { return SyncStages(false); }));
+    RETURN_IF_ERROR(MarkStages(kApplyingSuffix));
   }
   if (change.kind != ChangeKind::kCreate) {
     const bool is_respelled = change.kind == ChangeKind::kRespell;
@@ -375,7 +385,7 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
   const bool is_respelled = change.kind == ChangeKind::kRespell;
   const bool is_applied = index < stage.applied_count && change.kind != ChangeKind::kDelete;
   if (is_applied && change.kind == ChangeKind::kReplace && stage.name.ends_with(kAtomicSuffix)) {
-    RETURN_IF_ERROR(RenameStages(kApplyingSuffix).and_then([this] { return SyncStages(false); }));
+    RETURN_IF_ERROR(MarkStages(kApplyingSuffix));
   }
   const std::string name =
       is_respelled && is_applied ? old_name->second : fmt::format("{}{}", index, kRevertedSuffix);

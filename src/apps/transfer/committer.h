@@ -22,7 +22,7 @@ class Committer {
             TransactionDirectory& transaction, const CommitPlan& plan,
             const SnapshotTable& staged_files);
 
-  // Assembles the new entries in a hidden stage in each directory, and syncs them.
+  // Assembles the new entries in a hidden stage in each directory, and syncs their content.
   Result<> BuildStages();
   // Calls `wait` for a lock that is taken, if it holds none itself. Otherwise fails with
   // kOverloaded, because that wait could be a deadlock.
@@ -55,16 +55,18 @@ class Committer {
       return JoinPath(JoinPath(container_name, name), entry_name);
     }
   };
+  enum class SyncStep : uint8_t { kContent, kMarkers, kChanges };
   using StageVisitor =
       std::function<Result<>(const Directory& directory, const std::string& path, Stage& stage)>;
 
   Result<> VisitStages(const StageVisitor& visit);
-  Result<> BuildStage(const Directory& directory, const std::string& path, Stage& stage);
+  Result<> BuildStage(const std::string& path, Stage& stage);
   Result<> BuildEntry(const Directory& parent, const std::string& name, const Entry& entry,
                       bool copies_files);
   Result<> BuildChildren(const Directory& directory, const Entry& entry, bool copies_files);
   Result<> RenameStages(std::string_view suffix);
-  Result<> SyncStages(bool includes_content);
+  Result<> MarkStages(std::string_view suffix);
+  Result<> SyncStages(SyncStep step);
   Result<> ApplyChange(const Directory& directory, const std::string& path, Stage& stage,
                        const SnapshotTable& expected);
   Result<> RevertChange(const Directory& directory, const std::string& path, Stage& stage,

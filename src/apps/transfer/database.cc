@@ -8,8 +8,8 @@
 
 namespace vantage::transfer {
 
-Database::Cursor::Cursor(Database& database, sqlite3_stmt* statement)
-    : database_(database), statement_(statement, sqlite3_reset) {}
+Database::Cursor::Cursor(Database& database, std::string_view sql)
+    : database_(database), lock_(*database.mutex_), statement_(database.PrepareStatement(sql), sqlite3_reset) {}
 
 bool Database::Cursor::ReadRow() {
   if (database_.error_code_ != SQLITE_OK) {
@@ -55,6 +55,7 @@ Database Database::CreateTemporary(std::string_view schema_sql) {
 }
 
 Result<> Database::GetStatus() const {
+  const std::lock_guard lock(*mutex_);
   if (error_code_ == SQLITE_OK) {
     return {};
   }

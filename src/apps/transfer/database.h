@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 
@@ -14,7 +15,7 @@ struct sqlite3_stmt;
 
 namespace vantage::transfer {
 
-// An SQLite connection for one thread at a time, opened by its first query. The first error is
+// An SQLite connection, opened by its first query. A cursor excludes other threads. The first error is
 // latched and later queries return no rows, so check GetStatus() before acting on a missing row.
 class Database {
  public:
@@ -32,13 +33,14 @@ class Database {
 
    private:
     friend class Database;
-    Cursor(Database& database, sqlite3_stmt* statement);
+    Cursor(Database& database, std::string_view sql);
     void BindParameter(int64_t value);
     void BindParameter(ByteView value);
     // Binds a blob, because paths need not be UTF-8.
     void BindParameter(std::string_view value) { BindParameter(AsBytes(value)); }
 
     Database& database_;
+    std::unique_lock<std::recursive_mutex> lock_;
     std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_;
     int parameter_count_ = 0;
   };
@@ -51,13 +53,14 @@ class Database {
 
   // `sql` must be a string literal.
   Cursor RunQuery(std::string_view sql, const auto&... parameters) {
-    Cursor cursor(*this, PrepareStatement(sql));
+    Cursor cursor(*this, sql);
     (cursor.BindParameter(parameters), ...);
     return cursor;
   }
   // Returns the number of changed rows.
   int RunStatement(std::string_view sql, const auto&... parameters) {
-    RunQuery(sql, parameters...).ReadRow();
+    Cursor cursor = RunQuery(sql, parameters...);
+    cursor.ReadRow();
     return CountChangedRows();
   }
 
@@ -70,6 +73,7 @@ class Database {
   int CountChangedRows() const;
   void RecordResult(int result_code);
 
+  std::unique_ptr<std::recursive_mutex> mutex_ = std::make_unique<std::recursive_mutex>();
   std::string path_;
   std::string setup_sql_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;

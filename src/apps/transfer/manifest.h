@@ -60,7 +60,7 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
-// The entries of a file or tree, in constant memory. For one thread at a time. A visitor may call
+// The entries of a file or tree, in constant memory. Threads may read it together. A visitor may call
 // any method, and may replace the entry that it was given.
 class Manifest {
  public:

@@ -40,6 +40,9 @@ Result<std::optional<Message>> ParseMessage(ByteView& input) {
 }  // namespace
 
 void MessageEncoder::AddMessage(MessageType type, ByteView payload) {
+  if (payload.size() >= kPlainBatchSize / 16 && batch_.capacity() < kPlainBatchSize) {
+    batch_.reserve(kPlainBatchSize + std::max(payload.size(), kPlainBatchSize * 7 / 8));
+  }
   AppendMessage(type, payload, batch_);
 }
 

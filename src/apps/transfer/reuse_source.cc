@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kBatchSize = uint64_t{2} << 20;
 // Each item of each running batch holds a descriptor.
-constexpr size_t kMaxBatchItemCount = 32;
+constexpr size_t kMaxBatchItemCount = 16;
 
 TransactionOptions MakeTreeOptions(TransactionOptions options, DirectoryPointer root) {
   options.base = std::move(root);

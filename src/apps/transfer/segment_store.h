@@ -21,8 +21,7 @@ Result<> VisitChunks(
     const LocatedSegment& located, uint64_t chunk_mask,
     const std::function<Result<>(size_t index, uint64_t offset, const Chunk& chunk)>& visit);
 
-// The file nodes and segments of a manifest by digest, in constant memory. For one thread at a
-// time.
+// The file nodes and segments of a manifest by digest, in constant memory.
 class SegmentStore {
  public:
   using Visitor = std::function<Result<>(LocatedSegment located)>;

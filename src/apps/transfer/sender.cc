@@ -98,7 +98,8 @@ Result<Sender::State> Sender::Advance() {
                                   [this](size_t, uint64_t offset, const Chunk& chunk) {
                                     return QueueChunk(offset, chunk);
                                   }));
-      if ((pending_->chunk_mask ^= lowest_bit) == 0) {
+      pending_->chunk_mask ^= lowest_bit;
+      if (pending_->chunk_mask == 0) {
         pending_.reset();
       }
     }

@@ -4,16 +4,18 @@
 #include <deque>
 #include <functional>
 #include <future>
+#include <ranges>
 #include <semaphore>
 #include <thread>
 
 #include "base/units.h"
 #include "file_system/activity.h"
 #include "io/system.h"
+#include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 
-inline constexpr size_t kMaxHelperThreadCount = 8;
+inline constexpr size_t kMaxHelperThreadCount = 16;
 // Shared by all queues of the process, so that many transfers do not multiply its threads.
 inline std::counting_semaphore<kMaxHelperThreadCount> helper_thread_permits(kMaxHelperThreadCount);
 
@@ -79,5 +81,27 @@ class TaskQueue {
   std::atomic<bool> has_activity_ = false;
   std::deque<Task> tasks_;
 };
+
+// Calls `visit` for each of `items` until one fails. More than a few are spread over threads, because
+// creating and deleting entries can wait for the disk or the file server.
+template <typename Items, typename Visitor>
+Result<> VisitInParallel(Items& items, const Visitor& visit) {
+  constexpr ptrdiff_t kBatchSize = 16;
+  TaskQueue<Result<>> tasks([](Result<> result) { return result; });
+  for (auto end = items.begin();;) {
+    const auto begin = end;
+    std::ranges::advance(end, kBatchSize, items.end());
+    const auto visit_batch = [begin, end, &visit]() -> Result<> {
+      for (auto& item : std::ranges::subrange(begin, end)) {
+        RETURN_IF_ERROR(visit(item));
+      }
+      return {};
+    };
+    if (end == items.end()) {
+      return tasks.Finish(visit_batch);
+    }
+    RETURN_IF_ERROR(tasks.AddTask(visit_batch));
+  }
+}
 
 }  // namespace vantage::transfer

@@ -8,6 +8,7 @@
 #include "transfer/file_operations.h"
 #include "transfer/marker.h"
 #include "transfer/result_macros.h"
+#include "transfer/task_queue.h"
 
 namespace vantage::transfer {
 namespace {
@@ -193,6 +194,9 @@ Result<> TransactionDirectory::SaveFile(const Directory& parent, const std::stri
   // A stage is new, and its committer syncs it.
   const Result<> result = name == kNamesFile ? CreateFile(parent, name, content, is_synced)
                                              : WriteFile(parent, name, content);
+  // Only stages are saved by several threads, and nothing is loaded meanwhile.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   if (!allows_unsaved_files_ || !HasFileError(result, FileError::kNoSpace)) {
     return result.map([&] { unsaved_files_.erase(JoinPath(path, name)); });
   }
@@ -333,12 +337,12 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home, bool 
   ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
   const bool syncs_volume = record_.staged_directories.size() > kMaxSingleSyncCount &&
                             directory_->GetVolumeTraits().is_native;
+  std::mutex mutex;
   std::vector<std::pair<std::string, Marker>> collected;
-  for (const std::string& path : record_.staged_directories) {
+  const auto collect = [&](const std::string& path) -> Result<> {
     ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));
     ASSIGN_OR_RETURN(const auto markers, parent ? RevokeMarkers(**parent) : std::vector<Marker>());
     for (const Marker& marker : markers) {
-      collected.emplace_back(path, marker);
       ASSIGN_OR_RETURN(const auto container, (*parent)->OpenDirectory(marker.name));
       ASSIGN_OR_RETURN(const auto stage, container->OpenDirectory(marker.stage_name));
       ASSIGN_OR_RETURN(const FileStatus stage_status, stage->GetStatus());
@@ -346,21 +350,26 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home, bool 
       if (!syncs_volume || stage_status.device != status.device) {
         RETURN_IF_ERROR(stage->Sync().and_then([&] { return container->Sync(); }));
       }
+      const std::lock_guard lock(mutex);
+      collected.emplace_back(path, marker);
     }
-  }
+    return {};
+  };
+  RETURN_IF_ERROR(VisitInParallel(record_.staged_directories, collect));
   RETURN_IF_ERROR(syncs_volume && !collected.empty() ? directory_->Sync(SyncScope::kVolume)
                                                      : Result<>());
-  bool has_markers = false;
-  for (const auto& [path, marker] : collected) {
+  std::atomic<bool> has_markers = false;
+  RETURN_IF_ERROR(VisitInParallel(collected, [&](const auto& item) -> Result<> {
+    const auto& [path, marker] = item;
     ASSIGN_OR_RETURN(const DirectoryPointer parent, home.OpenDirectory(path));
-    if (!marker.IsActive()) {
-      RETURN_IF_ERROR(DeleteContainer(*parent, marker, /*needs_sync=*/false));
-    } else if (!keeps_markers) {
-      RETURN_IF_ERROR(ClearMarker(*file_system_, *parent, marker));
+    if (marker.IsActive() && keeps_markers) {
+      has_markers = true;
+      return {};
     }
-    has_markers |= marker.IsActive() && keeps_markers;
-  }
-  return has_markers;
+    return marker.IsActive() ? ClearMarker(*file_system_, *parent, marker)
+                             : DeleteContainer(*parent, marker, /*needs_sync=*/false);
+  }));
+  return has_markers.load();
 }
 
 Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::string& path,
@@ -432,7 +441,7 @@ Result<> TransactionDirectory::CollectOldEntry(const Directory& stage, const std
               return result;
             }
             // The copy gets its name once it is whole.
-            const std::string copy_name = "copy";
+            const std::string copy_name = fmt::format("copy-{}", EncodeHex(ComputeSha256(AsBytes(path))));
             return RemoveTree(*directory_, copy_name)
                 .and_then([&] { return CopyTree(stage, name, *directory_, copy_name); })
                 .and_then([&] { return RenameEntry(*directory_, copy_name, *parent, new_name); })
