@@ -129,7 +129,6 @@ void RunInput(ByteView input) {
   CheckCodec<transfer::Segment>(input);
   CheckCodec<transfer::Need>(input);
   CheckCodec<transfer::Summary>(input);
-  CheckCodec<transfer::FileNode>(input);
   CheckCodec<transfer::SourceState>(input);
   std::ignore = transfer::DecodeHistoryEntry(input);
   CheckManifest(input);

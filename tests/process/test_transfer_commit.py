@@ -55,6 +55,36 @@ def test_fault_at_any_call_leaves_one_version_or_a_marked_tree(home, share, tmp_
         assert describe_tree(share / name) == describe_tree(share / "new"), name
 
 
+def write_many_directories(root, version):
+    """Returns the texts of a tree whose commit needs several threads."""
+    return read_texts(write_texts(root, {
+        f"{index % 10}/{index}/{name}": f"{version} {index}"
+        for index in range(100) for name in ("asset", version)}))
+
+
+def test_update_of_many_directories_retains_what_it_displaces(transfer):
+    old_texts = write_many_directories(transfer.destination, "old")
+    write_many_directories(transfer.source, "new")
+    summary = transfer.run(options=["--delete"])
+    transfer.assert_copied()
+    if transfer.operation == "put":
+        assert read_texts(transfer.get_before(summary["commit_id"])) == old_texts
+
+
+@requires_strace
+@pytest.mark.parametrize("fault", ["mkdirat:error=EIO", "mkdirat:signal=KILL",
+                                   "unlinkat:error=EIO", "unlinkat:signal=KILL"])
+def test_fault_in_a_commit_of_many_directories_leaves_one_version(home, share, fault):
+    old_texts = write_many_directories(share / "game", "old")
+    new_texts = write_many_directories(share / "new", "new")
+    arguments = ["get", "--delete", "london:builds/new", share / "game"]
+    assert home.run(*arguments, expected_code=None,
+                    wrapper=make_fault_wrapper(f"{fault}:when=7")).returncode != 0
+    assert read_texts(share / "game") == (old_texts if fault.startswith("mkdirat") else new_texts)
+    home.run(*arguments)
+    assert describe_tree(share / "game") == describe_tree(share / "new")
+
+
 @requires_loop_devices
 def test_file_that_cannot_be_replaced_is_named_and_nothing_changes(start_transfer_to, tmp_path):
     with create_ext4_disk(tmp_path) as disk:

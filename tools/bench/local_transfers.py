@@ -87,7 +87,7 @@ def time_file(make_command: Callable[[str], str]) -> Iterator[tuple[str, float]]
 
 
 def time_tree(make_command: Callable[[str], str], name: str,
-              uses_rsync: bool) -> Iterator[tuple[str, float]]:
+              options: argparse.Namespace) -> Iterator[tuple[str, float]]:
     def time_step(command: str, source: str, copy: str) -> float:
         run_shell("sync -f .")
         elapsed_s = time_shell(command)
@@ -99,20 +99,21 @@ def time_tree(make_command: Callable[[str], str], name: str,
     time_get = functools.partial(time_step, get, f"share/{name}", name)
     time_put = functools.partial(time_step, put, name, f"share/{name}-copy")
     write_tree(Path("share", name), name)
-    if uses_rsync:
+    if options.rsync:
         evict_pages(Path("share", name))
-        options = "-az" if name == "compressible" else "-a"
-        yield "rsync", time_step(f"rsync {options} rsync://127.0.0.1/share/{name}/ {name}-rsync && "
+        flags = "-az" if name == "compressible" else "-a"
+        yield "rsync", time_step(f"rsync {flags} rsync://127.0.0.1/share/{name}/ {name}-rsync && "
                                  "sync -f .", f"share/{name}", f"{name}-rsync")
     evict_pages(Path("share", name))
     yield "get", time_get()
     yield "unchanged", time_get()
-    if name != "compressible":
+    if options.put:
         yield "put", time_put()
-    if name in ("tiny", "directories"):
+    if options.replace:
         write_tree(Path("share", name), name)
         yield "get_replaced", time_get()
-        yield "put_replaced", time_put()
+        if options.put:
+            yield "put_replaced", time_put()
 
 
 def main() -> None:
@@ -122,6 +123,8 @@ def main() -> None:
     parser.add_argument("--vantage", default="build/release/bin/vantage")
     parser.add_argument("--rate-mbit", type=int, help="for both directions together")
     parser.add_argument("--rsync", action="store_true", help="also time its first copy")
+    parser.add_argument("--put", action="store_true", help="also upload each tree")
+    parser.add_argument("--replace", action="store_true", help="also update every file")
     parser.add_argument("--wrapper", default="", help="runs each command, as `perf record` does")
     options = parser.parse_intermixed_args()
     if [name for _, name in socket.if_nameindex()] != ["lo"]:
@@ -141,7 +144,7 @@ def main() -> None:
         with start_servers(options.vantage):
             for name in options.workloads:
                 times = (time_file(make_command) if name == "file"
-                         else time_tree(make_command, name, options.rsync))
+                         else time_tree(make_command, name, options))
                 print(name, *(f"{step}={elapsed_s:.3f}" for step, elapsed_s in times), flush=True)
     finally:
         shutil.rmtree(directory)

@@ -14,7 +14,6 @@ constexpr Duration kPublicationTimeout = 2s;
 
 Result<std::shared_ptr<FilePieceStore>> LoadVersion(const transfer::PublishedSnapshot& published,
                                                     const std::shared_ptr<LoopMailbox>& mailbox) {
-  const std::lock_guard lock(published.snapshot->mutex);
   ASSIGN_OR_RETURN(transfer::IndexedLayout indexed,
                    transfer::IndexedLayout::Build(published.snapshot->snapshot));
   return std::make_shared<FilePieceStore>(

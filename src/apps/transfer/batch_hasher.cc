@@ -38,9 +38,6 @@ Result<Sha256Digest> BatchHasher::HashFile(HashedFile& file) {
     file.reliable_status = reader.GetStatus();
   }
   return reader.VisitSegments([&](uint64_t offset, const Segment& segment) -> Result<> {
-    if (!IsSmallFile(file.entry.size)) {
-      file.node.AddSegment(segment);
-    }
     std::unique_lock lock(segments_mutex_);
     segments_.push_back({segment, file.entry.path, offset});
     lock.unlock();

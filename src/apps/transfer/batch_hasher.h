@@ -16,8 +16,6 @@ struct HashedFile {
   Result<Sha256Digest> digest;
   // Present if ChunkReader::IsStatusReliable().
   std::optional<FileStatus> reliable_status;
-  // Empty for a small file.
-  FileNode node;
 };
 
 // Hashes many files on several threads. An error of a file is in its HashedFile, and an error of

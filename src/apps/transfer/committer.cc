@@ -85,7 +85,8 @@ Result<> Committer::BuildStages() {
                         ? directory.Sync(SyncScope::kVolume)
                         : Result<>();
   if (result) {
-    RETURN_IF_ERROR(VisitInParallel(stages_, [this](auto& item) { return BuildStage(item.first, item.second); }));
+    RETURN_IF_ERROR(VisitInParallel(
+        stages_, [this](auto& item) { return BuildStage(item.first, item.second); }));
     result = SyncStages(SyncStep::kContent);
   }
   if (!result && !HasFileError(result, FileError::kNotFound)) {
@@ -213,7 +214,8 @@ Error Committer::ExplainCreationError(const Directory& parent, const Entry& entr
 Result<> Committer::SyncStages(SyncStep step) {
   std::set<uint64_t> synced_devices;
   return VisitStages([&](const Directory& directory, const std::string&, Stage& stage) -> Result<> {
-    if (UsesVolumeSync(directory) && (step == SyncStep::kContent || stages_.size() > kMaxSingleSyncCount)) {
+    if (UsesVolumeSync(directory) &&
+        (step == SyncStep::kContent || stages_.size() > kMaxSingleSyncCount)) {
       ASSIGN_OR_RETURN(const FileStatus status, directory.GetStatus());
       return synced_devices.insert(status.device).second ? directory.Sync(SyncScope::kVolume)
                                                          : Result<>();
@@ -224,7 +226,9 @@ Result<> Committer::SyncStages(SyncStep step) {
     }
     for (const std::string& path : {stage.GetPath(), stage.container_name}) {
       // A lock may have been revoked after its last use.
-      ASSIGN_OR_RETURN(const auto part, step == SyncStep::kChanges && path == stage.container_name ? std::nullopt : AllowMissing(directory.OpenDirectory(path)));
+      ASSIGN_OR_RETURN(const auto part, step == SyncStep::kChanges && path == stage.container_name
+                                            ? std::nullopt
+                                            : AllowMissing(directory.OpenDirectory(path)));
       RETURN_IF_ERROR(part ? (*part)->Sync() : Result<>());
     }
     return directory.Sync();

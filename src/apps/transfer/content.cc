@@ -9,8 +9,6 @@
 namespace vantage::transfer {
 namespace {
 
-constexpr size_t kMaxSegmentSize = kMaxSegmentChunkCount * kMaxChunkSize;
-
 Bytes EncodeParts(const std::vector<Chunk>& parts) {
   Bytes payload(parts.size() * (sizeof(uint32_t) + sizeof(Sha256Digest)));
   ByteWriter writer{MutableByteView(payload)};
@@ -19,18 +17,6 @@ Bytes EncodeParts(const std::vector<Chunk>& parts) {
     writer.WriteBytes(part.digest);
   }
   return payload;
-}
-
-// Returns no part unless `payload` is a list of parts of 1 to `max_size` bytes.
-std::vector<Chunk> DecodeParts(ByteView payload, size_t max_size) {
-  std::vector<Chunk> parts;
-  for (ByteReader reader(payload); !reader.IsEmpty();) {
-    parts.push_back({reader.ReadU32(), reader.ReadArray<sizeof(Sha256Digest)>()});
-    if (!reader.IsValid() || parts.back().size == 0 || parts.back().size > max_size) {
-      return {};
-    }
-  }
-  return parts;
 }
 
 }  // namespace
@@ -45,28 +31,26 @@ uint64_t Segment::GetSize() const {
 }
 
 Result<Segment> Segment::Decode(ByteView payload) {
-  Segment segment{DecodeParts(payload, kMaxChunkSize)};
-  if (segment.chunks.empty() || segment.chunks.size() > kMaxSegmentChunkCount) {
-    return MakeProtocolError("malformed segment");
-  }
+  Segment segment;
+  ByteReader reader(payload);
+  do {
+    const Chunk chunk{reader.ReadU32(), reader.ReadArray<sizeof(Sha256Digest)>()};
+    segment.chunks.push_back(chunk);
+    if (!reader.IsValid() || chunk.size == 0 || chunk.size > kMaxChunkSize ||
+        segment.chunks.size() > kMaxSegmentChunkCount) {
+      return MakeProtocolError("malformed segment");
+    }
+  } while (!reader.IsEmpty());
   return segment;
 }
 
 Bytes Segment::Encode() const { return EncodeParts(chunks); }
 
 void FileNode::AddSegment(const Segment& segment) {
-  segments.push_back({static_cast<uint32_t>(segment.GetSize()), segment.ComputeDigest()});
+  segments_.push_back({static_cast<uint32_t>(segment.GetSize()), segment.ComputeDigest()});
 }
 
-Result<FileNode> FileNode::Decode(ByteView payload) {
-  FileNode node{DecodeParts(payload, kMaxSegmentSize)};
-  if (node.segments.empty()) {
-    return MakeProtocolError("malformed file node");
-  }
-  return node;
-}
-
-Bytes FileNode::Encode() const { return EncodeParts(segments); }
+Sha256Digest FileNode::ComputeDigest() const { return ComputeSha256(EncodeParts(segments_)); }
 
 size_t FindChunkBoundary(ByteView content) { return FindContentBoundary(content, kMinChunkSize); }
 

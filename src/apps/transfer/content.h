@@ -45,17 +45,14 @@ constexpr bool IsSmallFile(uint64_t file_size) { return file_size <= kMinChunkSi
 
 // The inner node of a file. It identifies each segment, so that one from any source can be
 // verified alone. It takes 36 bytes for about 4 MiB of content.
-struct FileNode {
-  // The file bytes that one segment covers, and the digest of its encoding.
-  std::vector<Chunk> segments;
-
+class FileNode {
+ public:
   void AddSegment(const Segment& segment);
-  Sha256Digest ComputeDigest() const { return ComputeSha256(Encode()); }
+  Sha256Digest ComputeDigest() const;
 
-  static Result<FileNode> Decode(ByteView payload);
-  Bytes Encode() const;
-
-  bool operator==(const FileNode&) const = default;
+ private:
+  // The file bytes that one segment covers, and the digest of its encoding.
+  std::vector<Chunk> segments_;
 };
 
 // Returns the size of the first chunk of `content`, which must hold kMaxChunkSize bytes unless the

@@ -9,7 +9,9 @@
 namespace vantage::transfer {
 
 Database::Cursor::Cursor(Database& database, std::string_view sql)
-    : database_(database), lock_(*database.mutex_), statement_(database.PrepareStatement(sql), sqlite3_reset) {}
+    : database_(database),
+      lock_(*database.mutex_),
+      statement_(database.PrepareStatement(sql), sqlite3_reset) {}
 
 bool Database::Cursor::ReadRow() {
   if (database_.error_code_ != SQLITE_OK) {

@@ -15,8 +15,8 @@ struct sqlite3_stmt;
 
 namespace vantage::transfer {
 
-// An SQLite connection, opened by its first query. A cursor excludes other threads. The first error is
-// latched and later queries return no rows, so check GetStatus() before acting on a missing row.
+// An SQLite connection, opened by its first query. A cursor excludes other threads. The first error
+// is latched and later queries return no rows, so check GetStatus() before acting on a missing row.
 class Database {
  public:
   // The rows of one query. Only one cursor per SQL text may exist at a time.

@@ -155,7 +155,8 @@ void DownloadServer::Advance(const std::shared_ptr<Reader>& reader) {
   } else if (has_sent_error || (stream_error && state != Sender::State::kRunnable)) {
     reader->download.on_end(tl::unexpected(reader->error ? *reader->error : *stream_error));
   } else {
-    if (state == Sender::State::kRunnable || reader->wake_count.fetch_sub(wake_count) != wake_count) {
+    if (state == Sender::State::kRunnable ||
+        reader->wake_count.fetch_sub(wake_count) != wake_count) {
       reader->pool.AddTask([this, reader] { Advance(reader); });
     }
     return;

@@ -60,8 +60,8 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
-// The entries of a file or tree, in constant memory. Threads may read it together. A visitor may call
-// any method, and may replace the entry that it was given.
+// The entries of a file or tree, in constant memory. Threads may read it together. A visitor may
+// call any method, and may replace the entry that it was given.
 class Manifest {
  public:
   using Visitor = std::function<Result<>(const Entry& entry)>;

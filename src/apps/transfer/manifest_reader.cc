@@ -41,6 +41,7 @@ Result<> ManifestReader::HandleEntry(ListedEntry listed) {
   } else if (is_directory) {
     directories_.push_back({entry_.path});
   }
+  node_ = {};
   unlisted_size_ = IsSmallFile(entry_.size) ? 0 : entry_.size;
   return snapshot_.manifest.PutEntry(entry_);
 }
@@ -78,9 +79,7 @@ Result<> ManifestReader::HandleSegment(const Segment& segment) {
                           : node_.ComputeDigest() != entry_.digest) {
     return MakeProtocolError(fmt::format("wrong segments for {}", QuoteText(entry_.path)));
   }
-  RETURN_IF_ERROR(snapshot_.segments.AddSegment(entry_.path, offset, segment));
-  return unlisted_size_ == 0 ? snapshot_.segments.AddFileNode(std::exchange(node_, {}))
-                             : Result<>();
+  return snapshot_.segments.AddSegment(entry_.path, offset, segment);
 }
 
 }  // namespace vantage::transfer

@@ -110,7 +110,7 @@ Result<IndexedLayout> IndexedLayout::Build(const SourceSnapshot& snapshot) {
 }
 
 Sha256Digest ComputeManifestDigest(const std::vector<Chunk>& chunks) {
-  return ComputeSha256(PrependLabel("vantage manifest chunks", FileNode{chunks}.Encode()));
+  return ComputeSha256(PrependLabel("vantage manifest chunks", Segment{chunks}.Encode()));
 }
 
 Result<PieceLayout> BuildManifestLayout(const std::vector<Chunk>& chunks) {

@@ -17,33 +17,20 @@ Result<> VisitChunks(
 }
 
 SegmentStore::SegmentStore()
-    : database_(Database::CreateTemporary(R"(
-          CREATE TABLE segments(digest PRIMARY KEY, segment, path, position);
-          CREATE TABLE nodes(digest PRIMARY KEY, node))")) {}
+    : database_(Database::CreateTemporary(
+          "CREATE TABLE segments(path, position, digest, segment, PRIMARY KEY(path, position))")) {}
 
 Result<> SegmentStore::AddSegment(const std::string& path, uint64_t offset,
                                   const Segment& segment) {
-  database_.RunStatement("INSERT OR IGNORE INTO segments VALUES(?, ?, ?, ?)",
-                         segment.ComputeDigest(), segment.Encode(), path, offset);
-  return database_.GetStatus();
-}
-
-Result<> SegmentStore::AddFileNode(const FileNode& node) {
-  database_.RunStatement("INSERT OR IGNORE INTO nodes VALUES(?, ?)", node.ComputeDigest(),
-                         node.Encode());
+  database_.RunStatement("INSERT INTO segments VALUES(?, ?, ?, ?)", path, offset,
+                         segment.ComputeDigest(), segment.Encode());
   return database_.GetStatus();
 }
 
 Result<LocatedSegment> SegmentStore::FindSegment(const Sha256Digest& digest) const {
-  Database::Cursor row =
-      database_.RunQuery("SELECT segment, path, position FROM segments WHERE digest = ?", digest);
-  if (!row.ReadRow()) {
-    RETURN_IF_ERROR(database_.GetStatus());
-    return MakeProtocolError("unknown segment");
-  }
-  ASSIGN_OR_RETURN(Segment segment, Segment::Decode(row.GetBlob(0)));
-  return LocatedSegment{std::move(segment), row.GetText(1),
-                        static_cast<uint64_t>(row.GetInteger(2))};
+  // Only a sender of chunks needs it.
+  database_.RunStatement("CREATE INDEX IF NOT EXISTS digests ON segments(digest)");
+  return ReadSegment(database_.RunQuery("SELECT * FROM segments WHERE digest = ?", digest));
 }
 
 Result<> SegmentStore::VisitSegments(const Entry& file, const Visitor& visit) const {
@@ -51,20 +38,25 @@ Result<> SegmentStore::VisitSegments(const Entry& file, const Visitor& visit) co
     const Chunk chunk{static_cast<uint32_t>(file.size), file.digest};
     return file.size == 0 ? Result<>() : visit({Segment{{chunk}}, file.path});
   }
-  const auto find_node = [&]() -> Result<FileNode> {
-    Database::Cursor row =
-        database_.RunQuery("SELECT node FROM nodes WHERE digest = ?", file.digest);
-    const bool exists = row.ReadRow();
-    RETURN_IF_ERROR(database_.GetStatus());
-    return FileNode::Decode(exists ? row.GetBlob(0) : ByteView());
-  };
-  ASSIGN_OR_RETURN(const FileNode node, find_node());
-  for (uint64_t offset = 0; const Chunk& part : node.segments) {
-    ASSIGN_OR_RETURN(LocatedSegment located, FindSegment(part.digest));
-    RETURN_IF_ERROR(visit({std::move(located.segment), file.path, offset}));
-    offset += part.size;
+  for (uint64_t offset = 0; offset < file.size;) {
+    ASSIGN_OR_RETURN(
+        LocatedSegment located,
+        ReadSegment(database_.RunQuery("SELECT * FROM segments WHERE path = ? AND position = ?",
+                                       file.path, offset)));
+    offset += located.segment.GetSize();
+    RETURN_IF_ERROR(visit(std::move(located)));
   }
   return {};
+}
+
+Result<LocatedSegment> SegmentStore::ReadSegment(Database::Cursor row) const {
+  if (!row.ReadRow()) {
+    RETURN_IF_ERROR(database_.GetStatus());
+    return MakeProtocolError("unknown segment");
+  }
+  ASSIGN_OR_RETURN(Segment segment, Segment::Decode(row.GetBlob(3)));
+  return LocatedSegment{std::move(segment), row.GetText(0),
+                        static_cast<uint64_t>(row.GetInteger(1))};
 }
 
 }  // namespace vantage::transfer

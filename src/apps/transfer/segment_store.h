@@ -21,7 +21,7 @@ Result<> VisitChunks(
     const LocatedSegment& located, uint64_t chunk_mask,
     const std::function<Result<>(size_t index, uint64_t offset, const Chunk& chunk)>& visit);
 
-// The file nodes and segments of a manifest by digest, in constant memory.
+// The segments of a manifest, in constant memory.
 class SegmentStore {
  public:
   using Visitor = std::function<Result<>(LocatedSegment located)>;
@@ -29,8 +29,6 @@ class SegmentStore {
   SegmentStore();
 
   Result<> AddSegment(const std::string& path, uint64_t offset, const Segment& segment);
-  // Makes VisitSegments() work for the files with this node, whose segments must have been added.
-  Result<> AddFileNode(const FileNode& node);
 
   // Fails for an unknown `digest`.
   Result<LocatedSegment> FindSegment(const Sha256Digest& digest) const;
@@ -38,6 +36,8 @@ class SegmentStore {
   Result<> VisitSegments(const Entry& file, const Visitor& visit) const;
 
  private:
+  Result<LocatedSegment> ReadSegment(Database::Cursor row) const;
+
   mutable Database database_;
 };
 

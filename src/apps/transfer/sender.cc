@@ -143,10 +143,8 @@ Result<> Sender::HandleNeed(const Message& message) {
     progress_.finished_byte_count += need.reused_byte_count;
     return {};
   }
-  std::unique_lock lock(shared_.mutex);
   ASSIGN_OR_RETURN(LocatedSegment located,
                    shared_.snapshot.segments.FindSegment(need.segment_digest));
-  lock.unlock();
   BeginChunks(std::move(located), need);
   return {};
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 
 #include "transfer/delta.h"
 #include "transfer/message_stream.h"
@@ -14,8 +13,6 @@ namespace vantage::transfer {
 struct SharedSnapshot {
   static Result<std::shared_ptr<const SharedSnapshot>> Create(SourceSnapshot snapshot);
 
-  // Guards the tables of `snapshot`.
-  mutable std::mutex mutex;
   SourceSnapshot snapshot;
   // The kEntry and kSegment messages, for MessageStream::QueueBatch().
   std::vector<Bytes> manifest_batches;

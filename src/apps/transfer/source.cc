@@ -274,8 +274,6 @@ class Source::Scanner {
     if (!file.reliable_status) {
       unreliable_files_.RunStatement("INSERT INTO files VALUES(?, ?)", entry.path, entry.Encode());
     }
-    RETURN_IF_ERROR(IsSmallFile(entry.size) ? Result<>()
-                                            : snapshot_.segments.AddFileNode(file.node));
     return snapshot_.manifest.PutEntry(entry);
   }
 

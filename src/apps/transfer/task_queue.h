@@ -82,8 +82,8 @@ class TaskQueue {
   std::deque<Task> tasks_;
 };
 
-// Calls `visit` for each of `items` until one fails. More than a few are spread over threads, because
-// creating and deleting entries can wait for the disk or the file server.
+// Calls `visit` for each of `items` until one fails. More than a few are spread over threads,
+// because creating and deleting entries can wait for the disk or the file server.
 template <typename Items, typename Visitor>
 Result<> VisitInParallel(Items& items, const Visitor& visit) {
   constexpr ptrdiff_t kBatchSize = 16;

@@ -501,7 +501,9 @@ class FileTransaction final : public Transaction {
     // Syncing this file also commits the journal below a FUSE file system that ignores the sync of
     // a directory. A full disk must not prevent the deletion.
     directory_->AllowUnsavedFiles();
-    RETURN_IF_ERROR(directory_->GetDirectory().GetVolumeTraits().is_native ? Result<>() : directory_->WriteRecord(record));
+    RETURN_IF_ERROR(directory_->GetDirectory().GetVolumeTraits().is_native
+                        ? Result<>()
+                        : directory_->WriteRecord(record));
     if (const Result<bool> is_removed = directory_->Remove(); !is_removed || !*is_removed) {
       record.summary.failures.AddItem(fmt::format(
           "displaced entries remain in {}: {}",

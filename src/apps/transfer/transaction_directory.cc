@@ -196,11 +196,12 @@ Result<> TransactionDirectory::SaveFile(const Directory& parent, const std::stri
                                              : WriteFile(parent, name, content);
   // Only stages are saved by several threads, and nothing is loaded meanwhile.
   static std::mutex mutex;
-  const std::lock_guard lock(mutex);
+  std::unique_lock lock(mutex);
   if (!allows_unsaved_files_ || !HasFileError(result, FileError::kNoSpace)) {
     return result.map([&] { unsaved_files_.erase(JoinPath(path, name)); });
   }
   unsaved_files_[JoinPath(path, name)] = std::move(content);
+  lock.unlock();
   return RemoveEntry(parent, name, /*is_directory=*/false).and_then([&] { return parent.Sync(); });
 }
 
@@ -441,7 +442,8 @@ Result<> TransactionDirectory::CollectOldEntry(const Directory& stage, const std
               return result;
             }
             // The copy gets its name once it is whole.
-            const std::string copy_name = fmt::format("copy-{}", EncodeHex(ComputeSha256(AsBytes(path))));
+            const std::string copy_name =
+                fmt::format("copy-{}", EncodeHex(ComputeSha256(AsBytes(path))));
             return RemoveTree(*directory_, copy_name)
                 .and_then([&] { return CopyTree(stage, name, *directory_, copy_name); })
                 .and_then([&] { return RenameEntry(*directory_, copy_name, *parent, new_name); })
