@@ -19,6 +19,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Which congestion controller](controller_choice.md)
 - [The comparison controllers](comparison_controllers.md)
 - [The link's rate controller](link_control.md) (0.1.0)
+- [Links over TCP](tcp_links.md) (0.3.0)
 - [Shorter headers for bulk packets](compact_headers.md) (0.3.0)
 - [Uplink shaping and the downlink ceiling](access_links.md) (0.1.0)
 - [An uplink shared by hundreds of slow links](shared_uplink.md) (0.1.0)
@@ -36,6 +37,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Repairing interactive loss](loss_repair.md)
 - [The erasure code and its size](erasure_code.md)
 - [Ending a forwarded TCP connection](socket_bridge.md)
+- [Real host names and ports, and SMB beside a copy](host_names.md) (0.3.0)
 - [The local API](local_api.md)
 - [A wire format that can grow](protocol_evolution.md)
 

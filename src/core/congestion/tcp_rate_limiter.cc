@@ -8,6 +8,8 @@ namespace vantage {
 namespace {
 
 constexpr Duration kMinInterval = 40ms;
+// Their lowest round trip is free of bursts and of most jitter.
+constexpr int kSamplesPerInterval = 4;
 // A longer gap between two samples, in intervals, had no bulk.
 constexpr int kMaxGap = 4;
 constexpr Duration kTargetDelay = 8ms;
@@ -21,8 +23,12 @@ constexpr double kIncrease = 0.015;
 constexpr double kAccelerationCount = 5;
 // A cap of this multiple of the delivery rate is removed.
 constexpr double kUnusedCapRatio = 1.5;
+// The kernel's controller first finds the capacity alone.
+constexpr int kStartupIntervalCount = 25;
+constexpr double kMeanGain = 0.1;
+constexpr double kPeakDecay = 0.9997;
 // A queue that outlasts either of these is not the connection's own.
-constexpr double kMinRateFraction = 0.55;
+constexpr double kMinRateFraction = 0.72;
 constexpr int kMaxQueueIntervalCount = 40;
 constexpr Duration kCompetitionDuration = 10s;
 
@@ -30,44 +36,53 @@ constexpr Duration kCompetitionDuration = 10s;
 
 Bandwidth TcpRateLimiter::AddSample(Instant now, const Sample& sample) {
   const Duration interval = std::max(sample.min_rtt, kMinInterval);
-  const bool has_paused = now > sample_time_ + (kMaxGap * interval);
+  next_sample_time_ = now + (interval / kSamplesPerInterval);
+  lowest_rtt_ = std::min(lowest_rtt_, sample.rtt);
+  if (now < sample_time_ + interval) {
+    return cap_;
+  }
+  const Duration rtt = std::exchange(lowest_rtt_, Duration::max());
+  base_rtt_ = rtt > Duration::zero() ? std::min(base_rtt_, rtt) : base_rtt_;
   const Instant previous_time = std::exchange(sample_time_, now);
   const uint64_t byte_count =
       sample.delivered_bytes - std::exchange(delivered_bytes_, sample.delivered_bytes);
-  next_sample_time_ = now + interval;
-  if (has_paused || byte_count == 0 || byte_count > sample.delivered_bytes) {
-    queue_start_time_ = kDistantFuture;
+  if (now > previous_time + (kMaxGap * interval) || byte_count == 0 ||
+      byte_count > sample.delivered_bytes) {
+    queue_count_ = 0;
     return cap_;
   }
-  const Bandwidth rate = Bandwidth::FromBytes(static_cast<double>(byte_count), now - previous_time);
-  // A lower rate may be a pause of the kernel's controller, and counts less.
-  delivery_rate_ += (rate - delivery_rate_) * (rate > delivery_rate_ ? 0.5 : 0.25);
-  const Duration queue = sample.rtt - sample.min_rtt - delivery_rate_.GetTransferTime(kAckedBytes);
-  if (queue > kTargetDelay && now >= competition_end_time_) {
+  MeasureRate(Bandwidth::FromBytes(static_cast<double>(byte_count), now - previous_time));
+  interval_count_ = std::min(interval_count_ + 1, kStartupIntervalCount);
+  const Duration queue = rtt - base_rtt_ - delivery_rate_.GetTransferTime(kAckedBytes);
+  if (queue > kTargetDelay && interval_count_ == kStartupIntervalCount &&
+      now >= competition_end_time_) {
     HandleQueue(now, queue, interval);
     return cap_;
   }
-  queue_start_time_ = kDistantFuture;
+  queue_count_ = 0;
   empty_count_ = queue < kTargetDelay / 2 ? empty_count_ + 1 : 0;
-  cap_ =
-      cap_ > delivery_rate_ * kUnusedCapRatio
-          ? Bandwidth::Unlimited()
-          : cap_ * (1 + (kIncrease * std::exp2(std::min(5.0, empty_count_ / kAccelerationCount))));
+  const double increase = kIncrease * std::exp2(std::min(5.0, empty_count_ / kAccelerationCount));
+  cap_ = cap_ > delivery_rate_ * kUnusedCapRatio ? Bandwidth::Unlimited() : cap_ * (1 + increase);
   return cap_;
+}
+
+void TcpRateLimiter::MeasureRate(Bandwidth rate) {
+  // A lower rate may be a pause of the kernel's controller, and counts less.
+  delivery_rate_ += (rate - delivery_rate_) * (rate > delivery_rate_ ? 0.5 : 0.25);
+  mean_rate_ += (rate - mean_rate_) * kMeanGain;
+  peak_rate_ = std::max(mean_rate_, peak_rate_ * kPeakDecay);
 }
 
 void TcpRateLimiter::HandleQueue(Instant now, Duration queue, Duration interval) {
   empty_count_ = 0;
-  if (queue_start_time_ == kDistantFuture) {
-    queue_start_time_ = now;
-    queue_start_rate_ = delivery_rate_;
-  }
   const double decrease = ToSeconds(queue) / (kDrainIntervalCount * ToSeconds(interval));
   cap_ = delivery_rate_ * (1 - std::min(decrease, kMaxDecrease));
-  if (cap_ < queue_start_rate_ * kMinRateFraction ||
-      now > queue_start_time_ + (kMaxQueueIntervalCount * interval)) {
+  if (++queue_count_ > kMaxQueueIntervalCount || mean_rate_ < peak_rate_ * kMinRateFraction) {
     cap_ = Bandwidth::Unlimited();
     competition_end_time_ = now + kCompetitionDuration;
+    peak_rate_ = mean_rate_;
+    // One early sample may have had little jitter, or the route may have changed.
+    base_rtt_ += queue / 2;
   }
 }
 

@@ -25,17 +25,25 @@ class TcpRateLimiter {
   Bandwidth AddSample(Instant now, const Sample& sample);
 
  private:
+  void MeasureRate(Bandwidth rate);
   void HandleQueue(Instant now, Duration queue, Duration interval);
 
+  // The start of the interval, and the lowest round trip since.
   Instant sample_time_ = kDistantPast;
+  Duration lowest_rtt_ = Duration::max();
   Instant next_sample_time_ = kDistantPast;
+  // The lowest smoothed round trip, which unlike Sample::min_rtt includes the mean of the jitter.
+  Duration base_rtt_ = Duration::max();
   uint64_t delivered_bytes_ = 0;
+  // Averaged over a few intervals and over many, and the slowly decaying maximum of the latter.
   Bandwidth delivery_rate_;
+  Bandwidth mean_rate_;
+  Bandwidth peak_rate_;
   Bandwidth cap_ = Bandwidth::Unlimited();
+  int interval_count_ = 0;
+  // Consecutive intervals without a queue, and with one.
   int empty_count_ = 0;
-  // When the present queue formed, and the delivery rate then.
-  Instant queue_start_time_ = kDistantFuture;
-  Bandwidth queue_start_rate_;
+  int queue_count_ = 0;
   Instant competition_end_time_ = kDistantPast;
 };
 

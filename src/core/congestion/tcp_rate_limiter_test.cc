@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/random.h"
+
 namespace vantage {
 namespace {
 
@@ -15,7 +17,9 @@ struct Outcome {
 };
 
 // A fluid model of a sender that exceeds the capacity by a quarter until a round trip is queued.
-Outcome RunBottleneck(Duration foreign_queue) {
+// `foreign_queue` forms after a second, and `jitter` adds a random delay of up to that much.
+Outcome RunBottleneck(Duration foreign_queue, Duration jitter = {}) {
+  SeededRandom random(1);
   constexpr int kStepCount = 1500;
   const Bandwidth capacity = Bandwidth::FromMbps(50);
   TcpRateLimiter limiter;
@@ -25,8 +29,9 @@ Outcome RunBottleneck(Duration foreign_queue) {
   Outcome outcome;
   for (int step = 0; step < kStepCount; ++step) {
     // The sender sees each step's result one step later.
-    const TcpRateLimiter::Sample sample{kMinRtt + queue + foreign_queue, kMinRtt,
-                                        static_cast<uint64_t>(delivered_bytes)};
+    const TcpRateLimiter::Sample sample{
+        kMinRtt + queue + (step < 25 ? 0ms : foreign_queue) + Scale(jitter, random.DrawFraction()),
+        kMinRtt, static_cast<uint64_t>(delivered_bytes)};
     const Duration work = queue + Scale(kMinRtt, std::min(cap.ToMbps() / capacity.ToMbps(), 1.25));
     delivered_bytes += capacity.GetBytesIn(std::min(work, kMinRtt));
     queue = std::clamp(work - kMinRtt, Duration(), kMinRtt);
@@ -46,6 +51,12 @@ TEST(TcpRateLimiterTest, KeepsItsOwnQueueShort) {
 TEST(TcpRateLimiterTest, DoesNotYieldToAQueueThatItCannotDrain) {
   for (const Duration queue : {12ms, 200ms}) {
     EXPECT_GT(RunBottleneck(queue).utilization, 0.93);
+  }
+}
+
+TEST(TcpRateLimiterTest, KeepsMostOfTheRateUnderJitter) {
+  for (const Duration jitter : {5ms, 12ms, 30ms}) {
+    EXPECT_GT(RunBottleneck(0ms, jitter).utilization, 0.8) << jitter / 1ms;
   }
 }
 

@@ -29,6 +29,8 @@ constexpr Duration kMinSilenceTime = 300ms;
 constexpr size_t kMaxFirstFlightCount = 32;
 // A packet that arrives this long after its successors would only make a dead peer seem alive.
 constexpr Duration kMaxReorderTime = 2s;
+// A quarter of the range of a compact sequence number.
+constexpr uint64_t kMaxLaneLag = uint64_t{1} << (kCompactSequenceBits - 2);
 constexpr Duration kMinProbeInterval = 150ms;
 // Bulk stops when a report is overdue by this much, which bounds what an outage leaves in flight.
 constexpr Duration kStallMargin = 50ms;
@@ -366,11 +368,18 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   const std::optional<size_t> payload_size =
       header.has_report ? ParseTrailingDelayReport(body, report) : body.size();
   const uint64_t expected_sequence = replay_window_.GetNextExpected();
-  const uint64_t sequence =
-      ExpandTruncatedNumber(header.sequence, header.GetSequenceBits(), expected_sequence);
+  // One lane of a tunnel can lag the other by more than the replay window.
+  uint64_t& lane_end =
+      lane_sequence_ends_[header.payload_kind == PayloadKind::kCircuitBulk ? 1 : 0];
+  const uint64_t sequence = ExpandTruncatedNumber(
+      header.sequence, header.GetSequenceBits(),
+      address.tunnel != 0 ? std::max(lane_end + kMaxLaneLag, expected_sequence) - kMaxLaneLag
+                          : expected_sequence);
+  const bool is_fresh =
+      replay_window_.IsFresh(sequence) || (address.tunnel != 0 && sequence >= lane_end);
   const bool is_stale =
       sequence < expected_sequence && receive_time - last_in_order_time_ > kMaxReorderTime;
-  if (!payload_size || is_stale || !replay_window_.IsFresh(sequence)) {
+  if (!payload_size || is_stale || !is_fresh) {
     return std::nullopt;
   }
   const auto [first, second] = GetCoveredBytes(header, packet, *payload_size);
@@ -379,6 +388,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
     return std::nullopt;
   }
   replay_window_.Insert(sequence);
+  lane_end = std::max(lane_end, sequence + 1);
   last_receive_time_ = context_.runtime.GetNow();
   hello_ = {};
   first_flight_ = std::vector<Bytes>();

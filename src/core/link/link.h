@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -104,6 +105,7 @@ class Link {
   Instant GetLastReceiveTime() const { return last_receive_time_; }
 
   bool IsUp() const { return is_up_; }
+  bool IsOverTcp() const { return tunnel_ != 0; }
   // Added to timeouts: over TCP, a packet waits for the retransmission of those before it.
   Duration GetRetransmissionDelay() const;
   // The link is not up, or a report is overdue.
@@ -161,6 +163,8 @@ class Link {
   LinkMac send_mac_;
   LinkMac receive_mac_;
   ReplayWindow replay_window_;
+  // Above every accepted sequence number of other packets, and of kind kCircuitBulk.
+  std::array<uint64_t, 2> lane_sequence_ends_{};
   Bytes hello_;
   std::vector<Bytes> first_flight_;
   LinkPath path_;

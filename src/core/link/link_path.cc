@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "link/tcp_fallback.h"
 #include "wire/log_scale.h"
 
 namespace vantage {
@@ -31,6 +32,8 @@ constexpr double kFeedbackFraction = 0.25;
 constexpr Bandwidth kMinUnconditionalGsoRate = Bandwidth::FromMbps(300);
 // A policer drops without a queue.
 constexpr Duration kMaxPolicerDelay = 10ms;
+// Over TCP, a later packet has probably waited for a retransmission.
+constexpr Duration kMaxUnblockedDelay = 15ms;
 // A tunnel counts as full for this long after it has refused a packet.
 constexpr Duration kFullTunnelMemory = 500ms;
 // What a tunnel that is not full is assumed to carry, unless it carries half of that already.
@@ -226,10 +229,20 @@ bool LinkPath::ShowsBlackHole(const DelayReport& report, uint64_t first_sequence
 // A packet that is reported as lost has only been overtaken on the other lane.
 void LinkPath::HandleTcpFeedback(const SentPacket& packet, std::optional<Duration> delay) {
   const Instant now = context_.runtime.GetNow();
-  if (delay) {
-    mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, false);
-    model_.delays.AddSample(now, Direction::kOutbound, {packet.send_time, *delay, packet.ip_size},
-                            false, false);
+  if (!delay) {
+    return;
+  }
+  mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, false);
+  PacketFeedback feedback{.sample = {packet.send_time, *delay, packet.ip_size},
+                          .mark = packet.mark};
+  feedback.queue_delay =
+      model_.delays.AddSample(now, Direction::kOutbound, feedback.sample, false, false);
+  feedback.unfiltered_delay = model_.delays.GetLatestUnfilteredQueueDelay(Direction::kOutbound);
+  // The shaper must see that the uplink's queue is this link's too, or the UDP links alone would
+  // yield to it. A bottleneck bandwidth of zero keeps the link from being a reference link.
+  if (!context_.tcp->IsDialling() && feedback.unfiltered_delay.delay < kMaxUnblockedDelay) {
+    context_.uplink.HandleFeedback(now, {.id = link_id_, .bottleneck_bandwidth = Bandwidth()},
+                                   feedback);
   }
 }
 

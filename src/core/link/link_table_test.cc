@@ -182,6 +182,30 @@ TEST_F(LinkTableTest, AlteredTruncatedReflectedAndReplayedPacketsAreCountedAndDr
   EXPECT_EQ(server->links.GetLinkMetrics(client.id)->address.remote, client.address);
 }
 
+TEST_F(LinkTableTest, PacketOfALaggingLanePassesOnceBeyondTheReplayWindow) {
+  Send(client, *server, "first", 5s);
+  const TestDatagram late = Capture("late").at(0);
+  const auto deliver_by_tunnel = [&](Bytes bytes) {
+    server->links.HandleDatagram(runtime.GetNow(), {.remote = client.address, .tunnel = 1}, bytes);
+  };
+  size_t bulk_count = 0;
+  server->circuit_callback = [&](Neighbor&, const IncomingPayload&) { return ++bulk_count > 0; };
+  for (int round = 0; round < 10'000 && bulk_count <= ReplayWindow::kSize; ++round) {
+    client.links.FindNeighbor(server->id)->SendPayload(PayloadKind::kCircuitBulk, Bytes(40));
+    client.scheduler.SendPackets();
+    for (const TestDatagram& datagram : std::exchange(client.outbox, {})) {
+      deliver_by_tunnel(datagram.bytes);
+    }
+  }
+  ASSERT_GT(bulk_count, ReplayWindow::kSize);
+
+  Deliver(late);
+  EXPECT_EQ(server->messages, Messages{"first"});
+  deliver_by_tunnel(late.bytes);
+  deliver_by_tunnel(late.bytes);
+  EXPECT_EQ(server->messages, Messages({"first", "late"}));
+}
+
 TEST_F(LinkTableTest, MemberOfAnotherMeshGetsNoLink) {
   TestNode& stranger = StartNode(TestAuthority(2).CreateIdentity("stranger"), 3);
   Send(stranger, *server, "request", 5s);

@@ -18,6 +18,10 @@ constexpr double kMinLossRate = 0.1;
 constexpr Duration kSuspicionDuration = 5s;
 // The first window holds the policer's burst.
 constexpr int kMinBulkWindowCount = 3;
+// Between two windows. A sender that starts, or recovers from an outage, changes its rate faster.
+constexpr double kMaxSteadyRatio = 1.25;
+// After a return to UDP, packets that it has overtaken are reported as lost.
+constexpr Duration kSettlingTime = 1500ms;
 constexpr double kMinBandwidthRatio = 3;
 constexpr double kMinGain = 2;
 // Of a trial, from its first datagram on TCP, and at most from its start.
@@ -41,6 +45,7 @@ void ThrottleDetector::AddDatagram(Instant now, ByteView datagram, bool is_outbo
   ++flow.datagram_count;
   flow.large_count += datagram.size() >= kMinBulkSize ? 1 : 0;
   has_tcp_ = has_tcp_ || is_tcp;
+  last_tcp_time_ = is_tcp ? now : last_tcp_time_;
 }
 
 void ThrottleDetector::AddLosses(size_t count, Bandwidth bandwidth) {
@@ -71,7 +76,14 @@ void ThrottleDetector::FinishWindow(Instant now) {
 }
 
 void ThrottleDetector::JudgeUdp(Instant now, Bandwidth rate, bool is_lossy) {
-  suspicion_end_ = is_lossy ? now + kSuspicionDuration : suspicion_end_;
+  if (now < last_tcp_time_ + kSettlingTime) {
+    suspicion_end_ = kDistantPast;
+  } else if (is_lossy) {
+    suspicion_end_ = now + kSuspicionDuration;
+  }
+  const Bandwidth previous_rate = std::exchange(previous_rate_, rate);
+  const bool is_steady =
+      std::max(rate, previous_rate) < std::min(rate, previous_rate) * kMaxSteadyRatio;
   bulk_window_count_ = rate > Bandwidth() ? bulk_window_count_ + 1 : 0;
   if (bulk_window_count_ < kMinBulkWindowCount || now < next_trial_time_) {
     return;
@@ -82,7 +94,8 @@ void ThrottleDetector::JudgeUdp(Instant now, Bandwidth rate, bool is_lossy) {
   }
   // A sender that has learned the policer's rate loses little.
   const bool is_at_policed_rate = policed_rate_ && rate * kMinGain > *policed_rate_;
-  if (is_at_policed_rate || (now < suspicion_end_ && rate * kMinBandwidthRatio < bandwidth_)) {
+  if (is_steady &&
+      (is_at_policed_rate || (now < suspicion_end_ && rate * kMinBandwidthRatio < bandwidth_))) {
     policed_rate_ = std::max(rate, policed_rate_.value_or(rate));
     tcp_start_time_ = now;
     trial_end_ = now + kMaxTrialDuration;

@@ -49,6 +49,8 @@ class ThrottleDetector {
   // Until then, a steady low rate counts as a policer's.
   Instant suspicion_end_ = kDistantPast;
   int bulk_window_count_ = 0;
+  Bandwidth previous_rate_;
+  Instant last_tcp_time_ = kDistantPast;
   // What UDP has carried, until it carries much more or a trial fails.
   std::optional<Bandwidth> policed_rate_;
   std::optional<Instant> tcp_start_time_;

@@ -61,6 +61,15 @@ TEST_F(ThrottleDetectorTest, RarelyTriesTcpBehindAPolicerOfBothTransports) {
   EXPECT_LT(RunFor(1h), 20s);
 }
 
+TEST_F(ThrottleDetectorTest, IgnoresTheRecoveryFromAnOutage) {
+  loss_rate = 100;
+  RunFor(100ms);
+  loss_rate = 0;
+  for (udp_rate = 1; udp_rate < 45; udp_rate *= 2) {
+    EXPECT_EQ(RunFor(500ms), 0s);
+  }
+}
+
 TEST_F(ThrottleDetectorTest, IgnoresASlowSenderAndALossyFullLink) {
   loss_rate = 0;
   EXPECT_EQ(RunFor(1min), 0s);

@@ -32,6 +32,10 @@ void AddressObserver::Handle(NodeId peer, const StatusMessage& status) {
   if (status.observed_address.port == 0 || (!is_office && !context_.is_office)) {
     return;
   }
+  // The source of a TCP connection says nothing about UDP.
+  if (const auto link = context_.FindLink(peer); link && link->is_tcp && !context_.is_office) {
+    return;
+  }
   // A new address from the same observer means that the earlier mappings are gone.
   const auto previous = observations_.find(peer);
   const bool has_moved =

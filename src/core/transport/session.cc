@@ -383,9 +383,10 @@ Result<> Session::AdmitStream() {
         interactive_->GetNextHop().IsHoldingBulk() ? Duration() : interactive_->GetRelayWait();
     const Link* link = interactive_->GetNextHop().GetActiveLink();
     const bool is_relayed = !interactive_->GetIdentity().route.empty();
+    // There, delay shows lost segments, and only the backlog shows an overload.
+    const bool is_over_tcp = link != nullptr && link->IsOverTcp();
     route = {
-        std::max(Duration(), interactive_->GetQueueDelay() -
-                                 interactive_->GetNextHop().GetRetransmissionDelay()),
+        is_over_tcp ? Duration() : interactive_->GetQueueDelay(),
         interactive_->GetMinRtt(),
         interactive_->GetBytesInFlight(Priority::kInteractive),
         std::max(relay_wait, peer_->GetPeerIncastDelay()),

@@ -19,9 +19,7 @@ constexpr Duration kBulkStallTimeout = 3s;
 constexpr Duration kExpiryInterval = 1s;
 // About 0.1 ms of work for each connection and turn.
 constexpr size_t kReadSize = 64 << 10;
-// The backlog from which the interactive lane has no room. The bulk lane has none with any.
-constexpr size_t kInteractiveBacklog = 32 << 10;
-constexpr size_t kMaxBacklog = 256 << 10;
+constexpr size_t kMaxBacklog = 512 << 10;
 constexpr size_t kMaxUnconfirmedBacklog = 32 << 10;
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 50ms;
@@ -78,8 +76,9 @@ TunnelId TcpTunnels::OpenTunnel(const SocketAddress& address) {
       CloseTunnel(id);
       return 0;
     }
-    SendFrame(AddConnection(id, lane, std::move(*socket)),
-              EncodeTunnelGreeting({.lane = lane, .key = key}));
+    Connection& connection = AddConnection(id, lane, std::move(*socket));
+    connection.socket->SetLane(lane);
+    SendFrame(connection, EncodeTunnelGreeting({.lane = lane, .key = key}));
   }
   return id;
 }
@@ -136,7 +135,6 @@ bool TcpTunnels::HandleGreeting(Connection& connection, ByteView payload) {
     return false;
   }
   connection.has_greeted = true;
-  connection.socket->SetLane(greeting->lane);
   if (arrival.is_dialled) {
     arrival.expiry = connection.lane == Lane::kInteractive ? kDistantFuture : arrival.expiry;
     return greeting->key == arrival.key && greeting->lane == connection.lane;
@@ -150,6 +148,7 @@ bool TcpTunnels::HandleGreeting(Connection& connection, ByteView payload) {
   tunnel.connections[GetIndex(greeting->lane)] = std::exchange(arrival.connections[0], nullptr);
   connection.tunnel = id;
   connection.lane = greeting->lane;
+  connection.socket->SetLane(greeting->lane);
   if (id == arrival_id) {
     tunnel.key = greeting->key;
     tunnel.expiry = loop_.GetRuntime().GetNow() + kProofTimeout;
@@ -175,12 +174,11 @@ std::optional<Instant> TcpTunnels::GetBlockedUntil(TunnelId id, Lane lane) const
   if (connection == nullptr) {
     return lane == Lane::kBulk ? std::optional(now + kMaxPollInterval) : std::nullopt;
   }
-  const std::optional<Instant> block_time = connection->socket->GetBlockTime();
-  if (!block_time ||
-      (lane == Lane::kInteractive && connection->socket->GetBacklog() < kInteractiveBacklog)) {
+  if (connection->socket->HasRoom()) {
     return std::nullopt;
   }
-  return now + std::clamp((now - *block_time) / 2, kMinPollInterval, kMaxPollInterval);
+  const Duration block_duration = now - connection->socket->GetBlockTime().value_or(now);
+  return now + std::clamp(block_duration / 2, kMinPollInterval, kMaxPollInterval);
 }
 
 void TcpTunnels::SendDatagram(TunnelId id, Lane lane, ByteView datagram) {

@@ -22,9 +22,18 @@ constexpr size_t kWriteSize = 16 << 10;
 constexpr int kKeepaliveIdleSeconds = 25;
 constexpr int kKeepaliveIntervalSeconds = 2;
 constexpr int kUserTimeoutMilliseconds = 30'000;
-constexpr Duration kRestartInterval = 3s;
+constexpr Duration kRestartInterval = 5s;
+constexpr Duration kMaxStallDuration = 1500ms;
+constexpr size_t kMaxStallBacklog = 448 << 10;
 // Smaller datagrams of the bulk lane are acknowledgments, whose rate needs no cap.
 constexpr size_t kMinDataSize = 800;
+
+tcp_info ReadTcpInfo(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
 
 bool SetCongestionControl(int socket, std::string_view name) {
   return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
@@ -93,30 +102,43 @@ void TunnelConnection::Flush() {
   if (has_failed || size == std::ssize(output_)) {
     output_ = Bytes();
     block_time_.reset();
+    backlog_start_time_ = kDistantFuture;
     return;
   }
   output_.erase(output_.begin(), output_.begin() + std::max<ssize_t>(size, 0));
   block_time_ = size > 0 ? runtime_.GetNow() : block_time_.value_or(runtime_.GetNow());
   socket_.Wait(Readiness::kWritable);
-  was_blocked_ = true;
+  backlog_start_time_ = std::min(backlog_start_time_, runtime_.GetNow());
 }
 
-// Every 10 s, BBR holds its window at four segments for 200 ms to drain its queue. A lane that has
-// not been full has no queue of its own, and a restart postpones that.
+bool TunnelConnection::HasLastingBacklog() const {
+  return backlog_start_time_ < runtime_.GetNow() - kMaxStallDuration;
+}
+
+// Slow start and timeouts stall the interactive lane briefly. If the node held that backlog, its
+// admission would take the stall for an overload, and refuse streams.
+bool TunnelConnection::HasRoom() const {
+  return !block_time_ || (lane_ != Lane::kBulk &&
+                          output_.size() < (HasLastingBacklog() ? kWriteSize : kMaxStallBacklog));
+}
+
+// Every 10 s, BBR holds its window at four segments for 200 ms to drain its queue. A lane that is
+// not full has no queue of its own, and a restart postpones that.
 void TunnelConnection::PreventRttProbe() {
-  if (runtime_.GetNow() >= restart_time_ + kRestartInterval) {
-    restart_time_ = runtime_.GetNow();
-    if (!std::exchange(was_blocked_, false) && SetCongestionControl(socket_.Get(), "bbr")) {
-      SetCongestionControl(socket_.Get(), "reno");
-      SetCongestionControl(socket_.Get(), "bbr");
-    }
+  // A restart during loss recovery would keep the small window of that.
+  if (runtime_.GetNow() < restart_time_ + kRestartInterval || HasLastingBacklog() ||
+      ReadTcpInfo(socket_.Get()).tcpi_ca_state != TCP_CA_Open) {
+    return;
+  }
+  restart_time_ = runtime_.GetNow();
+  if (SetCongestionControl(socket_.Get(), "bbr")) {
+    SetCongestionControl(socket_.Get(), "reno");
+    SetCongestionControl(socket_.Get(), "bbr");
   }
 }
 
 void TunnelConnection::LimitRate() {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket_.Get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = ReadTcpInfo(socket_.Get());
   const Bandwidth cap = rate_limiter_.AddSample(
       runtime_.GetNow(), {.rtt = info.tcpi_rtt * 1us,
                           .min_rtt = info.tcpi_min_rtt * 1us,

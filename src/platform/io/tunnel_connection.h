@@ -36,11 +36,13 @@ class TunnelConnection {
   void Flush();
   // Starts to adapt the kernel's congestion control to that lane.
   void SetLane(Lane lane) { lane_ = lane; }
-  size_t GetBacklog() const { return output_.size(); }
+  // False while further output would only wait.
+  bool HasRoom() const;
   // Since when the kernel has taken no output, if it has refused some.
   std::optional<Instant> GetBlockTime() const { return block_time_; }
 
  private:
+  bool HasLastingBacklog() const;
   void LimitRate();
   void PreventRttProbe();
 
@@ -52,9 +54,10 @@ class TunnelConnection {
   std::optional<Instant> block_time_;
   std::optional<Lane> lane_;
   TcpRateLimiter rate_limiter_;
-  // Of the congestion control, and whether the kernel has refused output since.
+  // Since when `output_` has not been empty after a flush.
+  Instant backlog_start_time_ = kDistantFuture;
+  // Of the congestion control.
   Instant restart_time_ = runtime_.GetNow();
-  bool was_blocked_ = false;
 };
 
 }  // namespace vantage
