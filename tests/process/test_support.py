@@ -94,6 +94,10 @@ def test_support_bundle_has_no_secret(cluster, office, tmp_path):
     with home.config_path.open("a") as file:
         file.write(f"# Joined with {token}\n")
     home.run("reload")
+    valid_config = home.config_path.read_text()
+    home.config_path.write_text(f'state_dir = "home-1-state"\nseeds = ["{token}"]\n')
+    assert '"[a token]" has no port' in home.run("reload", expected_code=2).stderr
+    home.config_path.write_text(valid_config)
     apply_policy(office, "# Nothing yet.\n")
     wait_for_policy(1, home)
     key_paths = list(tmp_path.glob("**/*.key"))

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <fstream>
 #include <map>
 #include <set>
@@ -487,6 +488,29 @@ std::string FormatJson(const toml::table& document) {
   return std::move(text).str();
 }
 
+// An error reaches the log, the health report and support bundles. A token that was pasted into the
+// file must not.
+std::string RedactJoinTokens(std::string_view text) {
+  constexpr std::string_view kPrefix = "vantage1-";
+  // No name is this long, and every token is.
+  constexpr size_t kMinTokenSize = 64;
+  const auto is_token_character = [](char character) {
+    return std::isalnum(static_cast<uint8_t>(character)) != 0 || character == '-' ||
+           character == '_';
+  };
+  std::string redacted;
+  for (const char* start = text.begin(); start != text.end();) {
+    const char* end = std::find_if_not(start + 1, text.end(), is_token_character);
+    const std::string_view word(start, end);
+    const size_t offset = std::min(word.find(kPrefix), word.size());
+    redacted += word.size() - offset >= kMinTokenSize
+                    ? fmt::format("{}[a token]", word.substr(0, offset))
+                    : std::string(word);
+    start = end;
+  }
+  return redacted;
+}
+
 std::string ComputeSettingsDigest(toml::table document) {
   document.erase("state_dir");
   document.erase("socket");
@@ -515,9 +539,10 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
   Config config =
       ConfigParser(*document, std::filesystem::absolute(path), share_check, errors).Parse();
   if (!errors.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "{}", fmt::join(errors, "\n"));
+    return MakeError(ErrorCode::kInvalidArgument, "{}",
+                     RedactJoinTokens(fmt::format("{}", fmt::join(errors, "\n"))));
   }
-  config.settings_json = FormatJson(*document);
+  config.settings_json = RedactJoinTokens(FormatJson(*document));
   config.settings_digest = ComputeSettingsDigest(std::move(*document));
   return config;
 }
