@@ -8,10 +8,12 @@
 #include <set>
 
 #include "base/text.h"
+#include "config/service_hosts.h"
 #include "config/table_reader.h"
 #include "config/toml_text.h"
 #include "io/socket_address.h"
 #include "membership/signed_policy.h"
+#include "wire/byte_io.h"
 
 namespace vantage {
 namespace {
@@ -69,6 +71,12 @@ bool HasListener(const Config& config, Protocol protocol, const SocketAddress& a
          std::ranges::any_of(config.forwards, [&](const ForwardConfig& forward) {
            return forward.protocol == protocol && is_overlapping(forward.listen);
          });
+}
+
+// Programs that have resolved a host name to `address` would reach a listener there.
+bool IsResolverAddress(const Config& config, const SocketAddress& address) {
+  return config.resolver && address.IsIpv4() &&
+         IsHostAddress(ByteReader(ByteView(address.ip).last(sizeof(uint32_t))).ReadU32());
 }
 
 // A listener there would take the port of the owner's server while that is down, and the service's
@@ -165,7 +173,7 @@ class RuleMerger {
 
   bool ClaimAddress(const PolicyRule& rule, std::string_view table, Protocol protocol,
                     const SocketAddress& address) {
-    if (HasListener(owner_, protocol, address) ||
+    if (HasListener(owner_, protocol, address) || IsResolverAddress(owner_, address) ||
         std::ranges::any_of(owner_.services, [&](const ServiceConfig& service) {
           return MayBeTarget(service, protocol, address);
         })) {

@@ -118,5 +118,16 @@ TEST(PolicyTest, TakesNoAddressOfTheOwnersListenersOrServers) {
   }
 }
 
+TEST(PolicyTest, TakesNoAddressThatTheResolverMayGiveToAName) {
+  constexpr std::string_view kRules =
+      "forward = [{listen = '127.128.0.0:443', to = 'a.b'}, "
+      "{listen = '127.127.255.255:443', to = 'a.b'}]\nproxy = {listen = '127.191.255.255:80'}";
+  const PolicyOutcome outcome = Merge("resolver = {domains = []}", kRules);
+  EXPECT_THAT(outcome.problems, ElementsAre(HasSubstr("no forward at 127.128.0.0:443"),
+                                            HasSubstr("no proxy at 127.191.255.255:80")));
+  EXPECT_EQ(outcome.config.policy_listeners.size(), 1);
+  EXPECT_THAT(Merge("", kRules).problems, IsEmpty());
+}
+
 }  // namespace
 }  // namespace vantage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "config/config.h"
@@ -7,6 +8,11 @@
 namespace vantage {
 
 class TableReader;
+
+// The resolver's addresses are those of 127.128.0.0/10. IPv4 addresses are in host byte order.
+inline constexpr uint32_t kHostNetwork = 0x7f'80'00'00;
+inline constexpr uint32_t kHostMask = 0x00'3f'ff'ff;
+constexpr bool IsHostAddress(uint32_t address) { return (address & ~kHostMask) == kHostNetwork; }
 
 // Reads the keys `target`, `hostnames`, `ports` and `proxy_protocol` into `service`, whose other
 // fields are set. `claims` holds those of the earlier services, and gains this one's.

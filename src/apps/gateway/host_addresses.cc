@@ -10,12 +10,8 @@ namespace {
 
 constexpr std::string_view kStateName = "host_addresses";
 constexpr uint8_t kStateVersion = 1;
-constexpr uint32_t kNetwork = 0x7f'80'00'00;
-constexpr uint32_t kHostMask = 0x00'3f'ff'ff;
 
 }  // namespace
-
-bool IsHostAddress(uint32_t address) { return (address & ~kHostMask) == kNetwork; }
 
 HostAddresses::HostAddresses(StateStore& state_store) : state_store_(state_store) {
   state_store_.Load(kStateName, [this](ByteView value) {
@@ -43,7 +39,7 @@ Result<uint32_t> HostAddresses::AssignAddress(const std::string& name) {
                      "{} host names have had an address, which is the limit", kMaxCount);
   }
   for (uint64_t index = ComputeFingerprint(AsBytes(name));; ++index) {
-    const uint32_t address = kNetwork | (index & kHostMask);
+    const uint32_t address = kHostNetwork | (index & kHostMask);
     if (used_addresses_.insert(address).second) {
       has_changed_ = true;
       return addresses_[name] = address;

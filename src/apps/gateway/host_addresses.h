@@ -6,11 +6,9 @@
 #include <string>
 
 #include "base/state_store.h"
+#include "config/service_hosts.h"
 
 namespace vantage {
-
-// True for the IPv4 addresses of 127.128.0.0/10, in host byte order.
-bool IsHostAddress(uint32_t address);
 
 // Gives each host name a loopback address for good. No other name ever gets it, so an answer that a
 // program has cached for any length of time leads to the same name or nowhere.
