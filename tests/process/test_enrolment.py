@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import connect, format_address, run_vantage, wait_until
-from members import copy_disk, invite, join, open_stream, restart_with_disk, wait_until_voting
+from members import (copy_disk, invite, join, open_stream, restart_with_disk, revoke,
+                     wait_until_voting)
 from servers import echo, exchange, receive_until_end
 
 
@@ -128,6 +129,16 @@ def test_revoked_name_needs_a_token_for_that_name(cluster, office):
     office.run("ca", "revoke", "--dir", cluster.ca_directory, "paris")
     assert "was revoked" in join(cluster, token, "paris", expected_code=1, directory_name="new")[1]
     join(cluster, invite(office, "--name", "paris"), "paris", directory_name="new")
+
+
+def test_revocation_names_the_token_that_it_cancels_if_that_has_uses_left(cluster, office, home):
+    cluster.start()
+    shared = json.loads(invite(office, "--uses", "2", "--json"))
+    join(cluster, shared["token"], "first")
+    join(cluster, invite(office), "single")
+    assert revoke(home, "single").stderr == ""
+    assert f"also cancels token {shared['id']}" in revoke(home, "first").stderr
+    assert "cancelled" in join(cluster, shared["token"], "second", expected_code=1)[1]
 
 
 def test_name_stays_taken_across_a_restart_without_saved_records(cluster, office):

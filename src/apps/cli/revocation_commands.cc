@@ -120,6 +120,13 @@ Result<> CheckCoverage(const Config& config, const Revocation& revocation,
                            FormatWallTime(revocation.issued_until),
                            issued_at.time_since_epoch().count());
         }
+        if (const std::string_view token = GetText(inspection, "open_token");
+            !token.empty() && !is_uncovered) {
+          fmt::print(stderr,
+                     "vantage: warning: this also cancels token {}, which {} joined with and which "
+                     "has uses left. Its other members stay; create a new one for further joins\n",
+                     token, revocation.name);
+        }
         if (const std::string offices = JoinTexts(inspection.at("silent_offices"));
             !offices.empty()) {
           return MakeError(

@@ -44,6 +44,8 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
           {"issued_by_ca", report.is_issued_by_ca},
           {"latest_issued_at", report.latest_issued_at.time_since_epoch().count()},
           {"dependent_home_count", report.dependent_home_count},
+          {"open_token",
+           report.open_invitation_id != 0 ? FormatInvitationId(report.open_invitation_id) : ""},
           {"other_signer", report.has_other_signer}};
 }
 

@@ -198,6 +198,17 @@ NameResponse Administration::Respond(const NameRequest& request) const {
     response.has_unrevoked_certificate |= !revocations.IsRevoked(certificate);
     response.latest_issued_at = std::max(response.latest_issued_at, certificate.issued_at);
   }
+  for (const Certificate& certificate : certificates) {
+    const auto& use = certificate.invitation_use;
+    const std::optional<Invitation> invitation =
+        use ? log.GetRegistry().FindInvitation(use->invitation_id) : std::nullopt;
+    if (invitation && certificate.issued_at == response.latest_issued_at &&
+        !invitation->is_cancelled &&
+        context_.runtime.GetWallTime() < invitation->terms.expires_at &&
+        log.GetRegistry().GetUseCount(invitation->id) < invitation->terms.max_use_count) {
+      response.open_invitation_id = invitation->id;
+    }
+  }
   response.is_issued_by_ca = std::ranges::all_of(certificates, [&](const Certificate& certificate) {
     return revocations.IsRevoked(certificate) ||
            std::ranges::any_of(certificates, [&](const Certificate& original) {
@@ -255,6 +266,7 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
   report.is_office |= response.may_predate_log;
   report.has_unrevoked_certificate |= response.has_unrevoked_certificate;
   report.is_issued_by_ca &= response.is_issued_by_ca || !response.has_unrevoked_certificate;
+  report.open_invitation_id = std::max(report.open_invitation_id, response.open_invitation_id);
   report.latest_issued_at = std::max(report.latest_issued_at, response.latest_issued_at);
   report.dependent_home_count =
       std::max<size_t>(report.dependent_home_count, response.dependent_home_count);

@@ -50,6 +50,8 @@ struct NameReport {
   bool is_home_count_complete = false;
   // Another office that is not retired holds an intermediate.
   bool has_other_signer = false;
+  // See NameResponse.
+  uint64_t open_invitation_id = 0;
 };
 
 }  // namespace vantage

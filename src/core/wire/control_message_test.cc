@@ -58,7 +58,7 @@ std::vector<DirectoryMessage> ListDirectoryMessages() {
           ReservationRequest{{1}, true, WallTime(3s)},
           ReservationResponse{WallTime(2s), true},
           NameRequest{"farm"},
-          NameResponse{true, true, WallTime(1s), 2},
+          NameResponse{true, true, WallTime(1s), 2, {}, false, false, UINT64_MAX},
           MemberListRequest{true},
           MemberListResponse{{{"london", true, "0.1.0", WallTime(1s), 12}}}};
 }

@@ -76,7 +76,7 @@ struct FieldList<NameResponse> {
   static void Visit(auto& codec, auto& response) {
     codec(response.has_intact_log, response.has_unrevoked_certificate, response.latest_issued_at,
           response.dependent_home_count, response.offices, response.is_issued_by_ca,
-          response.may_predate_log);
+          response.may_predate_log, response.open_invitation_id);
   }
 };
 

@@ -132,6 +132,8 @@ struct NameResponse {
   bool is_issued_by_ca = false;
   // The name is that of an office that may have run before the responder's log began.
   bool may_predate_log = false;
+  // The token that the name's latest holder joined with, if it has uses left. Otherwise 0.
+  uint64_t open_invitation_id = 0;
 
   bool operator==(const NameResponse&) const = default;
 };
