@@ -16,6 +16,7 @@ def make_get(start_time, end_time, files, kind=Kind.GET_TREE, **fields):
     return Operation(kind, start_time, end_time, target="tree", files=files, **fields)
 
 
+TOKEN_MEMBERS = {"t": ["ann", "bob", "eve", "farm"], "u": ["ann"], "v": ["ann"], "w": []}
 CORRECT_HISTORY = {
     "first build": Operation(Kind.WRITE_SOURCE, 0, 1, target="latest", content="a"),
     "second build": Operation(Kind.WRITE_SOURCE, 4, 5, target="latest", content="b"),
@@ -53,6 +54,15 @@ CORRECT_HISTORY = {
     "third holder": Operation(Kind.JOIN, 10, 11, False, member="ann", identity="5", token="v"),
     "unconfirmed revoke": Operation(Kind.REVOKE, 5, 7, False, member="bob"),
     "access after it": Operation(Kind.ACCESS, 8, 9, member="bob", identity="2"),
+    "open invite": Operation(Kind.INVITE, 12, 13, token="w", use_count=9),
+    "cancel": Operation(Kind.CANCEL, 14, 15, token="w"),
+    "cancelled join": Operation(Kind.JOIN, 18, 19, False, member="max", identity="6", token="w"),
+    "listing": Operation(Kind.LIST_TOKENS, 16, 17, cancelled_tokens=["w"],
+                         token_members=TOKEN_MEMBERS),
+    "first policy": Operation(Kind.APPLY_POLICY, 0, 1, content="p", policy_version=1),
+    "second policy": Operation(Kind.APPLY_POLICY, 2, 3, content="q", policy_version=3),
+    "late policy": Operation(Kind.SHOW_POLICY, 4, 5, node="farm", content="p", policy_version=1),
+    "new policy": Operation(Kind.SHOW_POLICY, 6, 7, node="farm", content="q", policy_version=3),
     "recover": Operation(Kind.RECOVER, 20, 21),
 }
 
@@ -90,6 +100,13 @@ def test_full_disk_excuses_the_loss_of_retained_data():
     ("third join", {"succeeded": True}, "token_uses"),
     ("second join", {"member": "farm"}, "unique_name"),
     ("third holder", {"succeeded": True}, "unique_name"),
+    ("cancelled join", {"succeeded": True}, "cancelled_token"),
+    ("listing", {"cancelled_tokens": []}, "lost_entry"),
+    ("listing", {"token_members": TOKEN_MEMBERS | {"t": ["ann"]}}, "lost_entry"),
+    ("open invite", {"token": "x"}, "lost_entry"),
+    ("new policy", {"content": "r"}, "policy_version"),
+    ("late policy", {"start_time": 8, "end_time": 9}, "old_policy"),
+    ("first policy", {"start_time": 4, "end_time": 5}, "old_policy"),
     ("recover", {"succeeded": False}, "recovery")])
 def test_planted_fault_is_found(name, changes, expected_property):
     history = CORRECT_HISTORY | {name: dataclasses.replace(CORRECT_HISTORY[name], **changes)}

@@ -5,11 +5,13 @@ from collections import Counter
 from pathlib import Path
 
 from cluster import VANTAGE
+from disks import requires_loop_devices
 from emulation import requires_emulator
 from fault_injection.campaign import run_campaign
 from fault_injection.commands import campaign as command_campaign
 from fault_injection.commands.checker import check_history
 from fault_injection.commands.history import Kind
+from fault_injection.membership_log import campaign as log_campaign
 from fault_injection.releases import campaign as release_campaign
 from fault_injection.releases import checker as release_checker
 
@@ -36,6 +38,17 @@ def test_transfers_and_membership_are_correct_under_faults(tmp_path: Path) -> No
                for kind in (Kind.GET, Kind.PUT, Kind.GET_TREE, Kind.GET_BEFORE)) > 20
     assert any(operation.error == "conflict" for operation in operations)
     assert min(success_counts[kind] for kind in (Kind.JOIN, Kind.REVOKE, Kind.ACCESS)) > 3
+
+
+@requires_emulator
+@requires_loop_devices
+def test_log_of_four_offices_survives_a_rollback_and_a_restart_of_three(tmp_path: Path) -> None:
+    operations = log_campaign.run_campaign(tmp_path, round_count=2, seed=1, binary=VANTAGE,
+                                           office_count=4)
+
+    assert check_history(operations) == []
+    assert {Kind.JOIN, Kind.CANCEL, Kind.LIST_TOKENS, Kind.APPLY_POLICY} <= {
+        operation.kind for operation in operations if operation.succeeded}
 
 
 @requires_emulator

@@ -16,7 +16,8 @@ Action = Callable[[], None]
 def copy_state_directory(source: Path, destination: Path) -> None:
     shutil.rmtree(destination, ignore_errors=True)
     # NAME.state.XXXXXX is a write in progress, which may vanish during the copy.
-    shutil.copytree(source, destination, ignore=shutil.ignore_patterns("*.sock", "*.state.*"))
+    shutil.copytree(source, destination, ignore=shutil.ignore_patterns("*.sock", "*.state.*"),
+                    dirs_exist_ok=True)
 
 
 class NodeFaults:
@@ -35,7 +36,7 @@ class NodeFaults:
 
     def apply_fault(self, node: str, fault: str) -> Action:
         """Return the action that repairs the fault."""
-        self._count_fault(node, fault)
+        self.count_fault(node, fault)
         inject = self._network.inject_event
         if fault == "small_mtu":
             inject("set_mtu", node=node, mtu=self._random.choice([576, 1280]))
@@ -51,8 +52,9 @@ class NodeFaults:
         if fault == "kill_old_disk":
             copy_state_directory(self._get_old_disk(node), directory)
         elif fault == "kill_empty_disk":
-            shutil.rmtree(directory)
-            directory.mkdir(mode=0o700)
+            # A mount point remains.
+            shutil.rmtree(directory, ignore_errors=True)
+            directory.mkdir(mode=0o700, exist_ok=True)
             shutil.copy(self._get_old_disk(node) / "identity.key", directory)
         return lambda: inject("restart", node=node)
 
@@ -61,7 +63,7 @@ class NodeFaults:
 
         The repair deletes the damaged NAME.state files. Caches must recover by themselves.
         """
-        self._count_fault(node, "kill_damaged_disk")
+        self.count_fault(node, "kill_damaged_disk")
         self._network.inject_event("kill", node=node)
         # The number of files varies between runs, and must not change the later faults.
         generator = random.Random(self._random.random())
@@ -91,11 +93,11 @@ class NodeFaults:
                 self._network.inject_event("set_path", between=[site, other_site],
                                            loss_percent=loss_percent)
 
-        self._count_fault(site, "partition")
+        self.count_fault(site, "partition")
         set_loss(100)
         return lambda: set_loss(0)
 
-    def _count_fault(self, node: str, fault: str) -> None:
+    def count_fault(self, node: str, fault: str) -> None:
         self.counts[fault] += 1
         print(f"{time.monotonic():.3f} {fault} {node}", flush=True)
 

@@ -43,6 +43,13 @@ def run_users(studio: Studio, seed: int, steps: list[Step]) -> Iterator[None]:
             user.result()
 
 
+def list_membership_steps(studio: Studio, membership: MembershipWorkload) -> list[Step]:
+    return [*(functools.partial(membership.run_member_lifecycle, host)
+              for host in studio.member_hosts),
+            *(functools.partial(step, host) for host in studio.revoked_member_hosts
+              for step in (membership.use_revoked_member, membership.join_again))]
+
+
 def record_recovery(studio: Studio, transfers: TransferWorkload, edited_tree: EditedTreeWorkload,
                     transactions: TransactionWorkload, membership: MembershipWorkload) -> None:
     """Without faults or other users, every kind of command must succeed."""
@@ -73,10 +80,7 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
             *(functools.partial(transfers.run_random_transfer, home) for home in studio.homes),
             *(functools.partial(transactions.run_random_transfer, home, user)
               for home in studio.homes for user in range(2)),
-            *(functools.partial(membership.run_member_lifecycle, host)
-              for host in studio.member_hosts),
-            *(functools.partial(step, host) for host in studio.revoked_member_hosts
-              for step in (membership.use_revoked_member, membership.join_again))]
+            *list_membership_steps(studio, membership)]
         with run_users(studio, seed, steps):
             rounds.run_rounds(round_count)
         record_recovery(studio, transfers, edited_tree, transactions, membership)

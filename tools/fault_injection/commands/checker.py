@@ -14,7 +14,8 @@ from fault_injection.commands.transaction_checker import check_tree
 
 def check_history(operations: list[Operation]) -> list[Violation]:
     violations = [*check_revocations(operations), *check_tokens(operations),
-                  *check_names(operations)]
+                  *check_names(operations), *check_listings(operations),
+                  *check_policies(operations)]
     full_disks = select_successes(operations, Kind.FILL_DISK)
     for group in group_operations(operations, "target").values():
         violations += (check_tree(group, full_disks) if group[0].kind in (Kind.PUT, Kind.GET_TREE)
@@ -78,6 +79,36 @@ def check_tokens(operations: list[Operation]) -> Iterator[Violation]:
     for invitation in select_successes(operations, Kind.INVITE):
         if len(token_uses[invitation.token]) > invitation.use_count:
             yield Violation("token_uses", [invitation, *token_uses[invitation.token]])
+    for cancellation in select_successes(operations, Kind.CANCEL):
+        for join in token_uses[cancellation.token]:
+            if cancellation.end_time < join.start_time:
+                yield Violation("cancelled_token", [cancellation, join])
+
+
+def check_listings(operations: list[Operation]) -> Iterator[Violation]:
+    changes = select_successes(operations, Kind.INVITE, Kind.JOIN, Kind.CANCEL)
+    for listing in select_successes(operations, Kind.LIST_TOKENS):
+        for change in changes:
+            is_listed = {Kind.INVITE: change.token in listing.token_members,
+                         Kind.JOIN: change.member in listing.token_members.get(change.token, []),
+                         Kind.CANCEL: change.token in listing.cancelled_tokens}[change.kind]
+            if change.end_time < listing.start_time and not is_listed:
+                yield Violation("lost_entry", [change, listing])
+                break
+
+
+def check_policies(operations: list[Operation]) -> Iterator[Violation]:
+    """Every document is applied once. Only nodes that keep their disks show the policy."""
+    reports = select_successes(operations, Kind.APPLY_POLICY, Kind.SHOW_POLICY)
+    for group in group_operations(reports, "policy_version").values():
+        if len(documents := group_operations(group, "content")) > 1:
+            yield Violation("policy_version", [same[0] for same in documents.values()])
+    sequences = [select_successes(reports, Kind.APPLY_POLICY),
+                 *group_operations(select_successes(reports, Kind.SHOW_POLICY), "node").values()]
+    for sequence in sequences:
+        for first, second in itertools.permutations(sequence, 2):
+            if first.end_time < second.start_time and first.policy_version > second.policy_version:
+                yield Violation("old_policy", [first, second])
 
 
 def check_names(operations: list[Operation]) -> Iterator[Violation]:

@@ -4,7 +4,7 @@ import argparse
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from bench.programs import VANTAGE, BenchError
@@ -14,18 +14,22 @@ MAX_PRINTED_COUNT_PER_PROPERTY = 3
 
 
 def run_command_line(name: str, description: str,
-                     run_campaign: Callable[[Path, int, int, Path], list[Operation]],
-                     check_history: Callable[[list[Operation]], list[Violation]]) -> None:
-    parser = argparse.ArgumentParser(prog=f"fault_injection.{name}", description=description)
-    parser.add_argument("--rounds", type=int, default=60, help="number of rounds of faults")
+                     run_campaign: Callable[..., list[Operation]],
+                     check_history: Callable[[list[Operation]], list[Violation]],
+                     parents: Sequence[argparse.ArgumentParser] = ()) -> None:
+    """`run_campaign` gets a directory, and each option as a keyword, also those of `parents`."""
+    parser = argparse.ArgumentParser(prog=f"fault_injection.{name}", description=description,
+                                     parents=parents)
+    parser.add_argument("--rounds", dest="round_count", type=int, default=60,
+                        help="number of rounds of faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--binary", type=Path, default=VANTAGE, help="the vantage program to test")
     arguments = parser.parse_args()
+    arguments.binary = arguments.binary.resolve()
     directory = Path(tempfile.mkdtemp(prefix=f"vantage-{name}-"))
     print(f"Logs and the history are in {directory}", flush=True)
     try:
-        operations = run_campaign(directory, arguments.rounds, arguments.seed,
-                                  arguments.binary.resolve())
+        operations = run_campaign(directory, **vars(arguments))
     except BenchError as error:
         sys.exit(str(error))
     for kind in sorted({operation.kind for operation in operations}):

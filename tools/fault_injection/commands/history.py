@@ -23,6 +23,11 @@ class Kind(enum.StrEnum):
     ISSUE = enum.auto()
     JOIN = enum.auto()
     REVOKE = enum.auto()
+    CANCEL = enum.auto()
+    # An office lists the tokens after it has committed an entry.
+    LIST_TOKENS = enum.auto()
+    APPLY_POLICY = enum.auto()
+    SHOW_POLICY = enum.auto()
     # A member that has joined reads a share.
     ACCESS = enum.auto()
     # After faults are repaired, nodes become ready and commands succeed.
@@ -61,8 +66,13 @@ class Operation:
     member: str = ""
     # Distinguishes the holders of one member name.
     identity: str = ""
+    # Its ID.
     token: str = ""
     use_count: int = 0
+    # Of a listing: the members of each token, and the tokens that are cancelled.
+    token_members: dict[str, list[str]] = dataclasses.field(default_factory=dict)
+    cancelled_tokens: list[str] = dataclasses.field(default_factory=list)
+    policy_version: int = 0
     message: str = ""
 
 

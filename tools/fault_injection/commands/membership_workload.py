@@ -2,8 +2,8 @@
 
 import contextlib
 import dataclasses
-import hashlib
 import itertools
+import json
 import random
 import time
 from collections.abc import Iterator
@@ -13,7 +13,7 @@ from pathlib import Path
 from bench.mesh import MESH_PORT, format_keys
 from bench.network import Daemon
 from fault_injection.commands.history import Kind, Operation
-from fault_injection.commands.studio import OFFICES, SIGNING_OFFICES, Studio
+from fault_injection.commands.studio import Studio
 from fault_injection.node_faults import copy_state_directory
 
 ACCESS_TIMEOUT_S = 2
@@ -29,16 +29,14 @@ class Member:
     state_directory: Path
 
 
-def abbreviate_token(token: str) -> str:
-    return hashlib.sha256(token.encode()).hexdigest()[:12]
-
-
 class MembershipWorkload:
     def __init__(self, studio: Studio) -> None:
         # A token that join_again() keeps trying.
         self.contested_token: str | None = None
         # The only office that use_revoked_member() tries, if set.
         self.suspected_office: str | None = None
+        # By token, in the order of their creation.
+        self.token_ids: dict[str, str] = {}
         self._studio = studio
         self._indexes = itertools.count()
         self._tokens: list[str] = []
@@ -47,7 +45,7 @@ class MembershipWorkload:
         share = studio.network.directory / "private"
         share.mkdir()
         (share / "plan").write_text("for members only")
-        for office in OFFICES:
+        for office in studio.offices:
             studio.mesh.add_table(office, "[[share]]", name="private", path=str(share), allow=["*"])
         for name in studio.homes:
             studio.history.record_operation(Operation(Kind.ISSUE, member=name))
@@ -55,15 +53,15 @@ class MembershipWorkload:
     def run_member_lifecycle(self, host: str, generator: random.Random) -> bool:
         """Enrol a member, use it and revoke it. Return whether every step succeeded."""
         token = self._invite_member(generator)
-        member = self._join_mesh(host, token, self._make_name()) if token else None
+        member = self.join_mesh(host, token, self.make_name()) if token else None
         if member is None:
             self._studio.stop_event.wait(0.2)
             return False
-        with self._run_daemon(host, member, seeds=OFFICES):
+        with self._run_daemon(host, member, seeds=self._studio.offices):
             had_access = self._access_offices(host, member)
             self._studio.stop_event.wait(generator.uniform(0, 2))
             operation = Operation(Kind.REVOKE, member=member.name,
-                                  node=generator.choice(OFFICES + self._studio.homes))
+                                  node=generator.choice(self._studio.offices + self._studio.homes))
             self._studio.run_command(operation, "ca", "revoke", member.name,
                                      "--dir", self._studio.mesh.ca_directory)
             self._studio.history.record_operation(operation)
@@ -81,7 +79,7 @@ class MembershipWorkload:
             self._studio.stop_event.wait(0.2)
             return
         member = generator.choice(self._revoked_members[-generator.choice([1, 3, 100]):])
-        office = self.suspected_office or generator.choice(OFFICES)
+        office = self.suspected_office or generator.choice(self._studio.offices)
         with self._run_daemon(host, member, seeds=[office]):
             self._access_office(host, member, office)
         self._studio.stop_event.wait(0.1)
@@ -89,36 +87,41 @@ class MembershipWorkload:
     def join_again(self, host: str, generator: random.Random) -> None:
         """Try a token that may be spent or cancelled, or a name that may be taken."""
         if (token := self.contested_token) and generator.random() < 0.25:
-            self._join_mesh(host, token, self._make_name())
+            self.join_mesh(host, token, self.make_name())
         elif self._tokens and generator.random() < 0.7:
-            self._join_mesh(host, generator.choice(self._tokens[-RECENT_COUNT:]), self._make_name())
+            self.join_mesh(host, generator.choice(self._tokens[-RECENT_COUNT:]), self.make_name())
         elif token := self._invite_member(generator):
             names = generator.choice([self._names, self._names[-RECENT_COUNT:]])
             # Hosts that join in the same second compete for this name, through different offices.
-            self._join_mesh(host, token, generator.choice(
+            self.join_mesh(host, token, generator.choice(
                 [generator.choice(names), f"contested-{int(time.monotonic())}"]))
         self._studio.stop_event.wait(generator.uniform(0.1, 0.5))
 
     def create_token(self, office: str, use_count: int) -> str | None:
         operation = Operation(Kind.INVITE, node=office, use_count=use_count)
-        token = self._studio.run_command(operation, "ca", "invite", f"--uses={use_count}",
-                                         timeout_s=JOIN_TIMEOUT_S)
-        operation.token = abbreviate_token(token)
+        output = self._studio.run_command(operation, "ca", "invite", f"--uses={use_count}",
+                                          "--json", timeout_s=JOIN_TIMEOUT_S)
+        token: str | None = None
+        if operation.succeeded:
+            report = json.loads(output)
+            token, operation.token = report["token"], report["id"]
+            self.token_ids[report["token"]] = report["id"]
         self._studio.history.record_operation(operation)
-        return token if operation.succeeded else None
+        return token
 
-    def _make_name(self) -> str:
+    def make_name(self) -> str:
         return f"member-{next(self._indexes)}"
 
     def _invite_member(self, generator: random.Random) -> str | None:
-        return self.create_token(generator.choice(SIGNING_OFFICES), generator.choice([1, 1, 2, 5]))
+        return self.create_token(generator.choice(self._studio.signing_offices),
+                                 generator.choice([1, 1, 2, 5]))
 
-    def _join_mesh(self, host: str, token: str, name: str) -> Member | None:
+    def join_mesh(self, host: str, token: str, name: str) -> Member | None:
         identity = f"identity-{next(self._indexes)}"
         config_file = self._studio.network.get_node_directory(host) / f"{identity}.toml"
         config_file.write_text(format_keys(state_dir=identity))
         operation = Operation(Kind.JOIN, node=host, member=name, identity=identity,
-                              token=abbreviate_token(token))
+                              token=self.token_ids[token])
         self._studio.run_command(operation, "join", token, "--name", name, config_file=config_file,
                                  timeout_s=JOIN_TIMEOUT_S)
         self._studio.history.record_operation(operation)
@@ -154,7 +157,7 @@ class MembershipWorkload:
         """Read the share of every office at once, and return whether any read succeeded."""
         with ThreadPoolExecutor() as executor:
             return any(list(executor.map(
-                lambda office: self._access_office(host, member, office), OFFICES)))
+                lambda office: self._access_office(host, member, office), self._studio.offices)))
 
     def _access_office(self, host: str, member: Member, office: str) -> bool:
         operation = Operation(Kind.ACCESS, node=host, target=f"{office}:private/plan",

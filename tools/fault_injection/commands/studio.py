@@ -33,15 +33,19 @@ def suspend_process(process: subprocess.Popen[str], delay_s: float, duration_s: 
 class Studio:
     """The hosts named guest-N have no daemon of their own; members join on them."""
 
-    def __init__(self, network: EmulatedNetwork, binary: Path) -> None:
+    def __init__(self, network: EmulatedNetwork, binary: Path,
+                 signing_offices: list[str] = SIGNING_OFFICES) -> None:
         self.network = network
         self.binary = binary
+        self.offices = [node.name for node in network.scenario.nodes.values()
+                        if node.role == "office"]
+        self.signing_offices = signing_offices
         self.homes = [name for name in network.local_nodes if name.startswith("home")]
         guests = [name for name in network.local_nodes if name.startswith("guest")]
         self.member_hosts, self.revoked_member_hosts = guests[:2], guests[2:]
-        network.local_nodes = OFFICES + self.homes
+        network.local_nodes = self.offices + self.homes
         self.mesh = Mesh(network, binary)
-        for office in SIGNING_OFFICES:
+        for office in signing_offices:
             run_checked([binary, "ca", "delegate", "--dir", self.mesh.ca_directory,
                          self.mesh.get_state_directory(office)])
         self.history = History(network.directory / "history.jsonl")

@@ -1,0 +1,1 @@
+"""A fault campaign for the membership log, on real daemons."""
