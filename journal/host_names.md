@@ -33,6 +33,9 @@ Each remedy was a forward on every home.
 The daemon stays unprivileged. A helper that runs as root copies only well-formed lines with addresses of 127.128.0.0/10, and starts only on a node that has `[resolver]`.
 `domains` is required, so that no office can redirect an arbitrary name of an artist's machine.
 
+The first helper replaced the file by a rename. A review showed that it could empty a file that another program was rewriting in place, that it dropped the mode and the
+SELinux label, and that it trusted the daemon's user with the names. It now edits in place under a write lease, and reads `domains` itself.
+
 The units ran under systemd 252 in a `systemd-nspawn` container. curl reached a name on port 80 after a reload that added `[resolver]`, a restart and a SIGKILL, and a stop
 restored `/etc/hosts`. SELinux was not tested.
 

@@ -13,7 +13,7 @@ std::vector<Bytes> ListSeedInputs() {
 }
 
 void RunInput(ByteView input) {
-  const HostDirectory::HostMap hosts = {{"a.example", {{Protocol::kTcp, {80, 443}}}}};
+  const HostMap hosts = {{"a.example", {{Protocol::kTcp, {80, 443}}}}};
   const std::string_view text = AsText(input);
   const ProxyStep whole = ParseProxyHandshake(text, "127.0.0.1:1080", hosts);
   const ProxyStep half =

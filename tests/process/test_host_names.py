@@ -11,10 +11,11 @@ import ssl
 import struct
 import subprocess
 import threading
+import time
 import uuid
 
 import pytest
-from cluster import REPOSITORY, TIMEOUT, VANTAGE, connect, format_address, run_vantage, wait_until
+from cluster import REPOSITORY, TIMEOUT, VANTAGE, connect, format_address, wait_until
 from emulation import make_node, make_path, make_scenario, requires_emulator
 from servers import echo, exchange, receive_exactly, run_server_process
 
@@ -123,7 +124,7 @@ class Studio:
         self.mesh.add_table("home", "[resolver]", domains=["studio.test"], listen="127.0.0.55:53")
         self.mesh.start()
         self.network.start_background("home", [
-            VANTAGE, "sync-hosts", "--source", self.mesh.get_state_directory("home") / "hosts",
+            VANTAGE, "sync-hosts", "--config", self.mesh.get_config_file("home"),
             "--output", self.root / "etc-hosts"])
         wait_until(lambda: "nas.studio.test" in (self.root / "etc-hosts").read_text(),
                    "the hosts file has the names")
@@ -250,10 +251,13 @@ def test_name_is_omitted_outside_the_domains_and_while_a_local_server_has_its_po
         port = local_server.getsockname()[1]
         office.add_service("echo", start_server(echo), ports=str(port),
                            hostnames=[domain, f"other{domain}"])
+        proxy = home.add_listener("proxy")
         cluster.start()
         assert "Address already in use" in wait_for_host(home, domain, "problem")
         assert "resolver.domains" in wait_for_host(home, f"other{domain}", "problem")
         assert not any(host["address"] for host in home.get_status()["hostnames"])
+    script, _ = exchange(proxy, b"GET /proxy.pac HTTP/1.1\r\n\r\n")
+    assert domain.encode() in script and b"other" not in script
     home.reload()
     assert exchange((wait_for_host(home, domain), port)) == (b"ping", "eof")
 
@@ -286,22 +290,44 @@ def test_proxy_protocol_names_the_member_to_the_server_and_to_haproxy(cluster, o
     assert reply.endswith(socket.inet_ntop(socket.AF_INET6, body[:16]).encode())
 
 
-def test_sync_hosts_follows_its_source_and_restores_the_file(tmp_path):
-    source, output = tmp_path / "source", tmp_path / "hosts"
-    original, line = b"127.0.0.1 caf\xe9\r\n", b"127.128.0.1 a.example # managed by vantage\n"
-    output.write_bytes(original)
-    arguments = ["sync-hosts", "--source", source, "--output", output]
-    source.write_bytes(line)
-    with subprocess.Popen([VANTAGE, *arguments]) as process:
+OWNER_LINE = b"127.0.0.1 caf\xe9\r\n"
+MANAGED_LINE = b"127.128.0.1 a.example # managed by vantage\n"
+
+
+@pytest.fixture
+def hosts_file(home, tmp_path):
+    home.config["resolver"] = {"domains": ["example"]}
+    home.write_config()
+    (tmp_path / "hosts").write_bytes(OWNER_LINE)
+    return tmp_path / "hosts"
+
+
+def test_sync_hosts_adds_only_allowed_names_and_keeps_the_rest_of_the_file(home, hosts_file):
+    hosts_file.chmod(0o664)
+    (home.state_directory / "hosts").write_bytes(
+        MANAGED_LINE + MANAGED_LINE.replace(b"example", b"public.test"))
+    with subprocess.Popen([VANTAGE, "sync-hosts", "--config", home.config_path,
+                           "--output", hosts_file]) as process:
         try:
-            wait_until(lambda: output.read_bytes() == original + line, "the name is added")
+            wait_until(lambda: hosts_file.read_bytes() == OWNER_LINE + MANAGED_LINE, "it is added")
+            with hosts_file.open("wb") as writer:
+                # The command polls the truncated file meanwhile.
+                time.sleep(2.5)
+                writer.write(2 * OWNER_LINE)
+            wait_until(lambda: hosts_file.read_bytes() == 2 * OWNER_LINE + MANAGED_LINE,
+                       "it is added again")
         finally:
             process.terminate()
-    assert (process.returncode, output.read_bytes()) == (0, original)
+    assert (process.returncode, hosts_file.read_bytes()) == (0, 2 * OWNER_LINE)
+    assert hosts_file.stat().st_mode & 0o777 == 0o664
 
-    source.write_bytes(line + b"root:secret\n")
-    assert "secret" not in run_vantage(*arguments, expected_code=1).stderr
-    assert output.read_bytes() == original
+
+@pytest.mark.parametrize("create", [os.mkfifo, lambda path: path.write_text("root:secret\n")])
+def test_sync_hosts_rejects_a_bad_source_and_removes_its_lines(home, hosts_file, create):
+    hosts_file.write_bytes(MANAGED_LINE + OWNER_LINE)
+    create(home.state_directory / "hosts")
+    assert "secret" not in home.run("sync-hosts", "--output", hosts_file, expected_code=1).stderr
+    assert hosts_file.read_bytes() == OWNER_LINE
 
 
 def test_unit_allows_standard_ports_and_starts_the_hosts_helper():

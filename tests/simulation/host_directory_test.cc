@@ -24,7 +24,7 @@ class HostDirectoryTest : public testing::Test, public StreamListener {
     std::ignore = WakeNode(node).GetStreams().Listen(service, *this);
   }
 
-  const HostDirectory::HostMap& LoadHosts() {
+  const HostMap& LoadHosts() {
     WakeNode("home-0").GetHosts().FollowChanges(nullptr);
     simulator_.RunFor(30s);
     return WakeNode("home-0").GetHosts().GetHosts();

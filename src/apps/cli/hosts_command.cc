@@ -1,11 +1,16 @@
-#include <fmt/format.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <ctime>
 #include <memory>
-#include <utility>
+#include <thread>
 
 #include "cli/commands.h"
 #include "gateway/hosts_file.h"
+#include "io/descriptor.h"
 #include "io/durable_file.h"
 #include "io/signal_watcher.h"
 
@@ -16,58 +21,114 @@ constexpr size_t kMaxSourceSize = size_t{4} << 20;
 // Lists that block advertisements make a hosts file large.
 constexpr size_t kMaxOutputSize = size_t{256} << 20;
 constexpr timespec kPollInterval{.tv_sec = 1};
+// Of the final removal, while another program has the output open.
+constexpr int kMaxRemovalAttemptCount = 50;
+constexpr Duration kRemovalInterval = 100ms;
 
-struct HostsOptions {
-  std::string source = fmt::format("/var/lib/vantage/{}", kHostsFileName);
-  std::string output = "/etc/hosts";
-};
-
-Result<HostEntries> LoadEntries(const std::string& path) {
-  if (IsMissingPath(path)) {
-    return HostEntries();
+// Fails for anything but a regular file, whose read cannot block.
+Result<std::string> ReadOpenFile(const Descriptor& file, const std::string& path, size_t max_size) {
+  struct stat status = {};
+  if (!file.IsOpen() || fstat(file.Get(), &status) != 0) {
+    return MakeSystemError("cannot open " + path, errno);
   }
-  return ReadBoundedFile(path, kMaxSourceSize).and_then([&](const Bytes& content) {
-    return ParseHostEntries(AsText(content)).map_error([&](const Error& error) {
-      return Error{error.code, fmt::format("{}: {}", path, error.message)};
-    });
-  });
+  if (!S_ISREG(status.st_mode) || static_cast<size_t>(status.st_size) > max_size) {
+    return MakeError(ErrorCode::kIo, "{} is not a regular file of at most {} bytes", path,
+                     max_size);
+  }
+  std::string text(status.st_size, '\0');
+  if (pread(file.Get(), text.data(), text.size(), 0) != status.st_size) {
+    return MakeError(ErrorCode::kIo, "cannot read all of {}", path);
+  }
+  return text;
 }
 
-Result<> UpdateOutput(const std::string& path, const HostEntries& entries) {
-  return ReadBoundedFile(path, kMaxOutputSize).and_then([&](const Bytes& content) {
-    const std::string merged = MergeHostEntries(AsText(content), entries);
-    std::error_code error;
-    return merged == AsText(content)
-               ? Result<>()
-               : ReplacePublicFile(std::filesystem::canonical(path, error), AsBytes(merged));
-  });
+// The daemon's user controls the file, so only the configuration says which names are allowed.
+Result<HostEntries> LoadEntries(const Config& config) {
+  const std::string path = config.state_directory / kHostsFileName;
+  if (!config.resolver || IsMissingPath(path)) {
+    return HostEntries();
+  }
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  return ReadOpenFile(file, path, kMaxSourceSize)
+      .and_then(ParseHostEntries)
+      .map([&](HostEntries entries) {
+        std::erase_if(entries,
+                      [&](const auto& entry) { return !config.resolver->AllowsName(entry.first); });
+        return entries;
+      });
+}
+
+// Returns false if another program has the file open. The lease keeps others from opening it until
+// this is done. The file is edited in place, so that it keeps its owner, mode, labels and mounts.
+Result<bool> UpdateOutput(const std::string& path, const HostEntries& entries) {
+  const Descriptor file(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (!file.IsOpen() || fcntl(file.Get(), F_SETLEASE, F_WRLCK) != 0) {
+    return errno == EAGAIN ? Result<bool>(false) : MakeSystemError("cannot lock " + path, errno);
+  }
+  return ReadOpenFile(file, path, kMaxOutputSize)
+      .and_then([&](const std::string& text) -> Result<bool> {
+        const std::string merged = MergeHostEntries(text, entries);
+        const off_t offset = std::ranges::mismatch(text, merged).in1 - text.begin();
+        const ssize_t size = std::ssize(merged) - offset;
+        if (size > 0 && fallocate(file.Get(), FALLOC_FL_KEEP_SIZE, offset, size) != 0 &&
+            errno == ENOSPC) {
+          return MakeSystemError("cannot extend " + path, errno);
+        }
+        // The other lines reach the disk before the file shrinks.
+        if (merged != text &&
+            (pwrite(file.Get(), &merged[offset], size, offset) != size || fsync(file.Get()) != 0 ||
+             ftruncate(file.Get(), std::ssize(merged)) != 0)) {
+          return MakeSystemError("cannot write " + path, errno);
+        }
+        return true;
+      });
+}
+
+Result<> RemoveEntries(const std::string& output) {
+  for (int attempt = 0; attempt < kMaxRemovalAttemptCount; ++attempt) {
+    if (const Result<bool> is_done = UpdateOutput(output, {}); is_done.value_or(true)) {
+      return is_done.map([](bool) {});
+    }
+    std::this_thread::sleep_for(kRemovalInterval);
+  }
+  return MakeError(ErrorCode::kIo, "the names stay in {}, which another program has open", output);
 }
 
 // Also restores the lines after another program has rewritten the output.
-Result<> SynchronizeHosts(const HostsOptions& options) {
+Result<> SynchronizeHosts(Config config, const std::string& output) {
+  // SIGIO only announces a program that waits for the lease.
+  BlockSignals({SIGIO});
   const sigset_t signals = BlockSignals({SIGTERM, SIGINT, SIGHUP});
-  std::optional<std::pair<HostEntries, std::filesystem::file_time_type>> previous;
+  std::optional<HostEntries> written_entries;
+  std::filesystem::file_time_type written_time;
   Result<> status;
   do {
-    status = LoadEntries(options.source).and_then([&](const HostEntries& entries) {
+    config = LoadConfig(config.file_path).value_or(config);
+    status = LoadEntries(config).and_then([&](const HostEntries& entries) -> Result<> {
       std::error_code error;
-      const std::pair current(entries, std::filesystem::last_write_time(options.output, error));
-      return std::exchange(previous, current) == current ? Result<>()
-                                                         : UpdateOutput(options.output, entries);
+      const auto time = std::filesystem::last_write_time(output, error);
+      // An editor may be between the two steps of replacing the file.
+      if (IsMissingPath(output) || (written_entries == entries && written_time == time)) {
+        return {};
+      }
+      return UpdateOutput(output, entries).map([&](bool is_done) {
+        written_entries = is_done ? std::optional(entries) : std::nullopt;
+        written_time = time;
+      });
     });
   } while (status && sigtimedwait(&signals, nullptr, &kPollInterval) < 0);
-  const Result<> removal = UpdateOutput(options.output, {});
+  const Result<> removal = RemoveEntries(output);
   return status ? removal : status;
 }
 
 }  // namespace
 
 void AddHostsCommand(Command root) {
-  const auto options = std::make_shared<HostsOptions>();
+  const auto output = std::make_shared<std::string>("/etc/hosts");
   root.AddSubcommand("sync-hosts", "Keep the resolver's names in /etc/hosts until this is stopped")
-      .AddOption("--source", options->source, "The file `hosts` in the node's state_dir")
-      .AddOption("--output", options->output, "The system's hosts file")
-      .SetAction([options] { return SynchronizeHosts(*options); });
+      .AddOption("--output", *output, "The system's hosts file")
+      .SetConfigAction(
+          [output](const Config& config) { return SynchronizeHosts(config, *output); });
 }
 
 }  // namespace vantage

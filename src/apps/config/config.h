@@ -58,6 +58,9 @@ struct ResolverConfig {
   // Where to answer DNS queries.
   std::optional<SocketAddress> listen;
 
+  // `name` is normalized.
+  bool AllowsName(std::string_view name) const;
+
   bool operator==(const ResolverConfig&) const = default;
 };
 

@@ -49,6 +49,11 @@ void AddClaims(TableReader& table, const ServiceConfig& service, HostTable& clai
 
 }  // namespace
 
+bool ResolverConfig::AllowsName(std::string_view name) const {
+  return name.ends_with(kDomainSuffix) ||
+         std::ranges::any_of(domains, [&](const auto& domain) { return IsInDomain(name, domain); });
+}
+
 void ReadServiceHosts(TableReader& table, ServiceConfig& service, HostTable& claims) {
   const bool has_ports = table.HasKey("ports");
   service.target =

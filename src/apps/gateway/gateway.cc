@@ -40,8 +40,13 @@ Result<> Gateway::Configure(const Config& config) {
   ConfigureTcpListeners(config, errors);
   ConfigureDatagramForwards(config, errors);
   if (config.proxy_listen || config.resolver) {
-    context_.hosts->FollowChanges([this] { resolver_->UpdateHosts(); });
+    context_.hosts->FollowChanges([this] {
+      UpdateProxyHosts();
+      resolver_->UpdateHosts();
+    });
   }
+  resolver_config_ = config.resolver;
+  UpdateProxyHosts();
   errors.push_back(resolver_->Configure(config));
   return CombineErrors(errors);
 }
@@ -52,6 +57,13 @@ void Gateway::RetryPolicyListeners(const Config& config) {
     ConfigureTcpListeners(config, owner_errors);
     ConfigureDatagramForwards(config, owner_errors);
   }
+}
+
+void Gateway::UpdateProxyHosts() {
+  context_.proxy_hosts = context_.hosts->GetHosts();
+  std::erase_if(context_.proxy_hosts, [this](const auto& entry) {
+    return resolver_config_ && !resolver_config_->AllowsName(entry.first);
+  });
 }
 
 void Gateway::StopAccepting() {

@@ -47,6 +47,7 @@ class Gateway {
   void EndRemovedPolicyForwards(const Config& config);
   void RecordListenError(const Config& config, Protocol protocol, const SocketAddress& address,
                          const Error& error, std::vector<Result<>>& errors);
+  void UpdateProxyHosts();
   void ConfigureServices(const Config& config, std::vector<Result<>>& errors);
   void ConfigureTcpListeners(const Config& config, std::vector<Result<>>& errors);
   void ConfigureDatagramForwards(const Config& config, std::vector<Result<>>& errors);
@@ -56,6 +57,7 @@ class Gateway {
   std::map<std::string, std::unique_ptr<ServiceTarget>> targets_;
   std::map<SocketAddress, std::unique_ptr<TcpListener>> tcp_listeners_;
   std::map<SocketAddress, std::unique_ptr<DatagramForward>> datagram_forwards_;
+  std::optional<ResolverConfig> resolver_config_;
   std::unique_ptr<LocalResolver> resolver_;
   // The TCP forwards of the policy, as of the latest Configure().
   std::vector<ForwardConfig> policy_forwards_;

@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "io/system.h"
 #include "io/worker_pool.h"
+#include "membership/host_table.h"
 #include "stream/stream_host.h"
 
 namespace vantage {
@@ -26,6 +27,8 @@ struct GatewayContext {
   size_t max_socket_count = 0;
   // Only the proxy and the resolver need it.
   HostDirectory* hosts = nullptr;
+  // Those of its names that `resolver.domains` allows, or all without that key.
+  HostMap proxy_hosts;
   size_t socket_count = 0;
   // Of `readers`.
   size_t pending_read_count = 0;

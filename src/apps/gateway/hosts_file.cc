@@ -32,7 +32,9 @@ Result<std::pair<std::string, uint32_t>> ParseLine(std::string_view line) {
       return std::pair(name, ntohl(address.s_addr));
     }
   }
-  return MakeError(ErrorCode::kIo, "a line is not a host name with an address of 127.128.0.0/10");
+  return MakeError(
+      ErrorCode::kIo,
+      "a line of the node's hosts file is not a name with an address of 127.128.0.0/10");
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ constexpr int kMaxQueriesPerTurn = 32;
 // The question fits, and what follows it is ignored.
 constexpr size_t kMaxQuerySize = 512;
 
-std::set<uint16_t> ListPorts(const HostDirectory::PortSet& ranges, Protocol protocol) {
+std::set<uint16_t> ListPorts(const HostPorts& ranges, Protocol protocol) {
   std::set<uint16_t> ports;
   for (const auto& [range_protocol, range] : ranges) {
     for (uint32_t port = range.first; range_protocol == protocol && port <= range.last; ++port) {
@@ -74,8 +74,8 @@ void LocalResolver::UpdateHosts() {
   if (is_stopping_) {
     return;
   }
-  const HostDirectory::HostMap no_hosts;
-  const HostDirectory::HostMap& claimed = config_ ? context_.hosts->GetHosts() : no_hosts;
+  const HostMap no_hosts;
+  const HostMap& claimed = config_ ? context_.hosts->GetHosts() : no_hosts;
   std::erase_if(hosts_, [&](const auto& entry) { return !claimed.contains(entry.first); });
   for (const auto& [name, ports] : claimed) {
     // A port in use is not tried again by itself: its server may only be restarting.
@@ -94,8 +94,7 @@ void LocalResolver::UpdateHosts() {
 }
 
 Result<> LocalResolver::CheckName(const std::string& name) const {
-  const auto contains_name = [&](const std::string& domain) { return IsInDomain(name, domain); };
-  if (!name.ends_with(kDomainSuffix) && std::ranges::none_of(config_->domains, contains_name)) {
+  if (!config_->AllowsName(name)) {
     return MakeError(ErrorCode::kDenied, "it is outside resolver.domains");
   }
   if (own_destinations_.contains(name)) {

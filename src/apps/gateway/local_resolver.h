@@ -49,7 +49,7 @@ class LocalResolver {
 
  private:
   struct Host {
-    HostDirectory::PortSet ports;
+    HostPorts ports;
     Result<uint32_t> address;
     // By port.
     std::map<uint16_t, std::unique_ptr<TcpListener>> tcp_listeners;

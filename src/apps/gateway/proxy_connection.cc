@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "anycast/host_directory.h"
 #include "gateway/http_bridge.h"
 #include "gateway/lingering_close.h"
 #include "gateway/proxy_request.h"
@@ -104,7 +105,7 @@ class ProxyConnection final : public GatewayConnection {
     // Some clients send an empty line after a request's body (RFC 9112, section 2.2).
     input_.erase(0, input_.find_first_not_of("\r\n"));
     ProxyStep step = ParseProxyHandshake(input_, GetLocalAddress(socket_.Get()).ToString(),
-                                         GetContext().hosts->GetHosts());
+                                         GetContext().proxy_hosts);
     if (step.depends_on_hosts && ShouldWaitForHosts()) {
       timer_.ArmAfter(kHostPollInterval);
       return;

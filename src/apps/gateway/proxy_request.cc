@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "gateway/http_exchange.h"
+#include "wire/byte_io.h"
 
 namespace vantage {
 namespace {
@@ -27,8 +28,6 @@ enum class SocksStatus : char {
   kAddressTypeNotSupported = 8,
 };
 
-using HostMap = HostDirectory::HostMap;
-
 // The suffix is required, because other two-label names belong to the internet.
 Result<ServiceAddress> FindDestination(std::string_view host, uint16_t port, const HostMap& hosts) {
   const std::string name = NormalizeDomain(host).value_or("");
@@ -38,7 +37,8 @@ Result<ServiceAddress> FindDestination(std::string_view host, uint16_t port, con
   const auto entry = hosts.find(name);
   if (entry == hosts.end()) {
     return MakeError(ErrorCode::kDenied,
-                     "{} is not of the form SERVICE.NODE.vantage, and no office claims it",
+                     "{} is not of the form SERVICE.NODE.vantage, nor a host name that an office "
+                     "claims and this node allows",
                      QuoteText(host));
   }
   for (const auto& [protocol, ports] : entry->second) {

@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "anycast/host_directory.h"
 #include "base/error.h"
+#include "membership/host_table.h"
 #include "membership/name.h"
 
 namespace vantage {
@@ -38,6 +38,6 @@ struct ProxyStep {
 // and names of the form SERVICE.NODE.vantage are served. `proxy_address` is "HOST:PORT", for the
 // PAC file.
 ProxyStep ParseProxyHandshake(std::string_view input, std::string_view proxy_address,
-                              const HostDirectory::HostMap& hosts);
+                              const HostMap& hosts);
 
 }  // namespace vantage

@@ -159,7 +159,7 @@ std::shared_ptr<const HostDirectory::Table> HostDirectory::FindTable(
   return nullptr;
 }
 
-HostDirectory::HostMap HostDirectory::MergeTables() const {
+HostMap HostDirectory::MergeTables() const {
   HostMap hosts;
   for (const auto& [office, entry] : entries_) {
     if (!entry.table) {

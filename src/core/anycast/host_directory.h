@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -17,9 +16,6 @@ namespace vantage {
 // offices.
 class HostDirectory {
  public:
-  using PortSet = std::set<std::pair<Protocol, PortRange>>;
-  using HostMap = std::map<std::string, PortSet, std::less<>>;
-
   HostDirectory(const ControlContext& context, Directory& directory, Rpc& rpc);
 
   // Ignored at a home.

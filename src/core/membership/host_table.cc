@@ -86,7 +86,8 @@ Result<std::string> NormalizeHostname(std::string_view text) {
   return NormalizeDomain(text).and_then([&](std::string name) -> Result<std::string> {
     const size_t dot = name.rfind('.');
     if (dot == std::string::npos || name[dot + 1] <= '9' || name.ends_with(kDomainSuffix) ||
-        name.ends_with(".localhost") || name.starts_with("localhost.")) {
+        name.ends_with(".localhost") || name.starts_with("localhost.") ||
+        name.starts_with("localhost4.") || name.starts_with("localhost6.")) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "{} cannot be claimed: expected a name with a domain, other than {} and "
                        ".localhost, and no IP address",

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -52,6 +54,9 @@ struct HostClaim {
 };
 
 using HostTable = std::vector<HostClaim>;
+using HostPorts = std::set<std::pair<Protocol, PortRange>>;
+// The claims of several offices, by name.
+using HostMap = std::map<std::string, HostPorts, std::less<>>;
 using HostTableDigest = std::array<uint8_t, 16>;
 
 Bytes EncodeHostTable(const HostTable& table);
