@@ -29,14 +29,17 @@ MODIFICATION_TIME = 1_700_000_000
 
 
 def generate_build(index: int) -> dict[str, bytes]:
-    """Return about 6 MB. Successive builds share some files, and the middle of another."""
+    """Return about 6 MB, with a manifest that is large enough to travel through a swarm.
+
+    Successive builds share some files, and the middle of another.
+    """
     def generate_bytes(key: str, size: int) -> bytes:
         return random.Random(key).randbytes(size)
 
     files = {f"levels/{number}-{(index + number) // 3}":
              generate_bytes(f"{number} {(index + number) // 3}", 700_000) for number in range(5)}
-    files |= {f"small/{number}": generate_bytes(f"small {number} {(index + number) // 4}", 2_000)
-              for number in range(60)}
+    files |= {f"small/{number}": generate_bytes(f"small {number} {(index + number) // 4}", 400)
+              for number in range(300)}
     marker = generate_bytes(f"marker {index}", 100_000)
     return files | {INDEX_NAME: str(index).encode(), "empty": b"", "duplicate": marker,
                     "program": marker + generate_bytes("program", 1_000_000) + marker,
