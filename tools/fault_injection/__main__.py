@@ -14,12 +14,13 @@ def main() -> None:
     parser.add_argument("--faults", type=int, default=300, help="number of faults to inject")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--anycast", action="store_true", help="send the streams to SERVICE.any")
+    parser.add_argument("--tcp", action="store_true", help="block UDP at the homes")
     arguments = parser.parse_args()
     directory = Path(tempfile.mkdtemp(prefix="vantage-faults-"))
     print(f"Logs and histories are in {directory}", flush=True)
     try:
         print(run_campaign(directory, arguments.faults, arguments.seed, safety_only=False,
-                           is_anycast=arguments.anycast))
+                           is_anycast=arguments.anycast, blocks_udp=arguments.tcp))
     except BenchError as error:
         sys.exit(str(error))
 

@@ -36,11 +36,15 @@ def send_signals(applications: list[Daemon], signal_number: int) -> None:
 
 
 def run_campaign(directory: Path, fault_count: int, seed: int, safety_only: bool,
-                 is_anycast: bool = False) -> str:
+                 is_anycast: bool = False, blocks_udp: bool = False) -> str:
     """Return the checker's summary, or raise BenchError with the violations."""
     scenario = Scenario(Path(__file__).with_name("topology.toml"))
     with EmulatedNetwork(scenario, directory) as network:
         mesh = Mesh(network)
+        mesh.has_tcp = blocks_udp
+        for node in scenario.node_names:
+            if blocks_udp and node.startswith("home"):
+                network.limit_udp(node, 0)
         applications = [
             network.start_background(node, make_application_command(mesh, node, seed, is_anycast))
             for node in scenario.node_names if not node.startswith("relay")]
