@@ -101,6 +101,16 @@ def test_edit_right_after_a_commit_is_repaired(home, share, tmp_path, edit):
     wait_for_texts(copy, texts)
 
 
+def test_source_that_becomes_a_file_fails_and_changes_nothing(home, share, tmp_path):
+    texts = publish_build(share, "1", {"a": "1"})
+    copy = set_mirror(home, f"{tmp_path}/copy/", delete=True)
+    wait_for_state(home, "current")
+    (share / "next").write_text("file")
+    (share / "next").replace(share / "latest")
+    assert "is a directory" in wait_for_state(home, "failed")["problem"]
+    assert read_texts(Path(copy)) == texts
+
+
 def test_restarts_cost_no_transfer_and_miss_no_version(office, home, share, tmp_path):
     texts = publish_build(share, "1", {"a": "1"})
     copy = set_mirror(home, tmp_path / "copy")

@@ -198,6 +198,7 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .max_rate = mirror_.max_rate,
       .stop_token = stop.get_token(),
       .is_volume_permanent = true,
+      .may_go_inside = false,
       .retry_callback = [this](const Error& error) { RecordFailure(error.ToString()); }};
   const WallTime start_time = ReadWallClock();
   const Result<TransferResult> result = RunTransfer(options, progress);

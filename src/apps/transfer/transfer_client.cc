@@ -270,6 +270,7 @@ class Download {
     receivers_[accept.is_tree ? 0 : 1].reset();
     RETURN_IF_ERROR(ObserveDestination(accept.is_tree));
     Receiver& receiver = *receivers_[accept.is_tree ? 1 : 0];
+    RETURN_IF_ERROR(CheckTargetPath(receiver.GetTransaction()));
     RETURN_IF_ERROR(WaitForTurn(receiver, accept.source_mode));
     ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
     if (command_.rotation
@@ -339,6 +340,15 @@ class Download {
     return receiver->OpenTransaction()
         .map([this] { is_late_ |= command_.observation_deadline.HasExpired(); })
         .or_else([&](const Error&) { receiver.reset(); });
+  }
+
+  Result<> CheckTargetPath(const Transaction& transaction) const {
+    const TransferOptions& options = command_.options;
+    if (options.may_go_inside || transaction.GetTargetPath() == options.local_path) {
+      return {};
+    }
+    return MakeError(ErrorCode::kConflict, "the source is a file, but {} is a directory",
+                     QuoteText(options.local_path, kMaxPathSize));
   }
 
   // The copy must not get the name of another directory, which ".." after a symlink can suggest.

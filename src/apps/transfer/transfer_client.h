@@ -38,6 +38,8 @@ struct TransferOptions {
   std::stop_token stop_token;
   // kGet: the daemon may keep the files open for peers, whatever file system they are on.
   bool is_volume_permanent = false;
+  // kGet: if false, the source must become `local_path`, even if that is a directory.
+  bool may_go_inside = true;
   // Runs before each retry, and while the transfer waits for another.
   std::function<void(const Error& error)> retry_callback;
   // With any:, runs before each attempt.
