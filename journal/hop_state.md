@@ -95,6 +95,8 @@ are candidates for removal. A second home as standby takes `mass_failure`'s slow
 
 ## What remains
 
+[The latency map](latency_map.md) has since dealt with discovery, the backoff of `RelayRecovery`, the phases of `BulkPlanner` and most refusals.
+
 - **The code grew.** `routing` has 7,957 lines against 7,406, with 241 constants against 258; `congestion` has 23 more lines. Six memories
   and the failures of `RouteRanker` are now the `HopTable`. `RelayRecovery` keeps its own probe backoff, the ranker its measured round trips, and
   `CircuitTable` its last lossy route. `BulkPlanner` has no explicit states yet.

@@ -275,6 +275,7 @@ void CircuitTable::ChargePenalty(const Route& route, Duration delay) {
     last_lossy_ = is_lossy ? LossyRoute{route, circuit.base_rtt, now} : last_lossy_;
     context_.hops.ChargePenalty(now, FindSlowestHop(circuit), delay);
     context_.control.neighbors.HandlePathFault();
+    session_.HandlePathFault();
     ranker_.HandleFault();
   }
   for (TrackedCircuit& other : circuits_) {

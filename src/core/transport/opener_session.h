@@ -41,6 +41,7 @@ class OpenerSession final : public Session, public RoutedSession {
   void SetRoles(const CircuitRoles& roles) override;
   void ProbeCircuit(CircuitNumber number) override;
   void ExpectRouteChange(Instant time) override { GetAdmission().ExpectRouteChange(time); }
+  void HandlePathFault() override { GetAdmission().HandlePathFault(); }
   void Abort(const Error& error) override;
 
  private:

@@ -108,6 +108,8 @@ class RoutedSession {
   virtual void ProbeCircuit(CircuitNumber number) = 0;
   // Until `time`, new streams wait instead of being refused for the limit of their route.
   virtual void ExpectRouteChange(Instant time) = 0;
+  // Another route has lacked the delay of this one, so a limit of this node's downlink ends.
+  virtual void HandlePathFault() = 0;
   // Fails every stream with `error` and closes the session after the current event.
   virtual void Abort(const Error& error) = 0;
 };

@@ -124,7 +124,8 @@ class SessionAdmission {
 
   // The first relay of the interactive circuit, or std::nullopt on the direct path.
   void SetRelay(std::optional<NodeId> relay_id);
-  // See RoutedSession.
+  // See RoutedSession for both.
+  void HandlePathFault() { node_.downlink_ = AdmissionController(Bottleneck::kDownlink); }
   void ExpectRouteChange(Instant time) { route_change_time_ = time; }
   // The capacity and the queue of the former route do not limit the next.
   void HandleRouteChange() {
