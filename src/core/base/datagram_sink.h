@@ -2,15 +2,16 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <memory>
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/packet_run.h"
 #include "base/units.h"
 
 namespace vantage {
 
 class TcpFallback;
-struct UnsealedDatagram;
 
 // The UDP payload of a 1,500-byte IPv4 packet. No node sends more.
 inline constexpr size_t kMaxDatagramSize = 1472;
@@ -25,11 +26,12 @@ class DatagramSink {
   // Sends the first `size` bytes of the buffer with fragmentation prohibited, in call order. The
   // sink may batch datagrams until the current call into the core returns, and may drop them.
   virtual void SendDatagram(const AddressPair& address, size_t size) = 0;
-  // As SendDatagram() for a bulk packet, if the sink takes `datagram` and calls its Seal() first.
-  // Otherwise returns false and does nothing.
-  virtual bool TryDeferSeal(const AddressPair& /*address*/, size_t /*size*/,
-                            UnsealedDatagram& /*datagram*/) {
-    return false;
+  // As SendDatagram() for each packet. The sink may keep `run`, and write its packets later.
+  virtual void SendRun(const AddressPair& address, const std::shared_ptr<const PacketRun>& run) {
+    for (size_t index = 0; index < run->GetPacketCount(); ++index) {
+      run->WritePacket(index, GetBuffer().first(run->GetPacketSize()));
+      SendDatagram(address, run->GetPacketSize());
+    }
   }
   // Keeps the next datagram out of the GSO batch of the previous one.
   virtual void EndGsoBatch() {}

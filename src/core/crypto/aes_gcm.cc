@@ -93,7 +93,7 @@ AesGcm::AesGcm(const Secret& key, size_t tag_size)
 }
 
 void AesGcm::Seal(Nonce nonce, ByteView associated_data, ByteView plaintext,
-                  MutableByteView sealed) {
+                  MutableByteView sealed) const {
   CheckInvariant(sealed.size() == plaintext.size() + tag_size_, "sealed has space for the tag");
   static const bool kUsesSodium = IsFipsModeActive();
   if (kUsesSodium) [[unlikely]] {

@@ -28,7 +28,8 @@ class AesGcm {
   AesGcm(const Secret& key, size_t tag_size);
 
   // `sealed` is `tag_size` bytes longer than `plaintext`.
-  void Seal(Nonce nonce, ByteView associated_data, ByteView plaintext, MutableByteView sealed);
+  void Seal(Nonce nonce, ByteView associated_data, ByteView plaintext,
+            MutableByteView sealed) const;
   // `plaintext` is `tag_size` bytes shorter than `sealed`. Its content is unspecified on failure.
   [[nodiscard]] bool Open(Nonce nonce, ByteView associated_data, ByteView sealed,
                           MutableByteView plaintext);

@@ -26,7 +26,7 @@ class PacketProtector {
   // In place: `packet` is the plaintext followed by kPacketTagSize bytes that receive the tag.
   void Seal(Priority priority, uint64_t packet_number, ByteView associated_data,
             MutableByteView packet);
-  // Returns what Seal() would use. The caller must seal at most one packet with it.
+  // Returns what Seal() would use. Later numbers of the same epoch add to the nonce's counter.
   std::pair<AesGcm&, AesGcm::Nonce> PrepareSeal(Priority priority, uint64_t packet_number);
 
   // In place: returns the plaintext, which is a prefix of `packet`. On failure `packet` is

@@ -1,7 +1,6 @@
 #include "link/link.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "crypto/packet_protector.h"
@@ -45,21 +44,6 @@ LinkMac DeriveMac(const Secret& secret, bool is_initiator_sending) {
   return LinkMac(DeriveSecret(secret, is_initiator_sending ? "link initiator" : "link responder"));
 }
 
-// Returns the parts of `packet`, which excludes the tag, that the tag covers. The end-to-end tag
-// stands in for the ciphertext of large data packets.
-std::pair<ByteView, ByteView> GetCoveredBytes(const LinkHeader& header, ByteView packet,
-                                              size_t payload_size) {
-  const size_t header_size = header.GetEncodedSize();
-  const bool skips_ciphertext = header.payload_kind == PayloadKind::kCircuitBulk ||
-                                (header.payload_kind == PayloadKind::kCircuit &&
-                                 HasMinimalInteractiveHeader(packet.subspan(header_size)));
-  if (!skips_ciphertext || payload_size < kMinBulkPayloadSize) {
-    return {packet, {}};
-  }
-  return {packet.first(header_size + CircuitHeader::kMaxMinimalSize),
-          packet.subspan(header_size + payload_size - kPacketTagSize)};
-}
-
 }  // namespace
 
 Link::Link(LinkContext& context, Owner& owner, Parameters parameters)
@@ -84,6 +68,20 @@ Link::Link(LinkContext& context, Owner& owner, Parameters parameters)
 void Link::StartAddressValidation() {
   validation_sequence_ = path_.GetNextSequence();
   unvalidated_allowance_ = kUnvalidatedAllowance;
+}
+
+// `packet` excludes the tag. The end-to-end tag stands in for the ciphertext of large data packets.
+LinkTag Link::ComputeTag(const LinkMac& mac, uint64_t sequence, const LinkHeader& header,
+                         ByteView packet, size_t payload_size) {
+  const size_t header_size = header.GetEncodedSize();
+  const bool skips_ciphertext = header.payload_kind == PayloadKind::kCircuitBulk ||
+                                (header.payload_kind == PayloadKind::kCircuit &&
+                                 HasMinimalInteractiveHeader(packet.subspan(header_size)));
+  if (!skips_ciphertext || payload_size < kMinBulkPayloadSize) {
+    return mac.ComputeTag(sequence, packet);
+  }
+  return mac.ComputeTag(sequence, packet.first(header_size + CircuitHeader::kMaxMinimalSize),
+                        packet.subspan(header_size + payload_size - kPacketTagSize));
 }
 
 // No packet is empty, so the token is no packet's tag.
@@ -155,7 +153,6 @@ size_t Link::SendPacket(PacketSource& source) {
     payload.lead_time = path_.GetPacer().GetLargeMessagePacer().GetLeadTime();
   } else if (source.GetPriority() == Priority::kBulk) {
     payload.preemption_end_time = path_.GetPacer().GetPreemptionEndTime();
-    payload.allows_deferred_seal = true;
   }
   source.WritePacket(payload);
   if (payload.writer.GetSize() == 0) {
@@ -188,57 +185,6 @@ OutgoingPayload Link::StartPacket(size_t max_payload_size) {
   return {ByteWriter(context_.sink.GetBuffer().subspan(LinkHeader::kSize, max_payload_size))};
 }
 
-// All packets of a run have the same header but for the sequence number, and no report.
-class Link::Run final : public PacketRun {
- public:
-  Run(Link& link, size_t max_payload_size)
-      : link_(link),
-        header_(link.BuildHeader(
-            Priority::kBulk,
-            {.writer = ByteWriter(MutableByteView()), .kind = PayloadKind::kCircuitBulk},
-            /*has_report=*/false)),
-        max_payload_size_(max_payload_size) {}
-
-  OutgoingPayload StartPacket() override {
-    return {ByteWriter(
-        link_.context_.sink.GetBuffer().subspan(header_.GetEncodedSize(), max_payload_size_))};
-  }
-  void SendPacket(OutgoingPayload& payload) override {
-    header_.sequence = static_cast<uint32_t>(link_.path_.GetNextSequence());
-    const size_t size = link_.SendDatagram(Priority::kBulk, header_, payload);
-    const size_t ip_size = GetIpSize(link_.address_.remote, size);
-    link_.path_.HandleRunPacketSent(size, ip_size);
-    byte_count_ += ip_size;
-  }
-  size_t GetByteCount() const { return byte_count_; }
-
- private:
-  Link& link_;
-  LinkHeader header_;
-  size_t max_payload_size_;
-  size_t byte_count_ = 0;
-};
-
-// The preceding packet has armed the timers that the run's packets need.
-size_t Link::SendRun(PacketSource& source, size_t max_packet_count) {
-  max_packet_count = std::min(max_packet_count, path_.GetMaxRunLength());
-  if (max_packet_count == 0 || tunnel_ != 0 || has_avoided_gso_ || validation_sequence_ ||
-      probe_count_ > 0 || !liveness_timer_.IsArmed()) {
-    return 0;
-  }
-  const uint64_t first_sequence = path_.GetNextSequence();
-  const size_t max_payload_size = path_.GetMtu().GetMaxDatagramSize() - kCompactOverhead;
-  Run run(*this, max_payload_size);
-  source.WriteRun(run, max_packet_count);
-  if (run.GetByteCount() > 0) {
-    last_eliciting_sequence_ = path_.GetNextSequence() - 1;
-    path_.FinishRun(run.GetByteCount());
-    context_.RecordSent(Priority::kBulk, path_.GetNextSequence() - first_sequence,
-                        run.GetByteCount());
-  }
-  return run.GetByteCount();
-}
-
 LinkHeader Link::BuildHeader(Priority priority, const OutgoingPayload& payload, bool has_report) {
   const Instant now = context_.runtime.GetNow();
   const bool is_own_batch =
@@ -261,54 +207,35 @@ LinkHeader Link::BuildHeader(Priority priority, const OutgoingPayload& payload, 
           .load = context_.load.GetLoad(now)};
 }
 
-size_t Link::SendDatagram(Priority priority, const LinkHeader& header, OutgoingPayload& payload) {
+size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
+                          size_t max_datagram_size) {
+  const Instant now = context_.runtime.GetNow();
+  const uint64_t sequence = path_.GetNextSequence();
   const size_t payload_size = payload.writer.GetSize();
+  const bool has_report = path_.GetUnreportedCount() > 0 &&
+                          kOverhead + payload_size + path_.GetReportSize() <= max_datagram_size;
+
+  const LinkHeader header = BuildHeader(priority, payload, has_report);
   ByteWriter writer(context_.sink.GetBuffer());
   WriteLinkHeader(header, writer);
   const MutableByteView payload_bytes = writer.Reserve(payload_size);
-  // StartPacket() leaves room for a full header, which a compact one does not fill.
-  if (const ByteView written = payload.writer.GetWritten();
-      written.data() != payload_bytes.data()) {
-    std::memmove(payload_bytes.data(), written.data(),
-                 payload_size - (payload.seal ? payload.seal->GetUnwrittenSize() : 0));
+  if (header.IsCompact()) {  // StartPacket() has left room for a full header.
+    std::ranges::copy(payload.writer.GetWritten(), payload_bytes.begin());
   }
-  if (header.has_report) {
+  if (has_report) {
     WriteDelayReport(path_.TakeReport(), writer);
     report_timer_.Cancel();
     ScheduleReport(ReportUrgency::kPrompt);  // For the packets behind a gap.
   }
-  const uint64_t sequence = path_.GetNextSequence();
-  const auto [first, second] = GetCoveredBytes(header, writer.GetWritten(), payload_size);
-  const MutableByteView tag = writer.Reserve(GetTagSize(header));
-  if (payload.seal) {
-    UnsealedDatagram datagram{
-        std::move(*payload.seal), payload_bytes, send_mac_, sequence, first, second, tag};
-    if (tunnel_ == 0 && context_.sink.TryDeferSeal(address_, writer.GetSize(), datagram)) {
-      return writer.GetSize();
-    }
-    datagram.Seal();
-  } else {
-    std::copy_n(send_mac_.ComputeTag(sequence, first, second).begin(), tag.size(), tag.begin());
-  }
-  TransmitPacket(priority, payload.kind, writer.GetSize());
-  return writer.GetSize();
-}
+  const LinkTag tag = ComputeTag(send_mac_, sequence, header, writer.GetWritten(), payload_size);
+  writer.WriteBytes(ByteView(tag).first(GetTagSize(header)));
 
-size_t Link::FinishPacket(Priority priority, OutgoingPayload& payload, size_t max_datagram_size) {
-  const Instant now = context_.runtime.GetNow();
-  const uint64_t sequence = path_.GetNextSequence();
-  const bool has_report =
-      path_.GetUnreportedCount() > 0 &&
-      kOverhead + payload.writer.GetSize() + path_.GetReportSize() <= max_datagram_size;
   if (context_.tuning.hop_repair && payload.kind == PayloadKind::kCircuit &&
       payload.urgency == ReportUrgency::kPrompt) {
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
   }
-  const size_t size = SendDatagram(priority, BuildHeader(priority, payload, has_report), payload);
-  const size_t ip_size = GetIpSize(address_.remote, size);
-  context_.RecordSent(GetAccountingPriority(priority), /*datagram_count=*/1, ip_size,
-                      /*is_shaped=*/tunnel_ == 0 || !context_.tcp->IsDialling());
-  path_.HandlePacketSent(priority, size, ip_size);
+  const size_t ip_size = TransmitPacket(priority, payload.kind, writer.GetSize());
+  path_.HandlePacketSent(priority, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
   if (payload.urgency >= ReportUrgency::kPrompt) {
     last_eliciting_sequence_ = sequence;
@@ -382,8 +309,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
   if (!payload_size || is_stale || !is_fresh) {
     return std::nullopt;
   }
-  const auto [first, second] = GetCoveredBytes(header, packet, *payload_size);
-  const LinkTag tag = receive_mac_.ComputeTag(sequence, first, second);
+  const LinkTag tag = ComputeTag(receive_mac_, sequence, header, packet, *payload_size);
   if (!IsEqualConstantTime(datagram.last(tag_size), ByteView(tag).first(tag_size))) {
     return std::nullopt;
   }

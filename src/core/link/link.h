@@ -123,11 +123,11 @@ class Link {
 
   class Run;
 
+  static LinkTag ComputeTag(const LinkMac& mac, uint64_t sequence, const LinkHeader& header,
+                            ByteView packet, size_t payload_size);
   OutgoingPayload StartPacket(size_t max_payload_size);
   LinkHeader BuildHeader(Priority priority, const OutgoingPayload& payload, bool has_report);
-  // Passes the packet with the next sequence number to the sink, and returns its UDP size.
-  size_t SendDatagram(Priority priority, const LinkHeader& header, OutgoingPayload& payload);
-  size_t FinishPacket(Priority priority, OutgoingPayload& payload, size_t max_datagram_size);
+  size_t FinishPacket(Priority priority, const OutgoingPayload& payload, size_t max_datagram_size);
   void SendControlPacket(ReportUrgency urgency, PayloadKind kind = PayloadKind::kNone,
                          size_t padded_size = 0);
   void SendHello();
@@ -138,7 +138,7 @@ class Link {
   // Starts the path's measurements afresh if the link has moved between UDP and TCP.
   void UpdateTransport();
   Instant GetTunnelReleaseTime(Priority priority);
-  void TransmitPacket(Priority priority, PayloadKind kind, size_t size);
+  size_t TransmitPacket(Priority priority, PayloadKind kind, size_t size);
   void ReportUdpLosses();
   bool CanDialTcp() const;
 

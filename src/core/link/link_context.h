@@ -46,16 +46,22 @@ struct LinkContext {
   // Sends the first `size` bytes of the sink's buffer, and returns their IP size.
   size_t SendDatagram(const AddressPair& address, Priority priority, size_t size) {
     sink.SendDatagram(address, size);
-    const size_t ip_size = GetIpSize(address.remote, size);
-    RecordSent(priority, /*datagram_count=*/1, ip_size);
-    return ip_size;
+    return CountDatagram(address, priority, size, /*is_shaped=*/true);
   }
-  // For datagrams that were passed to the sink directly.
-  void RecordSent(Priority priority, size_t datagram_count, size_t ip_size, bool is_shaped = true) {
+  size_t CountDatagram(const AddressPair& address, Priority priority, size_t size, bool is_shaped) {
+    const size_t ip_size = GetIpSize(address.remote, size);
     if (is_shaped) {
       uplink.HandlePacketSent(runtime.GetNow(), priority, ip_size);
     }
-    counters.datagrams_sent += datagram_count;
+    ++counters.datagrams_sent;
+    counters.bytes_sent += ip_size;
+    return ip_size;
+  }
+  void SendRun(const AddressPair& address, const std::shared_ptr<const PacketRun>& run) {
+    const size_t ip_size = run->GetPacketCount() * GetIpSize(address.remote, run->GetPacketSize());
+    sink.SendRun(address, run);
+    uplink.HandlePacketSent(runtime.GetNow(), Priority::kBulk, ip_size);
+    counters.datagrams_sent += run->GetPacketCount();
     counters.bytes_sent += ip_size;
   }
 };

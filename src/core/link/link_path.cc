@@ -93,19 +93,18 @@ size_t LinkPath::GetMaxRunLength() {
              : std::min(pacer_.GetMaxRunLength(now), kMaxUnreportedCount - sent_packets_.size());
 }
 
-void LinkPath::HandleRunPacketSent(size_t datagram_size, size_t ip_size) {
-  PushGrowing(sent_packets_,
-              {context_.runtime.GetNow(), sent_bytes_, static_cast<uint16_t>(datagram_size),
-               static_cast<uint16_t>(ip_size), pacer_.HandleRunPacketSent(ip_size),
-               /*is_gso=*/true, /*is_policy_gso=*/false});
-  sent_bytes_ += ip_size;
-}
-
-void LinkPath::FinishRun(size_t ip_size) {
+void LinkPath::HandleRunSent(size_t packet_count, size_t datagram_size, size_t ip_size) {
   const Instant now = context_.runtime.GetNow();
-  pacer_.FinishRun(now, ip_size);
-  unreported_bytes_ += static_cast<uint32_t>(ip_size);
-  send_rate_.Add(now, static_cast<double>(ip_size));
+  for (size_t index = 0; index < packet_count; ++index) {
+    PushGrowing(sent_packets_, {now, sent_bytes_, static_cast<uint16_t>(datagram_size),
+                                static_cast<uint16_t>(ip_size), pacer_.HandleRunPacketSent(ip_size),
+                                /*is_gso=*/true, /*is_policy_gso=*/false});
+    sent_bytes_ += ip_size;
+  }
+  const size_t total_size = packet_count * ip_size;
+  pacer_.FinishRun(now, total_size);
+  unreported_bytes_ += static_cast<uint32_t>(total_size);
+  send_rate_.Add(now, static_cast<double>(total_size));
 }
 
 void LinkPath::PrefetchState() const {

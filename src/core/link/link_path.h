@@ -35,9 +35,8 @@ class LinkPath {
   void HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size);
   // The bulk packets that may follow the last one at once, as a PacketRun.
   size_t GetMaxRunLength();
-  // Together these equal HandlePacketSent() for each packet of a run.
-  void HandleRunPacketSent(size_t datagram_size, size_t ip_size);
-  void FinishRun(size_t ip_size);
+  // Equals HandlePacketSent() for each packet of that run.
+  void HandleRunSent(size_t packet_count, size_t datagram_size, size_t ip_size);
   // Returns the highest sequence number that `report` newly shows as received.
   std::optional<uint64_t> HandleReport(const DelayReport& report, double bulk_weight);
   // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.

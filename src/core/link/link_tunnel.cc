@@ -48,13 +48,14 @@ Instant Link::GetTunnelReleaseTime(Priority priority) {
 }
 
 // What a home has measured of its uplink may be a policer's limit on UDP alone.
-void Link::TransmitPacket(Priority priority, PayloadKind kind, size_t size) {
+size_t Link::TransmitPacket(Priority priority, PayloadKind kind, size_t size) {
   if (tunnel_ == 0) {
-    context_.sink.SendDatagram(address_, size);
-    return;
+    return context_.SendDatagram(address_, GetAccountingPriority(priority), size);
   }
   const bool is_bulk = IsPaced(priority) || kind == PayloadKind::kCircuitBulk;
   context_.tcp->SendOnLane(address_, size, is_bulk ? Lane::kBulk : Lane::kInteractive);
+  return context_.CountDatagram(address_, GetAccountingPriority(priority), size,
+                                /*is_shaped=*/!context_.tcp->IsDialling());
 }
 
 void Link::ReportUdpLosses() {

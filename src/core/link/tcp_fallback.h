@@ -41,8 +41,12 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
     SendOnLane(address, size, Lane::kInteractive);
   }
   // A node that dials inspects its datagrams.
-  bool TryDeferSeal(const AddressPair& address, size_t size, UnsealedDatagram& datagram) override {
-    return !IsDialling() && address.tunnel == 0 && udp_.TryDeferSeal(address, size, datagram);
+  void SendRun(const AddressPair& address, const std::shared_ptr<const PacketRun>& run) override {
+    if (IsDialling() || address.tunnel != 0) {
+      DatagramSink::SendRun(address, run);
+    } else {
+      udp_.SendRun(address, run);
+    }
   }
   void EndGsoBatch() override { udp_.EndGsoBatch(); }
   void FinishBurst() override { udp_.FinishBurst(); }

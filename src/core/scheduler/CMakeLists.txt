@@ -1,1 +1,1 @@
-vantage_add_library(scheduler DEPENDS vantage_crypto vantage_overload)
+vantage_add_library(scheduler DEPENDS vantage_overload)

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 
+#include "base/packet_run.h"
 #include "base/timer.h"
 #include "congestion/uplink_shaper.h"
-#include "crypto/deferred_seal.h"
 #include "overload/bulk_throttle.h"
 #include "scheduler/fair_queue.h"
 #include "wire/byte_io.h"
@@ -31,21 +32,6 @@ struct OutgoingPayload {
   bool is_batched = false;
   // Set by the link: bulk that was queued before this time has waited for a large message.
   Instant preemption_end_time = kDistantPast;
-  // Set by the link: a source may leave the encryption of a kCircuitBulk payload to `seal`.
-  bool allows_deferred_seal = false;
-  std::optional<DeferredSeal> seal;
-};
-
-// Takes bulk packets that leave back to back. Pacing, scheduling and stream state are updated once
-// for all of them, which otherwise is most of a packet's CPU time.
-class PacketRun {
- public:
-  virtual ~PacketRun() = default;
-
-  // The payload is of kind kCircuitBulk and prompt urgency, and allows a deferred seal. Each has
-  // the same room. Without SendPacket(), the call has no effect.
-  virtual OutgoingPayload StartPacket() = 0;
-  virtual void SendPacket(OutgoingPayload& payload) = 0;
 };
 
 // Produces the packets of one priority for one port. They are built when they leave, so they carry
@@ -65,8 +51,12 @@ class PacketSource : public FairQueueItem {
   virtual bool HasPacket() = 0;
   // Called after HasPacket() returned true. May write nothing. Must not destroy a source.
   virtual void WritePacket(OutgoingPayload& payload) = 0;
-  // Follows WritePacket() at bulk priority. May write any number up to `max_packet_count`.
-  virtual void WriteRun(PacketRun& /*run*/, size_t /*max_packet_count*/) {}
+  // Follows WritePacket() at bulk priority. Returns further kCircuitBulk payloads, which count as
+  // sent with prompt urgency, or null.
+  virtual std::unique_ptr<PacketRun> TakeRun(size_t /*max_payload_size*/,
+                                             size_t /*max_packet_count*/) {
+    return nullptr;
+  }
   // In bulk streams. Positive.
   virtual double GetWeight() const { return 1; }
   // The part of that weight which counts on this node's uplink.

@@ -66,18 +66,18 @@ void ChunkBuffer::Write(uint64_t offset, ByteView data) {
   }
 }
 
-ByteView ChunkBuffer::Peek(uint64_t offset, uint64_t size) const {
+const Chunk& ChunkBuffer::GetChunk(uint64_t offset) const {
   const size_t index = (offset - origin_) / kChunkSize;
-  const size_t start = (offset - origin_) % kChunkSize;
-  const Chunk& chunk = index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
-  return {chunk.GetData() + start, std::min(size, kChunkSize - start)};
+  return index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
 }
 
-SharedBytes ChunkBuffer::ShareSuffix(uint64_t offset, size_t size) const {
-  const size_t index = (offset + size - 1 - origin_) / kChunkSize;
-  const size_t end = offset + size - origin_ - (index * kChunkSize);
-  const Chunk& chunk = index == 0 ? first_chunk_ : (*later_chunks_)[index - 1];
-  return {chunk, ByteView(chunk.GetData(), end).last(std::min(size, end))};
+ByteView ChunkBuffer::Peek(uint64_t offset, uint64_t size) const {
+  const size_t start = (offset - origin_) % kChunkSize;
+  return {GetChunk(offset).GetData() + start, std::min(size, kChunkSize - start)};
+}
+
+SharedBytes ChunkBuffer::Share(uint64_t offset, uint64_t size) const {
+  return {GetChunk(offset), Peek(offset, size)};
 }
 
 void ChunkBuffer::Read(uint64_t offset, MutableByteView output) const {

@@ -27,8 +27,8 @@ class ChunkBuffer {
   void Adopt(uint64_t offset, DetachedBuffer::Part part);
   // Returns a non-empty prefix of the `size` bytes at `offset`, which must have been written.
   ByteView Peek(uint64_t offset, uint64_t size) const;
-  // The same for a suffix. Written bytes must not be written again while the result exists.
-  SharedBytes ShareSuffix(uint64_t offset, size_t size) const;
+  // The same with a reference to the chunk. The bytes must not be written again.
+  SharedBytes Share(uint64_t offset, uint64_t size) const;
   void Read(uint64_t offset, MutableByteView output) const;
 
   // Moves the data to a small chunk if all of it, which ends at `end`, fits one.
@@ -44,6 +44,7 @@ class ChunkBuffer {
   BufferAccount& GetAccount() const { return account_; }
 
  private:
+  const Chunk& GetChunk(uint64_t offset) const;
   Chunk Allocate(size_t size);
   // `index` is at least 1. The result is null if that chunk has not been allocated.
   Chunk& AcquireLaterSlot(size_t index);

@@ -124,17 +124,19 @@ uint64_t SendBuffer::GetPendingSize() const {
   return is_discarded_ ? 0 : GetSendableEnd() - sent_ + (gaps_ ? gaps_->lost_size : 0);
 }
 
-void SendBuffer::Transmit(Range range, MutableByteView output, Instant now, SharedBytes* suffix) {
-  ReadData(range.begin, output, suffix);
+void SendBuffer::Transmit(Range range, MutableByteView output, Instant now) {
+  chunks_.Read(range.begin, output);
   MarkSent(range, now);
 }
 
-void SendBuffer::ReadData(uint64_t offset, MutableByteView output, SharedBytes* suffix) const {
-  if (suffix != nullptr && !output.empty()) {
-    *suffix = chunks_.ShareSuffix(offset, output.size());
-    output = output.first(output.size() - suffix->bytes.size());
+std::vector<SharedBytes> SendBuffer::TransmitShared(Range range, Instant now) {
+  std::vector<SharedBytes> parts;
+  parts.reserve(2 + (range.GetSize() / kChunkSize));
+  for (uint64_t offset = range.begin; offset < range.end; offset += parts.back().bytes.size()) {
+    parts.push_back(chunks_.Share(offset, range.end - offset));
   }
-  chunks_.Read(offset, output);
+  MarkSent(range, now);
+  return parts;
 }
 
 void SendBuffer::MarkSent(Range range, Instant now) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/exponential_moving_sum.h"
 #include "base/range_set.h"
@@ -47,11 +48,9 @@ class SendBuffer {
   // Returns the lowest lost range, else the new data that credit allows. May be empty.
   Range GetNextRange() const;
   // Copies the bytes of `range`, a prefix of GetNextRange(), to `output` and marks them as sent.
-  // With a `suffix`, those in the last chunk are put there instead.
-  void Transmit(Range range, MutableByteView output, Instant now, SharedBytes* suffix = nullptr);
-  // The two halves of Transmit().
-  void ReadData(uint64_t offset, MutableByteView output, SharedBytes* suffix) const;
-  void MarkSent(Range range, Instant now);
+  void Transmit(Range range, MutableByteView output, Instant now);
+  // The same without a copy, for a range that excludes the FIN.
+  std::vector<SharedBytes> TransmitShared(Range range, Instant now);
   void HandleAcked(Range range);
   void HandleLost(Range range);
   // Applies the peer's credit. Returns the part of the overdraft that it repays.
@@ -101,6 +100,7 @@ class SendBuffer {
   Duration GetUnsentInterval() const;
   uint64_t GetUnsentLimit(Priority priority, Instant now) const;
   uint64_t GetSendableEnd() const;
+  void MarkSent(Range range, Instant now);
   Gaps& GetGaps();
   void ReleaseAckedChunks();
   void ReleaseReadAhead();

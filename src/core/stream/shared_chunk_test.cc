@@ -28,11 +28,14 @@ class SharedChunkTest : public testing::Test {
     const uint64_t end = buffer.GetSentOffset() + std::min(max_size, buffer.GetUnsentBytes());
     while (buffer.GetSentOffset() < end) {
       const Range range{buffer.GetSentOffset(), std::min(end, buffer.GetSentOffset() + 1400)};
-      Bytes output(range.GetSize());
-      SharedBytes suffix;
-      buffer.Transmit(range, output, runtime.GetNow(), &suffix);
+      const BulkRun run{.first_frame = {.header = {.stream_id = 1}},
+                        .data_size = range.GetSize(),
+                        .data = buffer.TransmitShared(range, runtime.GetNow())};
       buffer.HandleAcked(range);
-      std::ranges::copy(suffix.bytes, output.end() - std::ssize(suffix.bytes));
+      Bytes frame;
+      ByteWriter writer(frame);
+      run.WriteDataFrame(/*index=*/0, writer);
+      const ByteView output = ByteView(frame).last(range.GetSize());
       ASSERT_TRUE(std::ranges::equal(output, GetTestData(range.begin, output.size())))
           << "offset=" << range.begin;
     }
@@ -63,23 +66,19 @@ TEST_F(SharedChunkTest, TakesOverAlignedChunks) {
   const uint8_t* last_chunk = detached.parts.back().bytes.data();
   AppendDetached(std::move(detached), SIZE_MAX);
 
-  Bytes output(100);
-  SharedBytes suffix;
-  buffer.ReadData(2 * kChunkSize, output, &suffix);
-  EXPECT_EQ(suffix.bytes.data(), last_chunk);
+  EXPECT_EQ(buffer.TransmitShared({0, 3 * kChunkSize}, runtime.GetNow()).back().bytes.data(),
+            last_chunk);
 }
 
 // A peer that acknowledges a packet before it has left must not get another stream's data.
 TEST_F(SharedChunkTest, DoesNotReuseAChunkThatAPacketRefersTo) {
   AppendCopy(1000);
-  Bytes output(1000);
-  SharedBytes suffix;
-  buffer.Transmit({0, 1000}, output, runtime.GetNow(), &suffix);
+  const std::vector<SharedBytes> parts = buffer.TransmitShared({0, 1000}, runtime.GetNow());
   buffer.HandleAcked({0, 1000});
 
   SendBuffer other(account);
   other.Append(Bytes(1000, 0xff));
-  EXPECT_TRUE(std::ranges::equal(suffix.bytes, GetTestData(0, 1000)));
+  EXPECT_TRUE(std::ranges::equal(parts.at(0).bytes, GetTestData(0, 1000)));
 }
 
 }  // namespace

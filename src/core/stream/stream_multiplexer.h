@@ -81,10 +81,8 @@ class StreamMultiplexer {
   bool HasData(Priority priority) const { return scheduler_.HasData(priority); }
   // Fills the remaining room of the fixed-size `writer`, or a part of it, and appends to `record`.
   // The last frame may extend to the end of the packet, so nothing may follow it. Returns true if
-  // the packet ended a message outside bulk priority. With a `suffix`, the data of such a last
-  // frame may be put there, and the caller must then copy it to the end of what `writer` holds.
-  bool WriteFrames(Priority priority, ByteWriter& writer, SentFrames& record,
-                   SharedBytes* suffix = nullptr);
+  // the packet ended a message outside bulk priority.
+  bool WriteFrames(Priority priority, ByteWriter& writer, SentFrames& record);
   // Takes new data of the next bulk stream, for frames that each fill `frame_size` bytes. Takes
   // nothing if any other frame is due at that priority.
   BulkRun TakeBulkRun(size_t frame_size, size_t max_frame_count);
@@ -208,8 +206,7 @@ class StreamMultiplexer {
     bool ends_message = false;
     bool ends_packet = false;
   };
-  std::optional<WrittenFrame> WriteData(Stream& stream, ByteWriter& writer, SentFrames& record,
-                                        SharedBytes* suffix = nullptr);
+  std::optional<WrittenFrame> WriteData(Stream& stream, ByteWriter& writer, SentFrames& record);
   std::optional<WrittenFrame> WriteDatagram(Stream& stream, ByteWriter& writer);
 
   // Receiving (stream_multiplexer_input.cc).

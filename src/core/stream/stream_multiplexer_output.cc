@@ -58,8 +58,7 @@ bool WriteAbortFrames(FrameScheduler& scheduler, Priority priority, ByteWriter& 
 
 }  // namespace
 
-bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentFrames& record,
-                                    SharedBytes* suffix) {
+bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentFrames& record) {
   const size_t initial_size = writer.GetSize();
   if (priority == Priority::kUrgent &&
       !(WriteAbortFrames(scheduler_, priority, writer, record) && WriteStates(writer, record))) {
@@ -84,7 +83,7 @@ bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentF
     }
     const std::optional<WrittenFrame> frame = stream->HasOutgoingDatagram()
                                                   ? WriteDatagram(*stream, writer)
-                                                  : WriteData(*stream, writer, record, suffix);
+                                                  : WriteData(*stream, writer, record);
     if (!frame) {
       break;
     }
@@ -103,29 +102,30 @@ bool StreamMultiplexer::WriteFrames(Priority priority, ByteWriter& writer, SentF
 BulkRun StreamMultiplexer::TakeBulkRun(size_t frame_size, size_t max_frame_count) {
   Stream* stream = scheduler_.GetNextDataStream(Priority::kBulk);
   if (stream == nullptr || stream->send.GetPendingSize() == 0 || !stream->is_announced ||
-      stream->send.HasLostData() || scheduler_.GetNextAbort(Priority::kBulk) ||
-      scheduler_.GetNextDeferredEnd() != nullptr) {
+      stream->IsUnanswered() || stream->send.HasLostData() ||
+      scheduler_.GetNextAbort(Priority::kBulk) || scheduler_.GetNextDeferredEnd() != nullptr) {
     return {};
   }
   const Range pending = stream->send.GetNextRange();
-  // The last offset has the longest encoding.
-  StreamDataFrame frame{.header = GetFrameHeader(*stream), .offset = pending.end};
+  const StreamDataFrame frame{.header = GetFrameHeader(*stream), .offset = pending.begin};
   const size_t data_size = frame_size - GetFrameOverhead(frame);
   // The last position may be the FIN, which is left to WriteData().
   const size_t frame_count =
       std::min<uint64_t>(max_frame_count, (pending.GetSize() - 1) / data_size);
-  if (frame_count == 0) {
+  const Range range{pending.begin, pending.begin + (frame_count * data_size)};
+  // A higher offset may need a longer encoding.
+  if (frame_count == 0 ||
+      GetFrameOverhead(StreamDataFrame{.header = frame.header, .offset = range.end}) !=
+          GetFrameOverhead(frame)) {
     return {};
   }
-  frame.offset = pending.begin;
-  const size_t size = frame_count * data_size;
-  HandleNewDataSent(*stream, size);
-  stream->send.MarkSent({pending.begin, pending.begin + size}, GetNow());
-  table_.ReportTransmission(stream->handle, pending.begin, size);
+  HandleNewDataSent(*stream, range.GetSize());
+  BulkRun run{frame, data_size, frame_count, stream->send.TransmitShared(range, GetNow())};
+  table_.ReportTransmission(stream->handle, range.begin, range.GetSize());
   MarkFrameSent(*stream);
-  scheduler_.HandleServed(*stream, size);
+  scheduler_.HandleServed(*stream, range.GetSize());
   table_.Update(*stream);
-  return {&stream->send, frame, data_size, frame_count};
+  return run;
 }
 
 bool StreamMultiplexer::WriteStates(ByteWriter& writer, SentFrames& record) {
@@ -215,8 +215,7 @@ void StreamMultiplexer::MarkFrameSent(Stream& stream) {
 
 std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stream& stream,
                                                                             ByteWriter& writer,
-                                                                            SentFrames& record,
-                                                                            SharedBytes* suffix) {
+                                                                            SentFrames& record) {
   SendBuffer& send = stream.send;
   const Range pending = send.GetNextRange();
   const uint64_t pending_bytes = std::min(pending.end, send.GetWrittenOffset()) - pending.begin;
@@ -246,8 +245,7 @@ std::optional<StreamMultiplexer::WrittenFrame> StreamMultiplexer::WriteData(Stre
   if (pending.begin == send.GetSentOffset() && *size > 0) {
     HandleNewDataSent(stream, *size);
   }
-  send.Transmit(record.back().GetRange(), WriteFrame(frame, *size, writer), GetNow(),
-                frame.has_length ? nullptr : suffix);
+  send.Transmit(record.back().GetRange(), WriteFrame(frame, *size, writer), GetNow());
   if (stream.has_first_message && send.GetPendingSize() == 0) {
     large_message_budget_.ExpectFirstMessageEnd(GetNow() + rtt_);
   }

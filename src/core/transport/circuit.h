@@ -32,7 +32,7 @@ class CircuitOwner {
   virtual bool HasStreamData(const Circuit& circuit, Priority priority) = 0;
   // As StreamMultiplexer::WriteFrames(), using at most `max_size` bytes.
   virtual bool WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
-                                 SentFrames& record, SharedBytes* suffix) = 0;
+                                 SentFrames& record) = 0;
   // As StreamMultiplexer::TakeBulkRun().
   virtual BulkRun TakeBulkRun(size_t frame_size, size_t max_frame_count) = 0;
   virtual double GetBulkWeight(const Circuit& circuit) const = 0;
@@ -187,8 +187,8 @@ class Circuit {
     void WritePacket(OutgoingPayload& payload) override {
       circuit_.WritePacket(GetPriority(), payload);
     }
-    void WriteRun(PacketRun& run, size_t max_packet_count) override {
-      circuit_.WriteBulkRun(run, max_packet_count);
+    std::unique_ptr<PacketRun> TakeRun(size_t max_payload_size, size_t max_packet_count) override {
+      return circuit_.TakeBulkRun(max_payload_size, max_packet_count);
     }
     double GetWeight() const override {
       return GetPriority() == Priority::kBulk ? circuit_.owner_.GetBulkWeight(circuit_) : 1;
@@ -204,8 +204,6 @@ class Circuit {
     Priority priority = Priority::kUrgent;
     // Has room for the plaintext only.
     ByteWriter frames;
-    // Set if the encryption is deferred: the data that `frames` only has room for.
-    std::optional<SharedBytes> suffix;
     SentFrames record;
     bool is_tracked = false;
   };
@@ -255,9 +253,10 @@ class Circuit {
   // Writes a repair packet or else, if `has_data`, a source packet.
   void WriteCodedPacket(Priority priority, bool has_data, OutgoingPayload& payload);
   void WriteBulkPacket(OutgoingPayload& payload);
-  void WriteBulkRun(PacketRun& run, size_t max_packet_count);
+  std::unique_ptr<PacketRun> TakeBulkRun(size_t max_packet_size, size_t max_packet_count);
   // Returns the urgency of the last packet.
   ReportUrgency RecordBulkSent(size_t size);
+  void HandleTrackedPacketSent(size_t size, bool was_idle);
   void WriteAcks(ByteWriter& writer);
   // Writes waiting copies or else the session's data. Returns true if that ended a message.
   bool WriteStreamFrames(PacketBuilder& builder, size_t reserved_size);

@@ -362,41 +362,12 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
     WriteCodedPacket(Priority::kBulk, /*has_data=*/true, payload);
   } else {
     PacketBuilder builder = StartPacket(BuildHeader(Priority::kBulk), payload);
-    const bool defers_seal =
-        payload.allows_deferred_seal && payload.kind == PayloadKind::kCircuitBulk;
     owner_.WriteStreamFrames(Priority::kBulk, builder.frames.GetRemainingSize(), builder.frames,
-                             builder.record, defers_seal ? &builder.suffix.emplace() : nullptr);
+                             builder.record);
     builder.is_tracked = true;
     FinishPacket(builder, payload);
   }
   payload.urgency = RecordBulkSent(payload.writer.GetSize());
-}
-
-void Circuit::WriteBulkRun(PacketRun& run, size_t max_packet_count) {
-  CircuitHeader header = BuildHeader(Priority::kBulk);
-  if (header.HasOptionalParts() || ShouldRepairBulk() ||
-      !owner_.HasStreamData(*this, Priority::kBulk)) {
-    return;
-  }
-  OutgoingPayload empty_payload = run.StartPacket();
-  BulkRun data = owner_.TakeBulkRun(
-      StartPacket(header, empty_payload).frames.GetRemainingSize(),
-      std::min(max_packet_count, bulk_pacer_.GetMaxRunLength(GetBytesInFlight(Priority::kBulk))));
-  size_t size = 0;
-  for (size_t index = 0; index < data.frame_count; ++index) {
-    OutgoingPayload payload = run.StartPacket();
-    header.packet_number =
-        static_cast<uint32_t>(recovery_.GetSent(Priority::kBulk).GetNextNumber());
-    PacketBuilder builder = StartPacket(header, payload);
-    builder.is_tracked = true;
-    data.WriteNextFrame(builder.frames, builder.record, builder.suffix.emplace());
-    FinishPacket(builder, payload);
-    size += payload.writer.GetSize();
-    run.SendPacket(payload);
-  }
-  if (size > 0) {
-    RecordBulkSent(size);
-  }
 }
 
 ReportUrgency Circuit::RecordBulkSent(size_t size) {
@@ -437,8 +408,7 @@ bool Circuit::WriteStreamFrames(PacketBuilder& builder, size_t reserved_size) {
   const bool has_copy =
       !IsPaced(priority) && redundancy_.WriteCopy(priority, max_size, builder.frames);
   if (!has_copy && owner_.HasStreamData(*this, priority)) {
-    ends_message = owner_.WriteStreamFrames(priority, max_size, builder.frames, builder.record,
-                                            /*suffix=*/nullptr);
+    ends_message = owner_.WriteStreamFrames(priority, max_size, builder.frames, builder.record);
   }
   builder.is_tracked = builder.is_tracked || builder.frames.GetSize() > initial_size;
   return ends_message;
@@ -521,14 +491,9 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
     return;
   }
   SentPackets& sent = recovery_.GetSent(builder.priority);
-  const MutableByteView body = payload.writer.Reserve(builder.frames.GetSize() + kPacketTagSize);
-  PacketProtector& protector = protection_.GetSealingProtector();
-  if (builder.suffix) {
-    const auto [cipher, nonce] = protector.PrepareSeal(builder.priority, sent.GetNextNumber());
-    payload.seal.emplace(cipher, nonce, body.size(), std::move(*builder.suffix));
-  } else {
-    protector.Seal(builder.priority, sent.GetNextNumber(), {}, body);
-  }
+  protection_.GetSealingProtector().Seal(
+      builder.priority, sent.GetNextNumber(), {},
+      payload.writer.Reserve(builder.frames.GetSize() + kPacketTagSize));
 
   const Instant now = runtime_.GetNow();
   const size_t size = payload.writer.GetSize();
@@ -539,10 +504,14 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
   payload.urgency = builder.is_tracked || IsPaced(builder.priority) ? ReportUrgency::kPrompt
                                                                     : ReportUrgency::kNone;
   if (builder.is_tracked) {
-    recovery_.GetHealth().HandlePacketSent(now, size);
-    if (was_idle || !recovery_timer_.IsArmed()) {
-      ArmRecoveryTimer();
-    }
+    HandleTrackedPacketSent(size, was_idle);
+  }
+}
+
+void Circuit::HandleTrackedPacketSent(size_t size, bool was_idle) {
+  recovery_.GetHealth().HandlePacketSent(runtime_.GetNow(), size);
+  if (was_idle || !recovery_timer_.IsArmed()) {
+    ArmRecoveryTimer();
   }
 }
 

@@ -236,7 +236,7 @@ void Session::HandleReplyPrediction(const ReplyPredictor::Prediction& prediction
 }
 
 bool Session::WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
-                                SentFrames& record, SharedBytes* suffix) {
+                                SentFrames& record) {
   const Instant now = runtime_.GetNow();
   last_activity_time_ = now;
   Circuit* copy_target = !IsPaced(priority) ? GetCopyTarget() : nullptr;
@@ -247,7 +247,7 @@ bool Session::WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& 
     max_size = std::min(max_size, kRecoveryFramesSize);
   }
   ByteWriter frames(writer.GetUnwritten().first(max_size));
-  const bool ends_message = streams_->WriteFrames(priority, frames, record, suffix);
+  const bool ends_message = streams_->WriteFrames(priority, frames, record);
   writer.Reserve(frames.GetSize());
   if (copy_target != nullptr && frames.GetSize() > 0) {
     copy_target->SendCopy(priority, frames.GetWritten());

@@ -110,8 +110,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
 
  private:
   bool HasStreamData(const Circuit& circuit, Priority priority) override;
-  bool WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer, SentFrames& record,
-                         SharedBytes* suffix) override;
+  bool WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& writer,
+                         SentFrames& record) override;
   BulkRun TakeBulkRun(size_t frame_size, size_t max_frame_count) override;
   double GetBulkWeight(const Circuit& circuit) const override;
   Duration GetAlternativeRtt(const Circuit& circuit, Priority priority) const override;

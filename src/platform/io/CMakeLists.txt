@@ -1,1 +1,1 @@
-vantage_add_library(io DEPENDS vantage_congestion vantage_crypto spdlog::spdlog Threads::Threads)
+vantage_add_library(io DEPENDS vantage_congestion vantage_wire spdlog::spdlog Threads::Threads)

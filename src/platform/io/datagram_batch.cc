@@ -45,8 +45,9 @@ void DatagramBatch::Append(const AddressPair& address, size_t size) {
   Message* last = !is_message_open_ || messages_.empty() ? nullptr : &messages_.back();
   is_message_open_ = true;
   if (segmentation_backoff_ == 0 && last != nullptr && last->address == address &&
-      size <= last->segment_size && last->size % last->segment_size == 0) {
+      size <= last->segment_size) {
     last->size += size;
+    is_message_open_ = size == last->segment_size;
   } else {
     messages_.push_back({.address = address, .offset = size_, .size = size, .segment_size = size});
   }

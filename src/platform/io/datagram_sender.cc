@@ -9,17 +9,21 @@
 namespace vantage {
 namespace {
 
-// Waking a thread costs about as much as sending two messages, or encrypting eight packets.
+// Waking a thread costs about as much as sending two messages, or writing a short run.
 constexpr size_t kMinQueuedMessageCount = 3;
-constexpr size_t kMinQueuedSealCount = 8;
 // More than a turn of the event loop sends. It then waits, so datagrams never queue for long.
 constexpr size_t kMaxQueuedBatchCount = 16;
-// In packets.
-constexpr size_t kPrefetchDistance = 4;
 
 }  // namespace
 
-void DatagramSender::Batch::Seal() { std::ranges::for_each(unsealed, &UnsealedDatagram::Seal); }
+void DatagramSender::Batch::WriteRuns() const {
+  for (const RunPart& part : run_parts) {
+    const size_t size = part.run->GetPacketSize();
+    for (size_t index = 0; index < part.output.size() / size; ++index) {
+      part.run->WritePacket(part.first_index + index, part.output.subspan(index * size, size));
+    }
+  }
+}
 
 void DatagramSender::Batch::Send() {
   drop_count = datagrams.Flush();
@@ -49,16 +53,20 @@ void DatagramSender::SendDatagram(const AddressPair& address, size_t size) {
   }
 }
 
-bool DatagramSender::TryDeferSeal(const AddressPair& address, size_t size,
-                                  UnsealedDatagram& datagram) {
-  if (max_thread_count_ == 0 || !loop_.IsBusy() || !current_->datagrams.CanReach(address)) {
-    return false;
+void DatagramSender::SendRun(const AddressPair& address,
+                             const std::shared_ptr<const PacketRun>& run) {
+  if (!current_->datagrams.CanReach(address)) {
+    return;
   }
-  current_->unsealed.push_back(std::move(datagram));
-  // Another core has last used this memory, and each packet's header has a cache line of its own.
-  __builtin_prefetch(GetBuffer().data() + (kPrefetchDistance * size), /*rw=*/1);
-  SendDatagram(address, size);
-  return true;
+  const size_t size = run->GetPacketSize();
+  for (size_t index = 0; index < run->GetPacketCount(); ++index) {
+    std::vector<RunPart>& parts = current_->run_parts;
+    if (index == 0 || parts.empty()) {
+      parts.push_back({run, index, GetBuffer().first(0)});
+    }
+    parts.back().output = {parts.back().output.data(), parts.back().output.size() + size};
+    SendDatagram(address, size);
+  }
 }
 
 void DatagramSender::FlushIfHalfFull() {
@@ -75,13 +83,12 @@ void DatagramSender::Flush() {
   if (message_count == 0) {
     return;
   }
-  const bool is_large =
-      message_count >= kMinQueuedMessageCount || current_->unsealed.size() >= kMinQueuedSealCount;
+  const bool is_large = message_count >= kMinQueuedMessageCount || !current_->run_parts.empty();
   // Reordering delays the peer's loss detection, so the loop overtakes no queued batch.
   if (!queue_.empty() || (is_large && loop_.IsBusy() && StartThreads())) {
     QueueCurrentBatch();
   } else {
-    current_->Seal();
+    current_->WriteRuns();
     current_->Send();
     RecordDeparture(*current_);
   }
@@ -133,7 +140,7 @@ void DatagramSender::RecordDeparture(Batch& batch) {
   last_departure_time_ = std::max(last_departure_time_, batch.departure_time);
   send_delays_.AddBatch(batch.first_send_time, last_departure_time_);
   drop_count_ += batch.drop_count;
-  batch.unsealed.clear();
+  batch.run_parts.clear();
   batch.destinations.reset();
   batch.has_left = false;
 }
@@ -151,7 +158,7 @@ void DatagramSender::SendQueuedBatches(const std::stop_token& stop_token) {
       batch_queued_.notify_one();
     }
     loop_.RunOffloadedWork([&] {
-      batch.Seal();
+      batch.WriteRuns();
       lock.lock();
       batch_left_.wait(lock, [&] { return !HasUnsentPredecessor(batch); });
       lock.unlock();

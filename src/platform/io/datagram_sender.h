@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "base/send_delay_log.h"
-#include "crypto/deferred_seal.h"
 #include "io/datagram_batch.h"
 #include "io/event_loop.h"
 
@@ -31,7 +30,7 @@ class DatagramSender {
   // As in DatagramSink.
   MutableByteView GetBuffer() { return current_->datagrams.GetBuffer(); }
   void SendDatagram(const AddressPair& address, size_t size);
-  bool TryDeferSeal(const AddressPair& address, size_t size, UnsealedDatagram& datagram);
+  void SendRun(const AddressPair& address, const std::shared_ptr<const PacketRun>& run);
   void EndGsoBatch() { current_->datagrams.EndMessage(); }
   Duration GetSendDelay(Instant send_time) const { return send_delays_.GetDelay(send_time); }
 
@@ -43,14 +42,21 @@ class DatagramSender {
   uint64_t GetDropCount() const { return drop_count_; }
 
  private:
+  // Consecutive packets of a run, for which a batch has only reserved `output`.
+  struct RunPart {
+    std::shared_ptr<const PacketRun> run;
+    size_t first_index = 0;
+    MutableByteView output;
+  };
+
   struct Batch {
     Batch(int socket, int family) : datagrams(socket, family) {}
-    void Seal();
+    void WriteRuns() const;
     void Send();
 
     DatagramBatch datagrams;
     // Only the event loop may destroy them.
-    std::vector<UnsealedDatagram> unsealed;
+    std::vector<RunPart> run_parts;
     // By hash. A collision only orders batches that need no order.
     std::bitset<512> destinations;
     // The Runtime's time at the first datagram.

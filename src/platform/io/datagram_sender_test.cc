@@ -7,77 +7,72 @@
 #include "io/mesh_socket.h"
 #include "io/socket_address.h"
 #include "io/test_loop.h"
-#include "wire/byte_io.h"
 
 namespace vantage {
 namespace {
 
-constexpr Secret kSecret = {7};
-constexpr size_t kPlaintextSize = 1000;
-constexpr size_t kDatagramSize = kPlaintextSize + kPacketTagSize + kLinkTagSize;
+constexpr size_t kDatagramSize = 1000;
 
-// Expects datagrams that are numbered from zero. Each plaintext repeats the number's low byte.
+// Each datagram repeats the low byte of its number, which leaves the first byte zero.
+void WriteDatagram(uint64_t number, MutableByteView output) {
+  std::ranges::fill(output, static_cast<uint8_t>(number));
+  output[0] = 0;
+}
+
+class NumberedRun final : public PacketRun {
+ public:
+  NumberedRun(uint64_t first_number, size_t packet_count)
+      : PacketRun(packet_count, kDatagramSize), first_number_(first_number) {}
+
+  void WritePacket(size_t index, MutableByteView output) const override {
+    WriteDatagram(first_number_ + index, output);
+  }
+
+ private:
+  uint64_t first_number_;
+};
+
 struct Peer {
   explicit Peer(EventLoop& loop)
       : socket(loop, MeshSocket::Bind(SocketAddress::FromIpv4(INADDR_LOOPBACK, 0)).value(),
-               [this](Instant, const AddressPair&, MutableByteView datagram) {
-                 VerifyDatagram(datagram);
+               [this](Instant, const AddressPair&, ByteView datagram) {
+                 Bytes expected(kDatagramSize);
+                 WriteDatagram(received_count++, expected);
+                 wrong_count += std::ranges::equal(datagram, expected) ? 0 : 1;
                }) {}
 
-  void VerifyDatagram(MutableByteView datagram) {
-    const uint64_t number = received_count++;
-    const MutableByteView packet = datagram.first(datagram.size() - kLinkTagSize);
-    const bool has_tag = std::ranges::equal(datagram.last(kLinkTagSize),
-                                            LinkMac(kSecret).ComputeTag(number, packet));
-    const auto plaintext = protector.Open(Priority::kBulk, number, {}, packet);
-    if (!has_tag || !plaintext ||
-        !std::ranges::equal(*plaintext, Bytes(kPlaintextSize, static_cast<uint8_t>(number)))) {
-      ++wrong_count;
-    }
-  }
-
-  PacketProtector protector{kSecret};
   uint64_t sent_count = 0;
   uint64_t received_count = 0;
   uint64_t wrong_count = 0;
   MeshSocket socket;
 };
 
-bool SendUnsealed(DatagramSender& sender, Peer& peer) {
-  const uint64_t number = peer.sent_count++;
-  const MutableByteView datagram = sender.GetBuffer().first(kDatagramSize);
-  const MutableByteView packet = datagram.first(kDatagramSize - kLinkTagSize);
-  std::ranges::fill(packet, static_cast<uint8_t>(number));
-  const auto [cipher, nonce] = peer.protector.PrepareSeal(Priority::kBulk, number);
-  UnsealedDatagram unsealed{.seal = {.cipher = cipher, .nonce = nonce, .body_size = packet.size()},
-                            .circuit_packet = packet,
-                            .mac = LinkMac(kSecret),
-                            .sequence_number = number,
-                            .first_covered = packet,
-                            .tag = datagram.last(kLinkTagSize)};
-  return sender.TryDeferSeal({.remote = peer.socket.GetAddress()}, kDatagramSize, unsealed);
+void SendTurn(DatagramSender& sender, Peer& peer, size_t run_length) {
+  const AddressPair address{.remote = peer.socket.GetAddress()};
+  WriteDatagram(peer.sent_count++, sender.GetBuffer().first(kDatagramSize));
+  sender.SendDatagram(address, kDatagramSize);
+  sender.SendRun(address, std::make_shared<NumberedRun>(peer.sent_count, run_length));
+  peer.sent_count += run_length;
+  sender.Flush();
 }
+
+// The parameter is the number of threads.
+class DatagramSenderTest : public testing::TestWithParam<size_t> {};
 
 // A short batch is ready long before the long one ahead of it. Each round fits the smallest
 // receive buffer.
-TEST(DatagramSenderTest, ThreadsSealEveryDatagramAndKeepTheOrderOfEachPeer) {
+TEST_P(DatagramSenderTest, WritesEveryPacketAndKeepsTheOrderOfEachPeer) {
   EventLoop loop(/*min_busy_load=*/0);
   const Descriptor socket = MeshSocket::Bind(SocketAddress::FromIpv4(INADDR_LOOPBACK, 0)).value();
-  DatagramSender sender(loop, socket.Get(), AF_INET, /*max_thread_count=*/4);
+  DatagramSender sender(loop, socket.Get(), AF_INET, GetParam());
   std::list<Peer> peers;
   for (int index = 0; index < 3; ++index) {
     peers.emplace_back(loop);
   }
-  // Ciphertext steers some datagrams to the bulk socket. Timestamps, which the kernel enables
-  // asynchronously, restore their order.
-  std::this_thread::sleep_for(500ms);
   for (int round = 0; round < 100; ++round) {
     for (Peer& peer : peers) {
-      for (const int batch_length : {60, 1, 9, 1}) {
-        for (int index = 0; index < batch_length; ++index) {
-          ASSERT_TRUE(SendUnsealed(sender, peer));
-        }
-        sender.Flush();
+      for (const size_t run_length : {70, 1, 9, 1}) {
+        SendTurn(sender, peer, run_length);
       }
     }
     ASSERT_TRUE(RunLoopUntil(loop, [&] {
@@ -90,12 +85,7 @@ TEST(DatagramSenderTest, ThreadsSealEveryDatagramAndKeepTheOrderOfEachPeer) {
   }
 }
 
-TEST(DatagramSenderTest, LeavesTheSealToTheCallerOnASingleCore) {
-  EventLoop loop(/*min_busy_load=*/0);
-  DatagramSender sender(loop, /*socket=*/-1, AF_INET, /*max_thread_count=*/0);
-  Peer peer(loop);
-  EXPECT_FALSE(SendUnsealed(sender, peer));
-}
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, DatagramSenderTest, testing::Values(0, 1, 4));
 
 }  // namespace
 }  // namespace vantage

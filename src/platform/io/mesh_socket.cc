@@ -105,13 +105,12 @@ Result<Descriptor> MeshSocket::Bind(const SocketAddress& address) {
   return MakeSystemError("cannot listen on UDP " + address.ToString(), error_number);
 }
 
-MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver,
-                       size_t max_send_thread_count)
+MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
     : loop_(loop),
       receiver_(std::move(receiver)),
       socket_(loop, std::move(socket), [this](Readiness) { ReceiveDatagrams(); }),
       bulk_socket_(loop, OpenBulkSocket(socket_.Get()), [this](Readiness) { ReceiveDatagrams(); }),
-      sender_(loop, socket_.Get(), GetFamily(GetAddress()), max_send_thread_count),
+      sender_(loop, socket_.Get(), GetFamily(GetAddress()), GetStageThreadCount()),
       reader_(socket_.Get()),
       bulk_reader_(bulk_socket_.Get()),
       read_timer_(loop.GetRuntime(), [this] { ReceiveDatagrams(); }) {
@@ -127,9 +126,9 @@ void MeshSocket::SendDatagram(const AddressPair& address, size_t size) {
   sender_.SendDatagram(address, size);
 }
 
-bool MeshSocket::TryDeferSeal(const AddressPair& address, size_t size, UnsealedDatagram& datagram) {
+void MeshSocket::SendRun(const AddressPair& address, const std::shared_ptr<const PacketRun>& run) {
   moderator_.HandleBulkSent(loop_.GetRuntime().GetNow());
-  return sender_.TryDeferSeal(address, size, datagram);
+  sender_.SendRun(address, run);
 }
 
 // Sending wakes other threads, which may preempt this one. A busy loop needs the larger batches.

@@ -41,12 +41,11 @@ class MeshSocket final : public DatagramSink {
   static Result<Descriptor> Bind(const SocketAddress& address);
 
   // `socket` comes from Bind().
-  MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver,
-             size_t max_send_thread_count = GetStageThreadCount());
+  MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver);
 
   MutableByteView GetBuffer() override { return sender_.GetBuffer(); }
   void SendDatagram(const AddressPair& address, size_t size) override;
-  bool TryDeferSeal(const AddressPair& address, size_t size, UnsealedDatagram& datagram) override;
+  void SendRun(const AddressPair& address, const std::shared_ptr<const PacketRun>& run) override;
   Duration GetSendDelay(Instant send_time) const override {
     return sender_.GetSendDelay(send_time);
   }
