@@ -11,7 +11,7 @@ namespace vantage {
 AesGcm::AesGcm(const Secret& key, size_t tag_size) : key_(key), tag_size_(tag_size) {}
 
 void AesGcm::Seal(Nonce /*nonce*/, ByteView /*associated_data*/, ByteView plaintext,
-                  MutableByteView sealed) {
+                  MutableByteView sealed) const {
   std::ranges::copy(plaintext, sealed.begin());
   std::ranges::fill(sealed.last(tag_size_), 0);
 }

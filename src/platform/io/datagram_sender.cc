@@ -11,8 +11,10 @@ namespace {
 
 // Waking a thread costs about as much as sending two messages, or writing a short run.
 constexpr size_t kMinQueuedMessageCount = 3;
-// More than a turn of the event loop sends. It then waits, so datagrams never queue for long.
-constexpr size_t kMaxQueuedBatchCount = 16;
+// Each thread needs under a millisecond for its share. The loop then waits, so datagrams never
+// queue for long.
+constexpr size_t kMaxQueuedBatchesPerThread = 8;
+constexpr size_t kMinQueueCapacity = 16;
 
 }  // namespace
 
@@ -77,7 +79,7 @@ void DatagramSender::FlushIfHalfFull() {
 
 void DatagramSender::Flush() {
   if (!queue_.empty()) {
-    ReclaimBatches(kMaxQueuedBatchCount - 1);
+    ReclaimBatches(std::max(kMinQueueCapacity, kMaxQueuedBatchesPerThread * threads_.size()) - 1);
   }
   const size_t message_count = current_->datagrams.GetMessageCount();
   if (message_count == 0) {
@@ -124,8 +126,8 @@ void DatagramSender::QueueCurrentBatch() {
 void DatagramSender::ReclaimBatches(size_t max_count) {
   const size_t old_free_count = free_batches_.size();
   std::unique_lock lock(mutex_);
-  while (!queue_.empty() && (queue_.size() > max_count || queue_.front()->has_left)) {
-    batch_left_.wait(lock, [this] { return queue_.front()->has_left; });
+  while (!queue_.empty() && (queue_.size() > max_count || queue_.front()->stage == Stage::kSent)) {
+    batch_left_.wait(lock, [this] { return queue_.front()->stage == Stage::kSent; });
     free_batches_.push_back(std::move(queue_.front()));
     queue_.pop_front();
     --taken_count_;
@@ -142,10 +144,11 @@ void DatagramSender::RecordDeparture(Batch& batch) {
   drop_count_ += batch.drop_count;
   batch.run_parts.clear();
   batch.destinations.reset();
-  batch.has_left = false;
+  batch.stage = Stage::kUnwritten;
 }
 
-// Threads take batches in order, so the predecessors that one waits for are being sent.
+// No thread waits for another. One that finds its batch behind an unsent one leaves it to the
+// thread that sends that one.
 void DatagramSender::SendQueuedBatches(const std::stop_token& stop_token) {
   RequestShortTimeSlices();
   std::unique_lock lock(mutex_);
@@ -160,22 +163,33 @@ void DatagramSender::SendQueuedBatches(const std::stop_token& stop_token) {
     loop_.RunOffloadedWork([&] {
       batch.WriteRuns();
       lock.lock();
-      batch_left_.wait(lock, [&] { return !HasUnsentPredecessor(batch); });
+      batch.stage = Stage::kWritten;
+      while (Batch* sendable = FindSendableBatch()) {
+        sendable->stage = Stage::kSending;
+        lock.unlock();
+        sendable->Send();
+        lock.lock();
+        sendable->stage = Stage::kSent;
+        batch_left_.notify_one();
+      }
       lock.unlock();
-      batch.Send();
     });
     lock.lock();
-    batch.has_left = true;
     --active_count_;
-    batch_left_.notify_all();
   }
 }
 
-bool DatagramSender::HasUnsentPredecessor(const Batch& batch) const {
-  const auto position = std::ranges::find(queue_, &batch, &std::unique_ptr<Batch>::get);
-  return std::any_of(queue_.begin(), position, [&](const std::unique_ptr<Batch>& earlier) {
-    return !earlier->has_left && (earlier->destinations & batch.destinations).any();
-  });
+DatagramSender::Batch* DatagramSender::FindSendableBatch() const {
+  decltype(Batch::destinations) blocked_destinations;
+  for (const std::unique_ptr<Batch>& batch : queue_) {
+    if (batch->stage == Stage::kWritten && (batch->destinations & blocked_destinations).none()) {
+      return batch.get();
+    }
+    if (batch->stage != Stage::kSent) {
+      blocked_destinations |= batch->destinations;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace vantage

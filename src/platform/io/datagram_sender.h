@@ -42,6 +42,8 @@ class DatagramSender {
   uint64_t GetDropCount() const { return drop_count_; }
 
  private:
+  enum class Stage : uint8_t { kUnwritten, kWritten, kSending, kSent };
+
   // Consecutive packets of a run, for which a batch has only reserved `output`.
   struct RunPart {
     std::shared_ptr<const PacketRun> run;
@@ -64,7 +66,7 @@ class DatagramSender {
     Instant departure_time;
     size_t drop_count = 0;
     // Guarded by `mutex_` while the batch is queued.
-    bool has_left = false;
+    Stage stage = Stage::kUnwritten;
   };
 
   // Returns true if at least one thread runs.
@@ -74,7 +76,8 @@ class DatagramSender {
   void ReclaimBatches(size_t max_count);
   void RecordDeparture(Batch& batch);
   void SendQueuedBatches(const std::stop_token& stop_token);
-  bool HasUnsentPredecessor(const Batch& batch) const;
+  // Returns the first written batch whose predecessors to the same peers have left, or null.
+  Batch* FindSendableBatch() const;
 
   EventLoop& loop_;
   int socket_;

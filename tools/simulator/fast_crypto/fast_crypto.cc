@@ -59,7 +59,7 @@ AesGcm::AesGcm(const Secret& key, size_t tag_size)
     : key_(key), key_id_(ComputeChecksum(0, {key})), tag_size_(tag_size) {}
 
 void AesGcm::Seal(Nonce nonce, ByteView associated_data, ByteView plaintext,
-                  MutableByteView sealed) {
+                  MutableByteView sealed) const {
   const uint64_t packet_key = ComputePacketKey(key_id_, nonce);
   const auto tag = ExpandChecksum<16>(ComputeChecksum(packet_key, {associated_data, plaintext}));
   ApplyKeyStream(packet_key, plaintext, sealed);
