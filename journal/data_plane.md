@@ -51,7 +51,6 @@ Gbit/s of payload, one run each, on virtual machines whose speed differs by up t
 | Runs, and no probes from a link that waits for the node | | 5.0, 5.3 |
 | Turns of 88 packets instead of 32; readers wake each other | 1.2 | 4.0, 4.1 |
 | The threads write whole runs | 1.6-2.3 | 4.6, 4.8, 7.1, 7.9 |
-@@STEP
 
 | Removed alone | From the third step (5.0-5.3) | From the fifth (4.6-7.9) |
 |---|---|---|
