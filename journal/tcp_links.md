@@ -55,5 +55,7 @@ At 220 ms the UDP link then needs several seconds to regain its rate. A policer 
 
 - `long_haul` (200 Mbit/s, 250 ms, 3% loss) without UDP carries 32 Mbit/s with Linux's 4 MB of `tcp_wmem`, and 149 with the 64 MB at which direct BBR carries 163.
   Its 70 requests a second share one connection, whose slow start refused streams in two of three runs. Several interactive connections would shorten both that and the blocking.
-- The simulator has no TCP, so the fault campaigns do not cover tunnels.
+- The simulator has no TCP, so only campaigns on real daemons cover tunnels. With UDP always blocked, 130 faults gave no violation, and a longest stall of 2.5 s. With firewalls that
+  changed every few seconds, P1 and P3 held but P2 did not: 23 stalls of 3 to 5 s in 230 faults, mostly just after a policer had started. Two later runs of 100 faults each had
+  one episode of up to 7 and 8 s, at a home whose firewall changed around a pause of 3 s. The cause is not confirmed; the home's lateness lengthens the probe timeouts that start a dial.
 - Offices do not dial: a lease relies on the kernel's receive time of a datagram, and a tunnel has none.
