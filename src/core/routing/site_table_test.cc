@@ -81,6 +81,7 @@ TEST_F(SiteTableTest, RelayBehindNatComesLastAndNoHomeGetsItself) {
   Store(2, 0, 10);
   Store(2, 1, 10);
   EXPECT_EQ(SelectIds(NodeId{2001}, 8), (std::vector<uint64_t>{2000, 1000}));
+  EXPECT_FALSE(CountListings(100, 2).contains(1000));
 }
 
 TEST_F(SiteTableTest, MemberHasOneRowHoweverOftenItReports) {
