@@ -101,6 +101,7 @@ A fresh campaign of 1,020 meshes from seed 43000000 then had no violation, and i
 
 - **The code did not shrink.** `routing` has about 7,980 lines against 7,761 before the map and 7,406 in 0.2.1, with 228 constants against 238 and 255.
 - **A narrow or policed path that is still the shortest** gives a p99 of 2 to 9. Only a measure of its total load would help.
+- **A start of the whole mesh.** `LatencyMapTest` passed 24 of 24 placebo runs 25 s after one, and 10 of 12 after 10 s. The cause was not isolated.
 - **Sessions between homes** still depend on a search, because rows have only offices.
 - **CPU.** Listing candidates was 36% of the simulator's time in the ramp. A session to a shared office now enumerates every few seconds
   instead of 16 times at its start. The gain was not measured on a quiet machine.

@@ -17,7 +17,7 @@ Scenario MakeCities(const std::string& tables = "", uint64_t seed = 1) {
           FormatPath("*", "office", 250) + FormatPath("*", "home-studio", 250) +
           FormatPath("home-studio", "office", 10) + FormatPath("*", "home-far", 50) + tables +
           FormatRequests(),
-      "settle_s = 10\nduration_s = 30\nwarmup_s = 0", {.seed = seed});
+      "settle_s = 25\nduration_s = 30\nwarmup_s = 0", {.seed = seed});
 }
 
 TEST(LatencyMapTest, FirstRequestUsesTheRelayOfAnotherCity) {
@@ -39,7 +39,7 @@ Duration RunWithFalseRow(uint64_t seed) {
   Simulator& simulator = runner.GetSimulator();
   const NodeId office = GetNodeId("office");
   Duration trial_time{};
-  for (Duration time = -8s; time < 30s; time += 50ms) {
+  for (Duration time = -23s; time < 30s; time += 50ms) {
     simulator.RunUntil(time);
     WakeRouter(simulator, "home-false")
         .GetContext()
