@@ -190,7 +190,6 @@ def test_surge_on_a_narrow_path_behind_a_relay_leaves_no_queue(home_count: int,
     assert requests["refused_count"] < 0.1 * requests["time_ms"]["count"]
 
 
-@mark_known_bug("uploads on open connections can starve one home", is_deterministic=False)
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_uploads_on_open_connections_starve_no_home(seed: int) -> None:
     case = replace(OFFICE_DROP, home_count=8, rates_mbit={"home": 50, "office": 10, "other": 50},
@@ -208,8 +207,8 @@ def test_uploads_on_open_connections_starve_no_home(seed: int) -> None:
 
     requests = measure_requests(scenario)
 
-    slowest_ms = decode_number(requests["time_ms"]["max"])
-    check_promise(slowest_ms < 5000, f"slowest_ms={slowest_ms}")
+    assert decode_number(requests["time_ms"]["max"]) < 5000
+    assert decode_number(requests["floor_ratio"]["p50"]) < 1.5
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
@@ -301,12 +300,11 @@ def test_refusals_at_a_full_buffer_start_a_limit() -> None:
         assert ratio < 3, f"seed={seed}"
 
 
-@mark_known_bug("an overload at a tiny buffer admits too many uploads", is_deterministic=False)
 def test_overload_by_uploads_at_a_tiny_buffer_keeps_accepted_ones_fast() -> None:
     for seed in range(1, 9):
         ratio = measure_overloaded_median(UPLOAD_OVERLOAD, seed, rate_mbit=5, jitter_ms=3,
                                           buffer_ms=10)
-        check_promise(ratio < 2, f"seed={seed}, median_floor_ratio={ratio}")
+        assert ratio < 2, f"seed={seed}"
 
 
 BUSY_RELAY = replace(RELAY_OVERLOAD, home_count=20, disturbance="dip", load=0.25,

@@ -38,14 +38,16 @@ struct Tuning {
   bool large_message_priority = true;
   // Large messages also pass the bulk of other senders to the same downlink.
   bool preemption = true;
-  // Links resend lost interactive packets. On a relayed route a repair then takes one hop's round
-  // trip and no redundancy. Off because erasure coding needs no round trip; turn it on, with
-  // erasure_coding=false, where goodput matters more than p99. See journal/loss_repair.md.
-  bool hop_repair = false;
+  // Links also resend the lost interactive packets of relayed circuits.
+  bool hop_repair = true;
   // Sends every interactive packet on the standby circuit too, which also hides a relay's failure.
   // Off because it doubles interactive traffic and helps only where the standby is nearly as fast;
   // turn it on for such a pair of routes. See journal/loss_repair.md.
   bool standby_copy = false;
+  // Refuses streams only while a queue has stood for a while, as CoDel drops, without a rate limit.
+  // Off because accepted requests then take 4 to 20 times their floor; turn it on where the up to
+  // 38% more that are served matter more. See journal/queue_time_admission.md.
+  bool queue_time_admission = false;
   // Makes the node shared (CpuLoad) whatever its load, so that small tests cover that behavior.
   bool large_mesh = false;
   // A slow home pulls through its nearest office while that has spare capacity, so that gaps for

@@ -28,20 +28,13 @@ constexpr double kMaxProvisionalGain = 1.08;
 constexpr double kProvisionalGrowth = 0.1;
 constexpr double kMinProvisionalLoad = 0.8;
 constexpr Duration kMaxBandwidthMemory = 20s;
-// Keeps a shallow buffer empty, and refills a policer's bucket.
-constexpr double kShallowHeadroom = 0.03;
-// Bulk keeps a shorter queue.
-constexpr Duration kStandingDelay = 10ms;
 // The node's rate is within these multiples of the queue's if it fills that alone. Above them, the
 // trains have measured narrower hops of their links.
 constexpr double kMinOwnLoad = 0.75;
 constexpr double kMaxOwnLoad = 1.5;
-// After this long above them, trains say nothing more about the queue, unless it reaches the delay.
+// After this long above them, trains say nothing more about the queue, below kCollapseDelay.
 constexpr Duration kMaxExcessDuration = 400ms;
-constexpr Duration kCollapseDelay = 250ms;
 constexpr Duration kConfirmationLifetime = 2s;
-// A capacity under this fraction of the highest recent sustained rate has dropped.
-constexpr double kDroppedCapacityRatio = 0.6;
 constexpr Duration kSustainedAveragingTime = 2s;
 constexpr Duration kPeakMemory = 50s;
 constexpr Duration kOwnQueueMemory = 30s;
@@ -53,7 +46,8 @@ constexpr double kRampGrowth = 0.7;
 void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonDelay& delay) {
   many_links_until_ = delay.HasManyLinks() ? now + kManyLinksMemory : many_links_until_;
   // Without bulk, trains must still show that a light load has not built another program's queue.
-  if (delay.GetBandwidth().mean && (delay.HasBulk() || delay.GetDelay() > kStandingDelay)) {
+  if (delay.GetBandwidth().mean && (delay.HasBulk() || delay.GetDelay() > kStandingDelay ||
+                                    (window.is_at_receiver && window.is_limit_binding))) {
     bandwidth_ = delay.GetBandwidth();
   }
   if (controller_.GetState() == State::kCompete && delay.GetBandwidth().mean) {
@@ -181,7 +175,7 @@ Bandwidth AccessLinkModel::GetConfirmedCapacity(Instant now) const {
 
 Bandwidth AccessLinkModel::GetLimit() const {
   if (shallow_capacity_) {
-    return *shallow_capacity_ * (1 - kShallowHeadroom);
+    return *shallow_capacity_ * (1 - kBucketHeadroom);
   }
   return GetCapacity() ? controller_.GetRate() : Bandwidth::Unlimited();
 }

@@ -7,6 +7,10 @@
 
 namespace vantage {
 
+// A window of an access link spans several pacing batches.
+inline constexpr Duration kMinWindowDuration = 20ms;
+inline constexpr Duration kMaxWindowDuration = 200ms;
+
 // Runs a RateController on the total of a node's links in one direction, with the delay that they
 // have in common. Its rate applies only while the node is dominant at that bottleneck, which is
 // then its access link. Anywhere else the links' own controllers find their shares.

@@ -6,8 +6,6 @@
 namespace vantage {
 namespace {
 
-// The spacing of smaller packets is mostly timing noise.
-constexpr size_t kMinPacketSize = 900;
 // A train counts as queued if its first packet waited this long.
 constexpr Duration kMinQueueDelay = 500us;
 // Jitter stretches a train by up to this part of its spread on average.
@@ -36,7 +34,7 @@ constexpr Bandwidth kMaxSingleRate = Bandwidth::FromMbps(15);
 void BandwidthEstimator::AddPacket(const DelaySample& sample, bool is_consecutive, Duration jitter,
                                    Duration queue_delay) {
   const Duration previous_queue_delay = std::exchange(queue_delay_, queue_delay);
-  const bool is_large = sample.size >= kMinPacketSize;
+  const bool is_large = sample.size >= kMinTrainPacketSize;
   if (packet_count_ > 0 && is_large && is_consecutive && sample.send_time == first_.send_time) {
     current_.byte_count += static_cast<double>(sample.size);
     current_.span = sample.delay - first_.delay;
@@ -57,7 +55,7 @@ void BandwidthEstimator::AddPacket(const DelaySample& sample, bool is_consecutiv
 }
 
 void BandwidthEstimator::AddExcessDelay(size_t size, Duration excess) {
-  if (size < kMinPacketSize || next_index_ > 0) {
+  if (size < kMinTrainPacketSize || next_index_ > 0) {
     return;
   }
   const auto byte_count = static_cast<double>(size - kSmallPacketSize);

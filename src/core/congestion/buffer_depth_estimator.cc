@@ -6,8 +6,6 @@
 namespace vantage {
 namespace {
 
-// A deeper buffer holds the largest target delay and a reply.
-constexpr Duration kMaxShallowDepth = 16ms;
 // Less than a full packet takes on the fastest supported link.
 constexpr Duration kClumpGap = 35us;
 constexpr double kMaxDelayStep = 1.06;

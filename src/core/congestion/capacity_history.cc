@@ -8,7 +8,6 @@
 namespace vantage {
 namespace {
 
-constexpr double kDroppedCapacityRatio = 0.6;
 constexpr double kCarriedDecayPerSecond = 0.01;
 constexpr Duration kMinCycleDuration = 500ms;
 constexpr double kMaxCorrection = 0.12;

@@ -6,6 +6,8 @@ namespace vantage {
 
 // Measurements that differ by less than this fraction are of the same capacity.
 inline constexpr double kCapacityTolerance = 0.04;
+// A capacity under this fraction of the highest recent sustained rate has dropped.
+inline constexpr double kDroppedCapacityRatio = 0.6;
 
 // Tells from a bottleneck's successive capacity measurements whether the capacity is constant, has
 // dropped or varies.

@@ -4,11 +4,15 @@
 #include <optional>
 
 #include "base/units.h"
+#include "congestion/queue_thresholds.h"
 
 namespace vantage {
 
 // The IP size of a full packet, as the controllers assume it.
 inline constexpr double kFullPacketSize = 1500;
+
+// The spacing of smaller packets is mostly timing noise.
+inline constexpr size_t kMinTrainPacketSize = 900;
 
 // The packets that a circuit sends back to back while CPU time is short.
 inline constexpr int kMaxBatchLength = 20;
@@ -25,6 +29,8 @@ inline double GetBottleneckBandwidthError(Duration jitter) {
   return ToSeconds(jitter) / ToSeconds(kDoublingJitter);
 }
 
+// More loss than this on all links together is overflow of their access link.
+inline constexpr double kMaxRandomLoss = 0.08;
 // The relative error of a measured capacity.
 inline constexpr double kCapacityError = 0.011;
 // The fraction of a bottleneck that its only sender leaves free.

@@ -5,15 +5,11 @@
 namespace vantage {
 namespace {
 
-// The window applies from the first queueing delay, until one is below the second.
-constexpr Duration kLongQueueDelay = 40ms;
-constexpr Duration kDrainedDelay = 10ms;
 // Beyond the queueing delay itself, after the last report of one.
 constexpr Duration kLifetime = 1s;
 // Per delivered byte. The window is level at a loss of a third, well above any random loss.
 constexpr double kGrowth = 0.5;
-// The same behind an own queue that is longer than a burst's.
-constexpr Duration kCollapseDelay = 250ms;
+// The same behind an own queue of kCollapseDelay.
 constexpr double kShrinkage = 0.5;
 // One message of 10 KB.
 constexpr double kFlightBytes = 8 * kFullPacketSize;
@@ -30,7 +26,7 @@ void DeliveryWindow::HandleFeedback(Instant now, const PacketFeedback& feedback,
   const auto size = static_cast<double>(feedback.sample.size);
   if (feedback.is_lost) {
     window_bytes_ = std::max(kFullPacketSize, window_bytes_ - size);
-  } else if (feedback.queue_delay < kDrainedDelay && !is_buffer_full) {
+  } else if (feedback.queue_delay < kStandingDelay && !is_buffer_full) {
     expiry_ = kDistantPast;
   } else if (IsActive(now) || feedback.queue_delay >= kLongQueueDelay || is_buffer_full) {
     const double max_bytes =

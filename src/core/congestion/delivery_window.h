@@ -13,7 +13,7 @@ namespace vantage {
 class DeliveryWindow {
  public:
   // `unreported_bytes` include the packet of `feedback`. If `is_own_queue`, no other program would
-  // refill the queue, so a very long one is also drained. See OverflowDetector for
+  // refill the queue, so a very long one is also drained. See BottleneckModel for
   // `is_buffer_full`.
   void HandleFeedback(Instant now, const PacketFeedback& feedback, double unreported_bytes,
                       bool is_own_queue, bool is_buffer_full);

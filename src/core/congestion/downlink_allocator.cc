@@ -10,15 +10,12 @@
 namespace vantage {
 namespace {
 
-// A window spans several pacing batches, and enough packets to measure a rate within a tenth.
-constexpr Duration kMinWindowDuration = 20ms;
-constexpr Duration kMaxWindowDuration = 200ms;
+// Enough packets to measure a rate within a tenth.
 constexpr double kMinWindowBytes = 10 * kFullPacketSize;
 constexpr Duration kDemandTimeout = 250ms;
 
 // Interactive bursts from one link queue behind another link's bulk and drain only through the
 // headroom, so it grows with their load.
-constexpr double kMinDownlinkHeadroom = 0.015;
 constexpr double kHeadroomPerLoad = 1.3;
 constexpr double kMaxHeadroom = 0.06;
 // A link that has this much of the downlink drains its own bursts, by pausing its bulk.
@@ -43,8 +40,6 @@ constexpr Duration kRemoteBottleneckMemory = 8s;
 
 // IP bytes per stream byte of a reply, with headers and repair packets.
 constexpr double kReplyOverhead = 1.4;
-// A slot is a little shorter, because the unused end of one would delay the next reply.
-constexpr double kSlotOverhead = 1.25;
 // A reply that takes less time on the downlink is not worth a reservation.
 constexpr Duration kMinReservedTime = 1500us;
 // Nor is one beside less bulk than this fraction of the capacity, or beside so many senders that
@@ -55,8 +50,8 @@ constexpr size_t kMaxReservedSenderCount = 6;
 constexpr double kSelfReservingFraction = 0.7;
 // Beyond this fraction of the capacity, requests may be an overload, and will be refused.
 constexpr double kMaxReservedLoad = 0.3;
-// The gap starts this long before the reply is expected.
-constexpr Duration kReservationLead = 2ms;
+// The gap starts this long before the reply is expected, which also drains the bulk's own queue.
+constexpr Duration kReservationLead = 5ms;
 // The budget already excludes the replies, so this part of the skipped bytes is returned to a link.
 // Behind a token bucket all are, because its tokens absorb a reply that is larger than predicted.
 constexpr double kReservationRefund = 0.7;
@@ -112,7 +107,8 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
   }
   if (!packet.is_bulk && !packet.is_large_message) {
     incast_monitor_.AddPacket(now, sender.incast_state_, packet.size, packet.queue_delay,
-                              queue_rate_.LimitBandwidth(now, packet.bandwidth.mean));
+                              queue_rate_.LimitBandwidth(now, packet.bandwidth.mean),
+                              packet.follows_loss);
     const double bulk_fraction =
         sender.bulk_rate_.GetRate(now) / estimator_.GetCapacity().value_or(Bandwidth::Unlimited());
     unmanaged_rate_.Add(now, size * std::max(0.0, 1 - (bulk_fraction / kRepayingFraction)));
@@ -167,23 +163,26 @@ double DownlinkAllocator::GetUnmanagedLoad(Instant now) const {
 void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   const Duration duration = end_time - window_start_;
   const Duration common_delay = window_delay_.GetDelay();
+  incast_monitor_.SetDownlinkLimit(estimator_.GetLimit());
   incast_monitor_.FinishWindow(now, common_delay, estimator_.HasOwnQueue() && !senders_.empty());
   shallow_estimator_.UpdateCapacity(now, window_delay_.GetBandwidth());
   estimator_.SetShallowCapacity(shallow_estimator_.GetCapacity());
   // A policer passes a burst only if headroom has refilled its bucket.
   const double headroom = std::clamp(
-      kMinDownlinkHeadroom + (kHeadroomPerLoad * GetUnmanagedLoad(now)),
+      kMinHeadroom + (kHeadroomPerLoad * GetUnmanagedLoad(now)),
       estimator_.HasTokenBucket() ? std::min(kMaxHeadroom, kPolicedHeadroom) : 0, kMaxHeadroom);
   preemptions_.AdvanceTo(now);
   if (!preemptions_.ExpectsQueue(end_time)) {
-    estimator_.AddWindow(now,
-                         {.duration = std::min<Duration>(duration, 10s),
-                          .byte_count = window_bytes_,
-                          .is_at_receiver = true,
-                          .loop_delay = mean_rtt_ + 30ms,
-                          .headroom = headroom,
-                          .queue_rate = queue_rate_.GetRate(now)},
-                         window_bytes_ >= kMinWindowBytes ? window_delay_ : CommonDelay());
+    estimator_.AddWindow(
+        now,
+        {.duration = std::min<Duration>(duration, 10s),
+         .byte_count = window_bytes_,
+         .is_at_receiver = true,
+         .loop_delay = mean_rtt_ + 30ms,
+         .headroom = headroom,
+         .is_limit_binding = incast_monitor_.GetSenderLimit() < Bandwidth::Unlimited(),
+         .queue_rate = queue_rate_.GetRate(now)},
+        window_bytes_ >= kMinWindowBytes ? window_delay_ : CommonDelay());
   }
 
   const bool is_local = window_delay_.IsConclusive() || estimator_.IsSaturated();
@@ -308,20 +307,6 @@ std::vector<std::pair<uint32_t, Reservation>> DownlinkAllocator::ReserveReply(In
     }
   }
   return reservations;
-}
-
-std::vector<Reservation> DownlinkAllocator::ScheduleReply(Instant now, const Sender& sender,
-                                                          double size, Duration delay) {
-  // A deep buffer queues overlapping replies without loss, and leaves no gap between them.
-  const std::optional<Bandwidth> capacity = shallow_estimator_.GetCapacity();
-  if (!is_enabled_ || sender.link_ == 0 || !capacity) {
-    return {};
-  }
-  return reply_schedule_.AddReply(
-      now, {.link = sender.link_,
-            .link_rtt = sender.base_rtt_,
-            .start_time = now + delay - capacity->GetTransferTime(kFullPacketSize),
-            .duration = capacity->GetTransferTime(size * kSlotOverhead)});
 }
 
 Bandwidth DownlinkAllocator::GetRateLimit(Instant now, const Sender& sender) const {

@@ -10,7 +10,6 @@
 #include "congestion/incast_monitor.h"
 #include "congestion/preemption_schedule.h"
 #include "congestion/queue_rate_meter.h"
-#include "congestion/reply_schedule.h"
 #include "congestion/shallow_downlink_estimator.h"
 #include "wire/link_packet.h"
 
@@ -98,9 +97,6 @@ class DownlinkAllocator {
                                                              double size, Duration delay);
   // A sender has announced a queue and the slot that drains it, so it is no congestion.
   void AddSlot(const PreemptionSchedule::Slot& slot) { preemptions_.AddSlot(slot); }
-  // Returns the pauses with which `sender` keeps such a reply apart from those of other links.
-  std::vector<Reservation> ScheduleReply(Instant now, const Sender& sender, double size,
-                                         Duration delay);
   // Returns none if there are more than `max_count`.
   std::vector<BulkUsage> ListBulkUsage(Instant now, size_t max_count) const;
 
@@ -136,7 +132,6 @@ class DownlinkAllocator {
   Bandwidth fair_rate_;
   TokenBucket reservation_budget_;
   PreemptionSchedule preemptions_;
-  ReplySchedule reply_schedule_;
 
   RateMeter receive_rate_{1s};
   // No rate limit holds this traffic back.

@@ -1,13 +1,15 @@
 #include "congestion/incast_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
+
+#include "congestion/rate_controller.h"
+#include "wire/priority.h"
 
 namespace vantage {
 namespace {
 
-// Bulk keeps a shorter queue.
-constexpr Duration kStandingDelay = 10ms;
 // Longer than a window. After such a silence the queue is empty.
 constexpr Duration kWindowTimeout = 250ms;
 // Several windows, so that a rate is exact to a few percent.
@@ -17,9 +19,6 @@ constexpr double kMinBusyLoad = 0.75;
 // In an own queue, the lowest rates of many links' bulk can take the rest.
 constexpr double kMinLoadBesideBulk = 0.4;
 constexpr int kMinLinkCountBesideBulk = 8;
-// After a drop in capacity, such a queue holds mostly the earlier bulk, for seconds. Senders must
-// stop resending and opening streams before their own packets fill it.
-constexpr Duration kRateDropDelay = 150ms;
 constexpr Duration kRelayedWindowDuration = 20ms;
 // A node's limit applies to all its peers, so a relay's incast counts only if it delays this
 // fraction of their bytes.
@@ -28,6 +27,17 @@ constexpr double kMinFullRelayFraction = 0.85;
 constexpr double kRelayDelayWeight = 1.9;
 // Eight full packets.
 constexpr double kDelayAveragingBytes = 11'000;
+// What overflows a short buffer waits in its sender instead. So loss beyond any random loss counts
+// as this much delay per unit of the loss rate, averaged over kOverflowPacketCount large packets.
+constexpr Duration kDelayPerOverflowRate = 500ms;
+constexpr int kOverflowPacketCount = 64;
+// An incast starts the sender limit once it has outlasted a burst, and open streams take this
+// fraction of it.
+constexpr Duration kMaxUnlimitedDuration = 1s;
+constexpr double kMinOpenStreamLoad = 0.25;
+// The sender limit grows by a factor of e in this time while the downlink is idle. Twice the
+// longest feedback delay keeps that loop stable.
+constexpr Duration kLimitGrowthTime = 500ms;
 
 // Refusals for a long mean delay stop the packets that would lower it, so silence does that too.
 double GetSilenceWeight(Duration silence) {
@@ -37,7 +47,16 @@ double GetSilenceWeight(Duration silence) {
 }  // namespace
 
 void IncastMonitor::AddPacket(Instant now, Sender& sender, size_t size, Duration queue_delay,
-                              std::optional<Bandwidth> bottleneck_bandwidth) {
+                              std::optional<Bandwidth> bottleneck_bandwidth, bool follows_loss) {
+  if (size >= kLargePacketSize) {
+    const bool has_queued = queue_delay > 1ms;
+    overflow_rate_ +=
+        ((has_queued && follows_loss ? 1 : 0) - overflow_rate_) / kOverflowPacketCount;
+    const bool is_short = has_queued && queue_delay < kLongQueueDelay;
+    overflow_delay_ =
+        Scale(kDelayPerOverflowRate, is_short ? std::max(0.0, overflow_rate_ - kMaxRandomLoss) : 0);
+    queue_delay += overflow_delay_;
+  }
   received_bytes_ += size;
   const auto byte_count = static_cast<double>(size);
   packet_weight_ = std::max(byte_count / kDelayAveragingBytes,
@@ -50,6 +69,10 @@ void IncastMonitor::AddPacket(Instant now, Sender& sender, size_t size, Duration
   }
   period_.link_count +=
       std::exchange(sender.period_number, period_.number) != period_.number ? 1 : 0;
+  if (size >= kLargePacketSize &&
+      std::exchange(sender.data_period_number, period_.number) != period_.number) {
+    ++period_.data_link_count;
+  }
   period_.byte_count += byte_count;
   period_.peak_time +=
       bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetTransferTime(byte_count);
@@ -76,6 +99,7 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own
     return;
   }
   const Window window = std::exchange(window_, {});
+  common_delay += window.byte_count > 0 ? overflow_delay_ : Duration();
   const Duration last_hop_delay = common_delay;
   if (window.delayed_bytes > window.byte_count / 2) {
     // A window can end between AddPacket() and AddRelayedPacket() of the same packet.
@@ -83,7 +107,16 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own
   }
   const bool was_busy = is_busy_ && now - window_end_time_ < kWindowTimeout;
   is_busy_ = common_delay > kStandingDelay;
-  window_end_time_ = now;
+  // As in RCP, the divisor converges on the number of senders that the limit binds.
+  const double spare_seconds = ToSeconds(now - std::exchange(window_end_time_, now)) -
+                               ToSeconds(downlink_limit_.GetTransferTime(window.byte_count));
+  if (sender_divisor_ > 1) {
+    sender_divisor_ =
+        downlink_limit_ < Bandwidth::Unlimited()
+            ? std::min(sender_divisor_ * std::exp(-spare_seconds / ToSeconds(kLimitGrowthTime)),
+                       downlink_limit_ / RateController::kMinRate)
+            : 0;
+  }
   if (!was_busy || !is_busy_) {
     period_ = {.number = period_.number + 1, .start_time = now};
   }
@@ -94,6 +127,8 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own
   // A relay's incast does not explain a delay behind it, such as a longer path.
   const bool is_relay_full = period_.has_full_relay && common_delay > 2 * last_hop_delay;
   const bool is_last_hop_full = period_.peak_time > busy_time;
+  // After a drop in capacity, senders must stop resending and opening streams before their own
+  // packets fill a queue that holds mostly the earlier bulk.
   const bool is_beside_bulk =
       is_own_queue && !is_last_hop_full && period_.link_count >= kMinLinkCountBesideBulk &&
       (period_.peak_time > Scale(duration, kMinLoadBesideBulk) || common_delay > kRateDropDelay);
@@ -109,6 +144,16 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own
   incast_rate_ = is_incast && duration >= kMinRateDuration
                      ? std::optional(Bandwidth::FromBytes(period_.byte_count, service_time))
                      : std::nullopt;
+  if (incast_rate_ && is_last_hop_full && duration > kMaxUnlimitedDuration &&
+      sender_divisor_ <= 1 && open_stream_rate_.GetRate(now) > *incast_rate_ * kMinOpenStreamLoad) {
+    sender_divisor_ = period_.data_link_count;
+  }
+}
+
+Bandwidth IncastMonitor::GetSenderLimit() const {
+  return sender_divisor_ > 1 && downlink_limit_ < Bandwidth::Unlimited()
+             ? downlink_limit_ / sender_divisor_
+             : Bandwidth::Unlimited();
 }
 
 Duration IncastMonitor::GetMeanDelay(Instant now) const {

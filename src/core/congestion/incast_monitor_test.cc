@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "base/random.h"
+
 namespace vantage {
 namespace {
 
@@ -20,7 +22,8 @@ class IncastMonitorTest : public ::testing::Test {
     for (int window_index = 0; window_index < 10; ++window_index) {
       for (const Instant end_time = now_ + 20ms; now_ < end_time; now_ += gap) {
         monitor_.AddPacket(now_, senders_[packet_count++ % link_count], kPacketSize, queue_delay,
-                           kBottleneckBandwidth);
+                           kBottleneckBandwidth, random_.DrawFraction() < gap_rate_);
+        monitor_.AddOpenStreamBytes(now_, has_open_streams_ ? kPacketSize : 0);
       }
       monitor_.FinishWindow(now_, queue_delay, is_own_queue);
     }
@@ -38,6 +41,10 @@ class IncastMonitorTest : public ::testing::Test {
   Instant now_ = Instant() + 1h;
   std::vector<IncastMonitor::Sender> senders_{8};
   IncastMonitor monitor_;
+  SeededRandom random_{1};
+  // The fraction of packets that follow a lost one.
+  double gap_rate_ = 0;
+  bool has_open_streams_ = false;
 };
 
 TEST_F(IncastMonitorTest, LinksThatFillOneQueueTogetherAreAnIncast) {
@@ -52,6 +59,33 @@ TEST_F(IncastMonitorTest, IncastEndsWithItsQueueOrWithSilence) {
   EXPECT_FALSE(monitor_.GetIncastRate(now_ + 300ms));
   Receive(8, 1, 5ms);
   EXPECT_FALSE(monitor_.GetIncastRate(now_));
+}
+
+TEST_F(IncastMonitorTest, OverflowOfAShortBufferIsAnIncastButRandomLossIsNot) {
+  gap_rate_ = 0.03;
+  Receive(8, 1, 4ms);
+  EXPECT_EQ(monitor_.GetIncastDelay(now_), 0ms);
+
+  gap_rate_ = 0.4;
+  Receive(8, 1, 4ms);
+  EXPECT_GT(monitor_.GetIncastDelay(now_), 50ms);
+}
+
+TEST_F(IncastMonitorTest, OnlyALastingIncastOfOpenStreamsLimitsSenders) {
+  monitor_.SetDownlinkLimit(kBottleneckBandwidth);
+  for (int round = 0; round < 10; ++round) {
+    Receive(8, 1, 80ms);
+  }
+  EXPECT_EQ(monitor_.GetSenderLimit(), Bandwidth::Unlimited());
+
+  has_open_streams_ = true;
+  Receive(8, 1, 80ms);
+  EXPECT_NEAR(monitor_.GetSenderLimit() / kBottleneckBandwidth, 1.0 / 8, 0.01);
+
+  for (int round = 0; round < 10; ++round) {
+    Receive(8, 0.3, 0ms);
+  }
+  EXPECT_EQ(monitor_.GetSenderLimit(), Bandwidth::Unlimited());
 }
 
 TEST_F(IncastMonitorTest, QueueOfOtherProgramsIsNoIncast) {

@@ -13,8 +13,6 @@ constexpr double kMinInteractiveShare = 0.5;
 constexpr Duration kMaxLateness = 15ms;
 // Longer than a neighbour holds a report.
 constexpr Duration kWindowDuration = 30ms;
-// Bulk keeps a shorter queue.
-constexpr Duration kStandingDelay = 10ms;
 // Far below the rate of packet trains, a queue is other programs'.
 constexpr double kMinBusyLoad = 0.6;
 // Below this part of that rate, growth neither waits nor depends on lossy feedback.

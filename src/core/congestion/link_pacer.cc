@@ -40,7 +40,6 @@ constexpr Duration kMaxLongTurnQueue = 1ms;
 // The bound of that queue on the BatchGrid, where a turn has up to kMaxBatchLength packets.
 constexpr Duration kMaxBatchQueue = 8ms;
 constexpr size_t kMaxReservationCount = 64;
-constexpr Duration kMaxPauseDuration = 60ms;
 // A burst that overtakes other links' bulk queues at most one reply of 10 KB. A second one would
 // overflow a small buffer.
 constexpr double kMaxOvertakingQueueSize = 9000;
@@ -215,7 +214,7 @@ void LinkPacer::Refill(Instant now) {
       std::max(rate, controller_.GetPath().bandwidth.mean.value_or(rate));
   own_queue_.Refill(now, service_rate, 0);
   interactive_queue_.Refill(now, service_rate, 0);
-  sustained_budget_.Refill(now, GetSustainedRate(), kBurstAllowance);
+  sustained_budget_.Refill(now, std::min(GetSustainedRate(), interactive_limit_), kBurstAllowance);
   const Bandwidth burst_rate = controller_.GetBurstRate();
   const int head_start_count = GetUnpacedPacketCount() - 1;
   // A slow event loop would otherwise send one train per turn, and queue replies without knowing.
@@ -242,11 +241,6 @@ Instant LinkPacer::GetReleaseTime(Instant now, Priority priority) {
 }
 
 Instant LinkPacer::GetInteractiveReleaseTime(Instant now) const {
-  for (const Pause& pause : pauses_) {
-    if (pause.start_time <= now && now < pause.end_time) {
-      return pause.end_time;
-    }
-  }
   if (now == pair_start_time_) {
     return now;
   }
@@ -268,12 +262,6 @@ bool LinkPacer::TryChargeCopies(Instant now, size_t size) {
 }
 
 void LinkPacer::AddReservation(Instant now, const Reservation& reservation) {
-  std::erase_if(pauses_, [now](const Pause& pause) { return pause.end_time <= now; });
-  if (reservation.pause_duration > Duration::zero() && pauses_.size() < kMaxReservationCount) {
-    const Instant start_time = now + reservation.delay;
-    pauses_.push_back(
-        {start_time, start_time + std::min(reservation.pause_duration, kMaxPauseDuration)});
-  }
   if (reservation.byte_count > 0 && IsSendingBulk(now) &&
       reservations_.size() < kMaxReservationCount) {
     reservations_.emplace_back(now + reservation.delay, reservation.byte_count);

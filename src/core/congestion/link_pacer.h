@@ -27,6 +27,10 @@ class LinkPacer {
     return large_messages_.GetFairRate(now, controller_, bulk_weight);
   }
 
+  // See DelayReport::interactive_limit.
+  void SetInteractiveLimit(Bandwidth limit) {
+    interactive_limit_ = std::max(limit, RateController::kMinRate);
+  }
   // While set, bulk also waits for its turn among the other links of the node.
   void SetUplinkShared(bool is_shared) { is_uplink_shared_ = is_shared; }
   // While set, packets leave in larger bursts, which saves CPU time at both ends.
@@ -81,12 +85,6 @@ class LinkPacer {
  private:
   static constexpr Duration kUsageAveragingTime = 100ms;
 
-  // An interval without interactive packets, because another link's reply fills the downlink.
-  struct Pause {
-    Instant start_time;
-    Instant end_time;
-  };
-
   // The packets that may leave back to back.
   int GetTrainLength() const;
   int GetBurstLength() const;
@@ -120,6 +118,7 @@ class LinkPacer {
   bool is_awaiting_budget_ = false;
   TokenBucket burst_budget_;
   TokenBucket sustained_budget_;
+  Bandwidth interactive_limit_ = Bandwidth::Unlimited();
   TokenBucket copy_budget_;
   LargeMessagePacer large_messages_;
   Instant large_backlog_start_ = kDistantPast;
@@ -150,7 +149,6 @@ class LinkPacer {
   uint32_t skipped_bytes_ = 0;
   // Their times and sizes.
   std::vector<std::pair<Instant, uint16_t>> reservations_;
-  std::vector<Pause> pauses_;
 };
 
 }  // namespace vantage

@@ -5,10 +5,6 @@
 namespace vantage {
 namespace {
 
-// Bulk keeps a shorter queue.
-constexpr Duration kStandingDelay = 10ms;
-// The spacing of smaller packets is mostly timing noise.
-constexpr size_t kMinPacketSize = 900;
 constexpr double kMinByteCount = 4 * kFullPacketSize;
 // The weight of the earlier packets.
 constexpr double kRetention = 0.95;
@@ -30,7 +26,7 @@ void QueueRateMeter::AddPacket(Instant now, uint32_t link_id, const DelaySample&
   }
   expiry_ = now + kLifetime;
   if (link_id == previous_link_id_ && sample.send_time == previous_sample_.send_time &&
-      sample.size >= kMinPacketSize) {
+      sample.size >= kMinTrainPacketSize) {
     byte_count_ = (byte_count_ * kRetention) + static_cast<double>(sample.size);
     span_ = Scale(span_, kRetention) + sample.delay - previous_sample_.delay;
   }

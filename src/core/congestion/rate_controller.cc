@@ -19,9 +19,9 @@ constexpr double kMinRateFraction = 0.2;
 // The time constant with which the capacity follows the arrival rate.
 constexpr Duration kCapacityAveragingTime = 120ms;
 constexpr double kAveragingTimePerJitter = 20;
-// A queue that exceeds the threshold by kCollapseDelay, and whose packets arrive at under
+// A queue that exceeds the threshold by kCollapseMargin, and whose packets arrive at under
 // kCollapseRatio of their sending rate, shows a drop in capacity. Averaging would only add to it.
-constexpr Duration kCollapseDelay = 8ms;
+constexpr Duration kCollapseMargin = 8ms;
 constexpr double kCollapseRatio = 0.8;
 // A sender that has carried less than this fraction of its rate starts from the arrival rate.
 constexpr double kMinCarriedFraction = 0.8;
@@ -65,6 +65,8 @@ constexpr double kMaxSteadyVariation = 0.07;
 // The queue that a dominant sender's growth builds in one loop delay.
 constexpr Duration kProbeQueue = 1ms;
 constexpr double kMaxDominantGrowth = 0.04;
+// For an access link whose capacity has repeated. Its queue shows late, and delays every link.
+constexpr double kMaxRepeatedGrowth = 0.015;
 // The same until a queue confirms the capacity. Startup resumes at this multiple of it.
 constexpr double kUnconfirmedGrowthGain = 4;
 constexpr double kMaxUnconfirmedRatio = 1.2;
@@ -104,10 +106,8 @@ constexpr Duration kCompetitionExitDelay = 350ms;
 constexpr double kCompetingFraction = 0.56;
 // A sender that started behind the queue has no earlier rate. It grows to the same fraction of the
 // service rate, but only while the queue is longer than this and does not shrink.
-constexpr Duration kLongQueueDelay = 20ms;
+constexpr Duration kDeepQueueDelay = 20ms;
 constexpr double kCompetingGrowth = 0.5;
-// An own queue of this length shows that the capacity has dropped.
-constexpr Duration kRateDropDelay = 150ms;
 constexpr double kOverflowFactor = 0.65;
 constexpr Duration kCarriedAveragingTime = 300ms;
 // TCP can take a sender's share over several seconds before it builds a long queue.
@@ -306,8 +306,9 @@ double RateController::ComputeGrowth() const {
   if (HasTokenBucket() && excess < -2 * GetHeadroom()) {
     return -excess / (kAccelerationLoopCount * loop_delay);  // A burst has ended startup early.
   }
-  const double growth =
-      std::min(kMaxDominantGrowth, 2 * ToSeconds(kProbeQueue) / (loop_delay * loop_delay));
+  const bool has_repeated = conditions_.is_aggregate && history_.GetExactRepeatCount() > 0;
+  const double growth = std::min(has_repeated ? kMaxRepeatedGrowth : kMaxDominantGrowth,
+                                 2 * ToSeconds(kProbeQueue) / (loop_delay * loop_delay));
   if (confidence_ == Confidence::kUnconfirmed && carried_rate_ < capacity_ * kMaxUnconfirmedRatio) {
     return growth * kUnconfirmedGrowthGain;
   }
@@ -391,7 +392,7 @@ void RateController::UpdateDrain(Instant now, const PathSample& sample) {
                2 * sample.arrival_interval);
   capacity_ += Bandwidth::FromBytes(
       sample.byte_count - capacity_.GetBytesIn(sample.arrival_interval), averaging_time);
-  if (sample.standing_delay > conditions_.threshold + kCollapseDelay &&
+  if (sample.standing_delay > conditions_.threshold + kCollapseMargin &&
       sample.arrival_rate < sample.send_rate * kCollapseRatio) {
     capacity_ = std::min(capacity_, sample.arrival_rate);
   }
@@ -454,7 +455,7 @@ void RateController::StartCruise(Instant now) {
   // An aggregate's windows are too coarse for a link's burst. Its trains have the fill rate.
   if (const auto fill_rate = conditions_.bandwidth.queued;
       fill_rate && conditions_.is_aggregate && before_drain_.state == State::kStartup &&
-      max_standing_delay_ > kLongQueueDelay && bucket_.GetMaxTrainRate() > *fill_rate * 2) {
+      max_standing_delay_ > kDeepQueueDelay && bucket_.GetMaxTrainRate() > *fill_rate * 2) {
     capacity_ = std::max(capacity_, *fill_rate * (1 - kStartupMargin));
     is_dominant_ = true;
   }
@@ -524,7 +525,7 @@ void RateController::UpdateBucketModel() {
 void RateController::TrackShrinking(Instant now, const PathSample& sample) {
   // TCP's sawtooth in a short buffer shrinks too, but never reaches a new minimum.
   const bool needs_new_minimum =
-      state_ == State::kDrain && sample.standing_delay <= kLongQueueDelay &&
+      state_ == State::kDrain && sample.standing_delay <= kDeepQueueDelay &&
       now - state_start_time_ >= conditions_.loop_delay + kCompetitionTimeout;
   if (sample.queue_delay < peak_delay_ - std::min<Duration>(peak_delay_ / 5, 50ms) - kProbeQueue) {
     peak_delay_ = sample.queue_delay;
@@ -549,7 +550,7 @@ void RateController::UpdateCompetition(Instant now, const PathSample& sample) {
     ResumeStartup(now);
     return;
   }
-  const Bandwidth max_rate = sample.standing_delay > kLongQueueDelay
+  const Bandwidth max_rate = sample.standing_delay > kDeepQueueDelay
                                  ? GetServiceRate() * kCompetingFraction
                                  : GetCompetingFloor();
   if (rate_ < max_rate && conditions_.is_rate_in_use &&

@@ -5,10 +5,6 @@
 namespace vantage {
 namespace {
 
-// About the error of the capacity estimate.
-constexpr double kUplinkHeadroom = 0.015;
-constexpr Duration kMinWindowDuration = 20ms;
-constexpr Duration kMaxWindowDuration = 200ms;
 constexpr double kMinWindowBytes = 12 * kFullPacketSize;
 // Smaller packets run out of CPU time before they fill a link, so their rate is not its capacity.
 constexpr size_t kMinDataSize = 400;
@@ -26,9 +22,6 @@ constexpr Duration kMaxTurnDebt = 500us;
 constexpr Duration kReservedPacketInterval = 300ms;
 constexpr double kMinBulkFraction = 0.02;
 constexpr double kMaxBulkFraction = 0.1;
-// More loss than this on all links together is overflow of the uplink's own buffer.
-constexpr double kMaxRandomLoss = 0.08;
-constexpr Duration kLongQueueDelay = 40ms;
 // Several reports of each busy link.
 constexpr Duration kDeliveryInterval = 80ms;
 
@@ -197,7 +190,6 @@ void UplinkShaper::FinishDeliveryInterval(Instant now) {
 void UplinkShaper::AddWindow(Instant now, AccessLinkModel::Window window,
                              const CommonDelay& delay) {
   window.loop_delay = feedback_age_ + 40ms;
-  window.headroom = kUplinkHeadroom;
   // A limit that grew behind a lower one would go untested.
   window.is_limit_binding =
       IsLimiting(now) && estimator_.GetProvisionalLimit() <= interactive_.GetMeasuredLimit(now);

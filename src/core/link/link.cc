@@ -230,8 +230,8 @@ size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
   const LinkTag tag = ComputeTag(send_mac_, sequence, header, writer.GetWritten(), payload_size);
   writer.WriteBytes(ByteView(tag).first(GetTagSize(header)));
 
-  if (context_.tuning.hop_repair && payload.kind == PayloadKind::kCircuit &&
-      payload.urgency == ReportUrgency::kPrompt) {
+  if (context_.tuning.hop_repair && payload.is_relayed && priority == Priority::kInteractive &&
+      !path_.IsTcp()) {
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
   }
   const size_t ip_size = TransmitPacket(priority, payload.kind, writer.GetSize());
@@ -340,7 +340,12 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
       queue_delay > alarm_delay_ +
                         (context_.runtime.GetBatchGrid().IsActive() ? kBatchDelayJump : kDelayJump);
   alarm_delay_ = has_delay_jumped ? queue_delay : std::min(alarm_delay_, queue_delay);
-  const bool needs_repair = context_.tuning.hop_repair && sequence > expected_sequence;
+  // A packet that is missing beside an interactive one may be in the sender's HopRepair.
+  const bool is_interactive = header.payload_kind == PayloadKind::kCircuit;
+  const bool needs_repair =
+      (std::exchange(was_last_packet_interactive_, is_interactive) || is_interactive) &&
+      sequence > expected_sequence && context_.tuning.hop_repair && !path_.IsTcp() &&
+      !header.load.is_shared && !context_.load.GetLoad(receive_time).is_shared;
   ScheduleReport(has_delay_jumped || needs_repair ? ReportUrgency::kImmediate : header.urgency);
   if (header.has_report) {
     HandleReport(report);
@@ -408,11 +413,7 @@ void Link::HandleReport(const DelayReport& report) {
     context_.tcp->GetTunnels().ConfirmMember(tunnel_);
   }
   probe_count_ = 0;
-  for (const Bytes& lost_payload : hop_repair_.TakeLostPayloads(report, *sequence)) {
-    OutgoingPayload payload = StartPacket(kMaxDatagramSize - kOverhead);
-    payload.writer.WriteBytes(lost_payload);
-    FinishPacket(Priority::kInteractive, payload, path_.GetMtu().GetMaxDatagramSize());
-  }
+  ResendLostPayloads(report, *sequence);
   if (*sequence >= last_eliciting_sequence_) {
     unanswered_since_ = kDistantFuture;
     liveness_timer_.Cancel();
@@ -426,6 +427,21 @@ void Link::HandleReport(const DelayReport& report) {
   }
   UpdateState();
   owner_.HandleLinkFeedback();
+}
+
+// A payload is resent once, and never into a queue that may have dropped it.
+void Link::ResendLostPayloads(const DelayReport& report, uint64_t last_sequence) {
+  const size_t max_datagram_size = path_.GetMtu().GetMaxDatagramSize();
+  for (const Bytes& lost_payload : hop_repair_.TakeLostPayloads(report, last_sequence)) {
+    if (kOverhead + lost_payload.size() <= max_datagram_size && !path_.IsOverflowing() &&
+        owner_.GetPeerLoad().TryChargeCopy()) {
+      OutgoingPayload payload = StartPacket(lost_payload.size());
+      payload.writer.WriteBytes(lost_payload);
+      context_.sink.EndGsoBatch();
+      has_avoided_gso_ = true;
+      FinishPacket(Priority::kInteractive, payload, max_datagram_size);
+    }
+  }
 }
 
 // The answer is not authenticated, and may come from another member that has taken over the peer's

@@ -9,7 +9,7 @@
 #include "crypto/keys.h"
 #include "crypto/link_mac.h"
 #include "crypto/replay_window.h"
-#include "link/comparison/hop_repair.h"
+#include "link/hop_repair.h"
 #include "link/link_path.h"
 #include "membership/certificate.h"
 #include "overload/peer_load.h"
@@ -134,6 +134,7 @@ class Link {
   void ScheduleReport(ReportUrgency urgency);
   void HandleReportTimer();
   void HandleReport(const DelayReport& report);
+  void ResendLostPayloads(const DelayReport& report, uint64_t last_sequence);
   void StartAddressValidation();
   // Starts the path's measurements afresh if the link has moved between UDP and TCP.
   void UpdateTransport();
@@ -170,6 +171,7 @@ class Link {
   LinkPath path_;
   WeightEncoder demand_encoder_;
   HopRepair hop_repair_;
+  bool was_last_packet_interactive_ = false;
 
   bool was_probe_unpinned_ = false;
   bool is_up_ = false;

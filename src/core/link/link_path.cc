@@ -11,14 +11,9 @@ namespace {
 
 constexpr size_t kMaxUnreportedCount = 1 << 16;
 constexpr size_t kBlackHoleLossCount = 7;
-// A buffer that is shallow, or that others fill, overflows in episodes, which an average
-// understates.
-constexpr double kShallowOverflowRate = 0.05;
-constexpr double kPolicerOverflowRate = 0.01;
-constexpr double kCompetingOverflowRate = 0.04;
 constexpr Duration kOverflowDelay = 50ms;
 // More loss is probably the downlink's own overflow, which a higher rate limit would prolong.
-constexpr double kMaxRandomLoss = 0.03;
+constexpr double kMaxCompensatedLoss = 0.03;
 // Beyond its own length, an incast is remembered for a round trip and the gap between two requests.
 constexpr Duration kIncastMemory = 500ms;
 // Several reports of a busy link.
@@ -127,7 +122,7 @@ Instant LinkPath::GetWindowReleaseTime(Priority priority) const {
   const Instant now = context_.runtime.GetNow();
   const double feedback_bytes =
       priority == Priority::kUrgent && window_.IsActive(now)
-          ? kFeedbackFraction * receive_rate_.GetRate(now).GetBytesIn(model_.rtt.GetLatest())
+          ? kFeedbackFraction * receive_rate_.GetRate(now).GetBytesIn(model_.GetRtt().GetLatest())
           : 0;
   return window_.GetReleaseTime(priority, unreported_bytes_ - feedback_bytes);
 }
@@ -152,6 +147,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
     peer_incast_delay_ = std::min(report.incast_delay, kMaxIncastDelay);
     peer_incast_end_time_ = now + peer_incast_delay_ + kIncastMemory;
   }
+  pacer_.SetInteractiveLimit(report.interactive_limit);
   pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
   pacer_.SetTurnLength(context_.turn_length);
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
@@ -172,7 +168,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   controller.SetReceiverLimit(now, report.rate_limit);
 
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
-  const Duration inbound_delay = model_.delays.GetLatestDelay(Direction::kInbound);
+  const Duration inbound_delay = model_.GetDelays().GetLatestDelay(Direction::kInbound);
   const Duration base_delay = ExpandTimestampDifference(report.base_delay_ticks, -inbound_delay);
   const SampledLink link = DescribeForUplink();
   const bool is_black_hole = ShowsBlackHole(report, first);
@@ -190,7 +186,8 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
     DropOldestPacket();
   }
   ShrinkIfSparse(sent_packets_);
-  model_.rtt.AddSample(model_.delays.GetLatestDelay(Direction::kOutbound) + inbound_delay);
+  model_.GetRtt().AddSample(model_.GetDelays().GetLatestDelay(Direction::kOutbound) +
+                            inbound_delay);
   return end - 1;
 }
 
@@ -235,8 +232,9 @@ void LinkPath::HandleTcpFeedback(const SentPacket& packet, std::optional<Duratio
   PacketFeedback feedback{.sample = {packet.send_time, *delay, packet.ip_size},
                           .mark = packet.mark};
   feedback.queue_delay =
-      model_.delays.AddSample(now, Direction::kOutbound, feedback.sample, false, false);
-  feedback.unfiltered_delay = model_.delays.GetLatestUnfilteredQueueDelay(Direction::kOutbound);
+      model_.GetDelays().AddSample(now, Direction::kOutbound, feedback.sample, false, false);
+  feedback.unfiltered_delay =
+      model_.GetDelays().GetLatestUnfilteredQueueDelay(Direction::kOutbound);
   // The shaper must see that the uplink's queue is this link's too, or the UDP links alone would
   // yield to it. A bottleneck bandwidth of zero keeps the link from being a reference link.
   if (!context_.tcp->IsDialling() && feedback.unfiltered_delay.delay < kMaxUnblockedDelay) {
@@ -256,7 +254,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   }
   const Instant now = context_.runtime.GetNow();
   if (gso_fallback_.AddFeedback(packet.send_time, packet.datagram_size, packet.is_gso, !delay)) {
-    model_.outbound_loss = {};
+    model_.ResetLoss();
   }
   if (!delay && packet.is_gso && HasGsoFailed()) {
     was_previous_delivered_ = false;
@@ -266,9 +264,7 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   const bool is_too_large = !delay && (is_black_hole || mtu_.IsTooLarge(packet.datagram_size));
   // Overflow in an incast or behind a long queue ends with it. MTU probes, and redundancy sized for
   // it, would keep the queue full.
-  const bool is_overflowing = now < std::max(peer_incast_end_time_, peer_overflow_end_time_) ||
-                              context_.uplink.WasOverloaded(now) || HasLongQueue() ||
-                              HasFullBuffer();
+  const bool is_overflowing = IsOverflowing();
   if (delay || !(is_overflowing || window_.IsActive(now))) {
     mtu_.HandleFeedback(now, packet.send_time, packet.datagram_size, !delay);
   }
@@ -280,37 +276,29 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   feedback.mark.is_behind_burst |= is_queue_expected;
   if (delay) {
     feedback.queue_delay =
-        model_.delays.AddSample(now, Direction::kOutbound, feedback.sample, was_previous_delivered_,
-                                !was_previous_delivered_);
-    feedback.unfiltered_delay = model_.delays.GetLatestUnfilteredQueueDelay(Direction::kOutbound);
+        model_.GetDelays().AddSample(now, Direction::kOutbound, feedback.sample,
+                                     was_previous_delivered_, !was_previous_delivered_);
+    feedback.unfiltered_delay =
+        model_.GetDelays().GetLatestUnfilteredQueueDelay(Direction::kOutbound);
     feedback.SubtractHostDelay(host_delay);
   }
   was_previous_delivered_ = delay.has_value();
   // Redundancy for the flights that collide in a deep buffer would make more of them collide.
-  const bool is_behind_queue = overflow_.IsBehindQueue() && !pacer_.GetController().IsCompeting();
-  const bool was_buffer_full = HasFullBuffer();
-  overflow_.AddFeedback(now, feedback);
-  if (HasFullBuffer() && !was_buffer_full &&
-      model_.outbound_loss.GetStatistics().rate > LossEstimator().GetStatistics().rate) {
-    model_.outbound_loss = {};  // It has counted the overflow so far as random loss.
-  }
+  const bool is_behind_queue = model_.IsBehindQueue() && !pacer_.GetController().IsCompeting();
+  model_.DetectFullBuffer(now, feedback);
   if (!is_too_large || HasFullBuffer()) {
     const Duration gap = packet.send_time - std::exchange(previous_send_time_, packet.send_time);
     if (batch_loss_.AddPacket(packet.send_time, packet.datagram_size, feedback.is_lost)) {
-      model_.outbound_loss = {};
+      model_.ResetLoss();
     }
     // Bulk keeps its batches, each of which is one sample of the loss that single packets see.
     const bool continues_batch = HasBatchLoss() && gap == 0s && !packet.mark.is_interactive;
-    if (!is_overflowing && !is_behind_queue && !continues_batch) {
-      model_.outbound_loss.AddPacket(
-          feedback.is_lost,
-          link.bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <=
-              packet.ip_size);
-    }
+    model_.AddOutcome(feedback, !is_overflowing && !is_behind_queue && !continues_batch,
+                      link.bottleneck_bandwidth.value_or(Bandwidth::Unlimited()).GetBytesIn(gap) <=
+                          packet.ip_size);
     window_.HandleFeedback(now, feedback, unreported_bytes_, pacer_.GetController().HasOwnQueue(),
                            HasFullBuffer());
     gso_policy_.AddFeedback(feedback, packet.is_policy_gso, pacer_);
-    model_.outbound_buffer.AddFeedback(feedback);
     pacer_.GetController().HandleFeedback(now, feedback);
     pacer_.GetLargeMessagePacer().HandleFeedback(feedback, pacer_.GetController());
     if (!is_queue_expected) {
@@ -324,7 +312,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   const Instant now = context_.runtime.GetNow();
   const Duration delay =
       ExpandTimestampDifference(ToTimestamp(receive_time) - header.timestamp,
-                                model_.delays.GetLatestDelay(Direction::kInbound));
+                                model_.GetDelays().GetLatestDelay(Direction::kInbound));
   const bool follows_loss = report_builder_.AddPacket(receive_time, sequence, delay);
   if (header.load.lateness >= kOverflowDelay) {
     peer_overflow_end_time_ = now + header.load.lateness + kIncastMemory;
@@ -340,12 +328,12 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   const DelaySample sample{Instant(header.timestamp * kTimestampTick), delay, ip_size};
   if (is_tcp_ || is_from_tcp) {
     if (is_tcp_) {
-      model_.delays.AddSample(now, Direction::kInbound, sample, false, false);
+      model_.GetDelays().AddSample(now, Direction::kInbound, sample, false, false);
     }
     return {};
   }
-  const Duration queue_delay =
-      model_.delays.AddSample(now, Direction::kInbound, sample, sequence == expected, follows_loss);
+  const Duration queue_delay = model_.GetDelays().AddSample(now, Direction::kInbound, sample,
+                                                            sequence == expected, follows_loss);
   inbound_queue_delay_ += (queue_delay - inbound_queue_delay_) / 8;
 
   if (header.demand != 0 && header.demand != demand_code_) {
@@ -353,7 +341,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
     demand_weight_ = DecodeWeight(header.demand);
   }
   // Without a base, the first packets of a link would always show an empty queue.
-  if (const std::optional<Duration> base_rtt = model_.delays.GetBaseRtt()) {
+  if (const std::optional<Duration> base_rtt = model_.GetDelays().GetBaseRtt()) {
     context_.downlink.HandlePacket(
         now, downlink_share_,
         {.link = link_id_,
@@ -361,7 +349,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
          .arrival_time = receive_time,
          .size = ip_size,
          .queue_delay = queue_delay,
-         .unfiltered_delay = model_.delays.GetLatestUnfilteredQueueDelay(Direction::kInbound),
+         .unfiltered_delay = model_.GetDelays().GetLatestUnfilteredQueueDelay(Direction::kInbound),
          .base_rtt = *base_rtt,
          .bandwidth = model_.GetBandwidth(Direction::kInbound),
          .demand_weight = header.demand != 0 ? demand_weight_ : 0,
@@ -387,7 +375,8 @@ Duration LinkPath::GetReportedIncastDelay() const {
 }
 
 size_t LinkPath::GetReportSize() const {
-  return DelayReport::GetEncodedSize(GetUnreportedCount(), GetReportedIncastDelay());
+  return DelayReport::GetEncodedSize(GetUnreportedCount(), GetReportedIncastDelay(),
+                                     context_.downlink.GetIncastMonitor().GetSenderLimit());
 }
 
 DelayReport LinkPath::TakeReport() {
@@ -401,12 +390,13 @@ DelayReport LinkPath::TakeReport() {
   }
   // Packets lost on the way never load the downlink.
   report.rate_limit = context_.downlink.GetRateLimit(context_.runtime.GetNow(), downlink_share_) /
-                      (1 - std::min(kMaxRandomLoss, inbound_loss_.GetStatistics().rate));
+                      (1 - std::min(kMaxCompensatedLoss, inbound_loss_.GetStatistics().rate));
   report.rate_limit =
       std::min(report.rate_limit,
                context_.load.GetBulkThrottle().GetReceiveLimit(
                    context_.runtime.GetNow(), receive_rate_.GetRate(context_.runtime.GetNow())));
   report.capacity = context_.downlink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
+  report.interactive_limit = context_.downlink.GetIncastMonitor().GetSenderLimit();
   report.incast_delay = GetReportedIncastDelay();
   return report;
 }
@@ -423,23 +413,19 @@ LossStatistics LinkPath::GetOutboundLoss() const {
   if (is_tcp_) {
     return {};
   }
-  const LossStatistics measured = model_.outbound_loss.GetStatistics();
-  double overflow_rate = 0;
-  if (model_.outbound_buffer.GetDepth()) {
-    overflow_rate =
-        pacer_.GetController().PassesBursts() ? kPolicerOverflowRate : kShallowOverflowRate;
-  }
-  if (pacer_.GetController().IsCompeting()) {
-    overflow_rate = kCompetingOverflowRate;
-  }
-  return {std::min(1.0, measured.rate + overflow_rate),
-          std::min(1.0, measured.continuation + overflow_rate),
-          measured.prior_rate + overflow_rate};
+  const LinkController& controller = pacer_.GetController();
+  return model_.GetRepairedLoss(controller.PassesBursts(), controller.IsCompeting());
 }
 
 bool LinkPath::HasLongQueue() const {
   const LinkController& controller = pacer_.GetController();
   return controller.GetQueueDelay() >= kOverflowDelay && !controller.IsCompeting();
+}
+
+bool LinkPath::IsOverflowing() const {
+  const Instant now = context_.runtime.GetNow();
+  return now < std::max(peer_incast_end_time_, peer_overflow_end_time_) ||
+         context_.uplink.WasOverloaded(now) || HasLongQueue() || HasFullBuffer();
 }
 
 bool LinkPath::IsLargeUrgentPacketQueued() const {
@@ -486,7 +472,7 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
     }
     available_rate = std::max(available_rate, spare_rate);
   }
-  return {.base_rtt = model_.delays.GetBaseRtt().value_or(Duration()),
+  return {.base_rtt = model_.GetDelays().GetBaseRtt().value_or(Duration()),
           .queue_delay = controller.GetQueueDelay(),
           .loss = GetOutboundLoss(),
           .allowed_rate = allowed_rate,
@@ -497,9 +483,9 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
 
 LinkMetrics LinkPath::GetMetrics(double bulk_weight) const {
   const Instant now = context_.runtime.GetNow();
-  return {.smoothed_rtt = model_.rtt.GetSmoothed(),
-          .jitter = model_.delays.GetJitter(Direction::kOutbound) +
-                    model_.delays.GetJitter(Direction::kInbound),
+  return {.smoothed_rtt = model_.GetRtt().GetSmoothed(),
+          .jitter = model_.GetDelays().GetJitter(Direction::kOutbound) +
+                    model_.GetDelays().GetJitter(Direction::kInbound),
           .outbound = GetOutboundMetrics(bulk_weight),
           .inbound_queue_delay = inbound_queue_delay_,
           .inbound_loss = inbound_loss_.GetStatistics(),

@@ -3,10 +3,9 @@
 #include <optional>
 
 #include "base/ring_queue.h"
+#include "congestion/bottleneck_model.h"
 #include "congestion/delivery_window.h"
 #include "congestion/link_pacer.h"
-#include "congestion/overflow_detector.h"
-#include "congestion/path_model.h"
 #include "link/batch_loss_detector.h"
 #include "link/gso_fallback.h"
 #include "link/gso_policy.h"
@@ -25,6 +24,7 @@ class LinkPath {
   // measures only the base delay and the round trip: TCP hides loss, and turns it into delay.
   LinkPath(LinkContext& context, LinkId link_id, uint64_t first_sequence, bool is_tcp = false);
 
+  bool IsTcp() const { return is_tcp_; }
   uint64_t GetSentBytes() const { return sent_bytes_; }
   uint64_t GetNextSequence() const { return first_unreported_ + sent_packets_.size(); }
   // Returns true if the next packet, of `priority`, may be part of a GSO batch.
@@ -68,7 +68,7 @@ class LinkPath {
   MtuDiscovery& GetMtu() { return mtu_; }
   const MtuDiscovery& GetMtu() const { return mtu_; }
   // Excludes the time that the peer holds a report.
-  const RttEstimator& GetRtt() const { return model_.rtt; }
+  const RttEstimator& GetRtt() const { return model_.GetRtt(); }
 
   // See DelayReport::incast_delay. Zero unless a recent report has had one.
   Duration GetPeerIncastDelay() const;
@@ -79,9 +79,11 @@ class LinkPath {
   bool HasBatchLoss() const { return batch_loss_.HasDetected(); }
   // A queue that other programs do not explain is long enough to overflow.
   bool HasLongQueue() const;
-  // See OverflowDetector.
-  bool HasFullBuffer() const { return overflow_.IsBufferFull(context_.runtime.GetNow()); }
-  bool IsBufferOverflowing() const { return overflow_.IsOverflowing(context_.runtime.GetNow()); }
+  // A loss is probably the overflow of an incast or of a long queue.
+  bool IsOverflowing() const;
+  // See BottleneckModel.
+  bool HasFullBuffer() const { return model_.IsBufferFull(context_.runtime.GetNow()); }
+  bool IsBufferOverflowing() const { return model_.IsBufferOverflowing(context_.runtime.GetNow()); }
   // Such a packet, as a padded probe is, still waits in a long queue on the path.
   bool IsLargeUrgentPacketQueued() const;
   // `bulk_weight` is the weight of the bulk that the link carries.
@@ -121,11 +123,10 @@ class LinkPath {
   // By direction.
   std::array<uint16_t, 2> unqueued_loss_counts_{};
   Instant full_tunnel_time_ = kDistantPast;
-  PathModel model_;
+  BottleneckModel model_;
 
   LinkPacer pacer_;
   DeliveryWindow window_;
-  OverflowDetector overflow_;
   MtuDiscovery mtu_;
   BatchLossDetector batch_loss_;
   GsoPolicy gso_policy_;

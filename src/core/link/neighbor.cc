@@ -125,16 +125,6 @@ void Neighbor::SendReservation(const Reservation& reservation) {
   SendPayload(PayloadKind::kExtended, payload);
 }
 
-void Neighbor::ScheduleReply(double size, Duration delay) {
-  if (active_link_ == nullptr) {
-    return;
-  }
-  for (const Reservation& pause : table_.context_.downlink.ScheduleReply(
-           runtime_.GetNow(), active_link_->GetPath().GetDownlinkShare(), size, delay)) {
-    SendReservation(pause);
-  }
-}
-
 Instant Neighbor::GetReleaseTime(Priority priority) {
   if (active_link_ == nullptr || active_link_->IsDown()) {
     ReconnectIfDue();

@@ -73,9 +73,6 @@ class Neighbor final : public EgressPort, private Link::Owner {
   // If `is_dropping_hellos`, the peer's handshake budget is spent.
   void HandleUnknownAtPeer(Link& link, bool is_dropping_hellos);
   void SendReservation(const Reservation& reservation);
-  // A reply of `size` stream bytes will arrive from this neighbour after `delay`. Gives it a time
-  // slot on this node's downlink.
-  void ScheduleReply(double size, Duration delay);
   void HandleReservation(const Reservation& reservation) {
     if (active_link_ != nullptr) {
       active_link_->HandleReservation(reservation);

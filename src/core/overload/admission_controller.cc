@@ -173,6 +173,10 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
     TrackIncast(now, sample);
   }
   const Bandwidth service_rate = std::max(kMinRate, sample.service_rate.value_or(capacity_));
+  if (uses_queue_time_) {
+    ApplyQueueTimeRule(now, sample, service_rate);
+    return;
+  }
   if (state_ == State::kOpen) {
     if (sample.service_rate) {
       DetectOverload(now, arrival, sample, service_rate);
@@ -194,6 +198,20 @@ void AdmissionController::AddArrival(Instant now, const Arrival& arrival, const 
   } else {
     state_ = State::kOpen;
     drain_end_time_ = kDistantPast;
+  }
+}
+
+void AdmissionController::ApplyQueueTimeRule(Instant now, const Sample& sample,
+                                             Bandwidth service_rate) {
+  constexpr Duration kInterval = 250ms;
+  const bool is_long =
+      sample.service_rate && service_rate.GetTransferTime(sample.queued_bytes) > kLongQueueWait;
+  long_wait_start_time_ = is_long ? std::min(long_wait_start_time_, now) : kDistantFuture;
+  if (long_wait_start_time_ < now - kInterval) {
+    limit_ = capacity_ = service_rate;
+    StartDraining(now, sample, service_rate, sample.queued_bytes);
+  } else if (!IsDraining(now)) {
+    state_ = State::kOpen;
   }
 }
 

@@ -60,7 +60,9 @@ class AdmissionController {
     bool is_overflowing = false;
   };
 
-  explicit AdmissionController(Bottleneck bottleneck) : bottleneck_(bottleneck) {}
+  // See Tuning::queue_time_admission for `uses_queue_time`.
+  explicit AdmissionController(Bottleneck bottleneck, bool uses_queue_time = false)
+      : bottleneck_(bottleneck), uses_queue_time_(uses_queue_time) {}
 
   // Call once for each new stream, also outside an overload.
   void AddArrival(Instant now, const Arrival& arrival, const Sample& sample);
@@ -90,6 +92,7 @@ class AdmissionController {
   };
 
   void TrackIncast(Instant now, const Sample& sample);
+  void ApplyQueueTimeRule(Instant now, const Sample& sample, Bandwidth service_rate);
   void UpdateAverages(Instant now, const Sample& sample);
   // Open streams may have caused the overload, and no admission shows that their load has ended.
   void ForgetEndedLoad(Instant now, const Sample& sample);
@@ -119,6 +122,7 @@ class AdmissionController {
   Bandwidth GetCarriedRate() const;
 
   Bottleneck bottleneck_;
+  bool uses_queue_time_;
   State state_ = State::kOpen;
 
   // Each is a sum that decays exponentially, which is a rate times the time constant.
@@ -138,6 +142,8 @@ class AdmissionController {
   Duration idle_delay_{};
   // The last sample of a downlink without a queue.
   Instant empty_time_ = kDistantPast;
+  // With `uses_queue_time_`: every sample since then has shown a long wait.
+  Instant long_wait_start_time_ = kDistantFuture;
   Instant long_incast_start_time_ = kDistantFuture;
   Instant drain_end_time_ = kDistantPast;
   Bandwidth capacity_;

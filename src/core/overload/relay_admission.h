@@ -36,8 +36,11 @@ class RelayAdmission {
     bool is_relay_full = false;
   };
 
-  explicit RelayAdmission(Runtime& runtime)
-      : runtime_(runtime), update_timer_(runtime, [this] { HandleUpdateTimer(); }) {}
+  // See AdmissionController for `uses_queue_time`.
+  RelayAdmission(Runtime& runtime, bool uses_queue_time)
+      : runtime_(runtime),
+        controller_(Bottleneck::kRoute, uses_queue_time),
+        update_timer_(runtime, [this] { HandleUpdateTimer(); }) {}
 
   // These count interactive stream data.
   void ChangeBacklog(double previous_bytes, double backlog_bytes);
@@ -80,7 +83,7 @@ class RelayAdmission {
   Duration shared_delay_{};
 
   ServiceRateMeter delivery_meter_;
-  AdmissionController controller_{Bottleneck::kRoute};
+  AdmissionController controller_;
   RecentOpeners openers_;
   Timer update_timer_;
 };

@@ -126,6 +126,7 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
   const RelayedPacket& packet = packets_.front();
   payload.kind = packet.kind;
   payload.urgency = packet.urgency;
+  payload.is_relayed = true;
   payload.is_batched = packet.is_batched;
   payload.writer.WriteBytes(ByteView(packet.bytes).first(packet.size));
   if (packet.queue_delay) {

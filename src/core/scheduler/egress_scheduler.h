@@ -28,6 +28,8 @@ struct OutgoingPayload {
   bool is_reply_fragment = false;
   // Set by the link: how long large messages wait for other senders to yield. It is no congestion.
   Duration lead_time{};
+  // The packet's circuit has a relay.
+  bool is_relayed = false;
   // A relayed packet arrived with LinkHeader::is_batched.
   bool is_batched = false;
   // Set by the link: bulk that was queued before this time has waited for a large message.

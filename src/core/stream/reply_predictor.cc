@@ -51,8 +51,7 @@ std::optional<ReplyPredictor::Prediction> ReplyPredictor::HandleRequest(Instant 
     return std::nullopt;
   }
   return Prediction{.size = found->size + found->size_deviation,
-                    .delay = found->delay - found->delay_deviation,
-                    .min_size = found->size - found->size_deviation};
+                    .delay = found->delay - found->delay_deviation};
 }
 
 void ReplyPredictor::HandleReplyData(Instant now, StreamHandle stream, uint64_t size) {

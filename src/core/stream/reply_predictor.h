@@ -19,8 +19,6 @@ class ReplyPredictor {
     double size = 0;
     // From the request to the reply's first byte.
     Duration delay{};
-    // Most replies are larger.
-    double min_size = 0;
   };
 
   // The last `size` bytes of a request have left. Returns std::nullopt if the reply is

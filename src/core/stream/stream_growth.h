@@ -9,17 +9,22 @@ namespace vantage {
 struct StreamGrowth {
   // A longer message is bulk, so further interactive data is the traffic of an open stream.
   static constexpr uint64_t kMaxInitialSize = 48 * 1024;
+  // Beyond the largest lookup, the data is probably a further message.
+  static constexpr uint64_t kMaxLookupSize = 20'000;
 
   // A stream's highest received offset has moved from `old_offset` to `new_offset`.
   void AddRange(uint64_t old_offset, uint64_t new_offset) {
     started_count += old_offset == 0 && new_offset > 0 ? 1 : 0;
     (old_offset < kMaxInitialSize ? initial_bytes : later_bytes) += new_offset - old_offset;
+    repeated_bytes += old_offset < kMaxLookupSize ? 0 : new_offset - old_offset;
   }
 
   // The streams that have received their first data.
   uint64_t started_count = 0;
   uint64_t initial_bytes = 0;
   uint64_t later_bytes = 0;
+  // The part of both that is beyond kMaxLookupSize.
+  uint64_t repeated_bytes = 0;
 };
 
 }  // namespace vantage

@@ -272,7 +272,7 @@ class Circuit {
   size_t GetBasePacketSize() const;
   LossStatistics GetOutboundLoss() const;
   // See RepairEncoder::CloseBlock().
-  bool IsRepairCheap() const;
+  double GetRepairBandwidthDelayProduct() const;
 
   LinkContext& context_;
   Runtime& runtime_;

@@ -23,10 +23,6 @@ constexpr double kRepairPerLoss = 4;
 
 // At a lower loss rate a block of bulk would get no repair packet.
 constexpr double kMinBulkRepairLoss = 0.0005;
-// From this bandwidth-delay product on, a retransmission takes as long as 400 repair packets.
-constexpr double kMinCheapRepairBdp = 600'000;
-// Up to this interactive fraction of the rate, one more packet per reply takes under 1% of it.
-constexpr double kMaxCheapRepairLoad = 0.07;
 
 // A long queue makes all its circuits time out repeatedly, and their padded probes alone would keep
 // it full. So the next one waits until the link has reported the previous one.
@@ -315,7 +311,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
 void Circuit::WriteCodedPacket(Priority priority, bool has_data, OutgoingPayload& payload) {
   RepairEncoder& encoder = redundancy_.GetEncoder(priority);
   if (encoder.GetOpenSourceCount() > 0 && (encoder.IsFull() || !has_data)) {
-    encoder.CloseBlock(GetOutboundLoss(), IsRepairCheap());
+    encoder.CloseBlock(GetOutboundLoss(), GetRepairBandwidthDelayProduct());
   }
   PacketBuilder builder = StartPacket(BuildHeader(priority), payload);
   size_t protected_count = 0;
@@ -380,7 +376,8 @@ void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const LossStatistics loss = GetOutboundLoss();
   const size_t count =
       context_.tuning.erasure_coding && owner_.GetPeerLoad().TryChargeCopy()
-          ? std::min(GetCopyCount(loss, IsRepairCheap()), owner_.GetLimits().max_copy_count)
+          ? std::min(GetCopyCount(loss, payload.writer.GetSize(), GetRepairBandwidthDelayProduct()),
+                     owner_.GetLimits().max_copy_count)
           : 0;
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
   const Instant now = runtime_.GetNow();
@@ -497,6 +494,7 @@ void Circuit::FinishPacket(PacketBuilder& builder, OutgoingPayload& payload) {
 
   const Instant now = runtime_.GetNow();
   const size_t size = payload.writer.GetSize();
+  payload.is_relayed = !identity_.route.empty();
   const bool was_idle = sent.GetBytesInFlight() == 0;
   sent.AddPacket(now, size, builder.frames.GetSize(), builder.is_tracked,
                  std::move(builder.record));
@@ -515,18 +513,19 @@ void Circuit::HandleTrackedPacketSent(size_t size, bool was_idle) {
   }
 }
 
-bool Circuit::IsRepairCheap() const {
+double Circuit::GetRepairBandwidthDelayProduct() const {
   // A shared office is short of CPU time and uplink, however fast the route is.
   if (owner_.GetLimits().is_responder_shared) {
-    return false;
+    return 0;
   }
-  // The link's own rate, because other nodes may fill the rest of its bottleneck.
-  Bandwidth rate = next_hop_->GetOutboundMetrics().allowed_rate;
+  const auto get_rate = [](const HopMetrics& hop) {
+    return std::max(hop.allowed_rate, hop.available_rate);
+  };
+  Bandwidth rate = get_rate(next_hop_->GetOutboundMetrics());
   for (const HopMetrics& hop : telemetry_.GetOutboundHops() | std::views::drop(1)) {
-    rate = std::min(rate, hop.allowed_rate);
+    rate = std::min(rate, get_rate(hop));
   }
-  return rate.GetBytesIn(GetMinRtt()) >= kMinCheapRepairBdp &&
-         interactive_delivery_rate_.GetRate(runtime_.GetNow()) < rate * kMaxCheapRepairLoad;
+  return rate.GetBytesIn(GetMinRtt());
 }
 
 LossStatistics Circuit::GetOutboundLoss() const {

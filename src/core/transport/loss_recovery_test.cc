@@ -251,9 +251,9 @@ TEST(RepairTest, RedundancyGrowsWithLossWithinABound) {
   EXPECT_EQ(EncodeBlock(random, 10, 0).size(), 10);
   EXPECT_LT(EncodeBlock(random, 10, 0.005).size(), EncodeBlock(random, 10, 0.05).size());
   EXPECT_LE(EncodeBlock(random, 10, 0.5).size(), 22);
-  EXPECT_EQ(GetCopyCount({}), 0);
-  EXPECT_LT(GetCopyCount({0.02, 0.02}), GetCopyCount({0.02, 0.02}, /*is_repair_cheap=*/true));
-  EXPECT_LT(GetCopyCount({0.02, 0.02}), GetCopyCount({0.02, 0.5}));
+  EXPECT_EQ(GetCopyCount({}, 200, 0), 0);
+  EXPECT_LT(GetCopyCount({0.02, 0.02}, 200, 20'000), GetCopyCount({0.02, 0.02}, 200, 600'000));
+  EXPECT_LT(GetCopyCount({0.02, 0.02}, 200, 0), GetCopyCount({0.02, 0.5}, 200, 0));
 }
 
 TEST(RepairTest, BlockIsAbandonedIfItsSymbolNoLongerFits) {

@@ -10,25 +10,32 @@ namespace {
 // A block ends with a message if it has this many packets, and anywhere at twice as many.
 constexpr size_t kPreferredSourceCount = 16;
 // The fraction of messages that may still need a retransmission. The two directions of a request
-// together stay well under the 1% that would show at p99.
-constexpr double kBlockResidualLoss = 0.003;
-// The same for p99.9.
-constexpr double kLowResidualLoss = 0.0003;
+// together stay under the 1% that would show at p99, and with the lowest value under 0.1%.
+constexpr double kMaxResidualLoss = 0.003;
+constexpr double kMaxCopyResidualLoss = 0.001;
+constexpr double kMinResidualLoss = 0.0002;
+// A repair packet delays the requests behind it by its own time, and a retransmission delays one by
+// a round trip. So the residual loss is this multiple of the ratio of the two.
+constexpr double kResidualLossPerCost = 0.2;
+// About the headers and tags of all layers.
+constexpr size_t kPacketOverhead = 60;
 // A message of 1 MB has 16 blocks of kMaxSourceCount packets.
 constexpr double kLargeBlockResidualLoss = 0.0004;
 // A reply within bulk waits only for the blocks of one round trip.
 constexpr double kBulkBlockResidualLoss = 0.02;
-// A copy of a small packet costs less than a repair packet.
-constexpr double kCopyResidualFraction = 1.0 / 3;
 
-double GetResidualLoss(Priority priority, bool is_repair_cheap) {
-  if (priority == Priority::kBulk) {
-    return kBulkBlockResidualLoss;
+double GetResidualLoss(const LossStatistics& loss, Priority priority, size_t packet_size,
+                       double bandwidth_delay_product) {
+  if (IsPaced(priority)) {
+    return priority == Priority::kBulk ? kBulkBlockResidualLoss : kLargeBlockResidualLoss;
   }
-  if (priority == Priority::kLargeMessage) {
-    return kLargeBlockResidualLoss;
+  const double max_loss = priority == Priority::kUrgent ? kMaxCopyResidualLoss : kMaxResidualLoss;
+  // A loss rate that is mostly assumed has a margin already.
+  if (bandwidth_delay_product <= 0 || loss.prior_rate > loss.rate / 2) {
+    return max_loss;
   }
-  return is_repair_cheap ? kLowResidualLoss : kBlockResidualLoss;
+  const double cost = static_cast<double>(packet_size + kPacketOverhead) / bandwidth_delay_product;
+  return std::clamp(kResidualLossPerCost * cost, kMinResidualLoss, max_loss);
 }
 
 }  // namespace
@@ -39,13 +46,16 @@ void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
   is_full_ = sources_.size() >= (ends_message ? kPreferredSourceCount : max_count);
 }
 
-void RepairEncoder::CloseBlock(const LossStatistics& loss, bool is_repair_cheap) {
+void RepairEncoder::CloseBlock(const LossStatistics& loss, double bandwidth_delay_product) {
   source_count_ = sources_.size();
+  const double residual_loss =
+      GetResidualLoss(loss, priority_, std::ranges::max_element(sources_, {}, &Bytes::size)->size(),
+                      bandwidth_delay_product);
   // Beyond doubling the traffic, redundancy would feed the overload that causes such loss. Beyond a
   // sixth, it would delay a large message more than a retransmission does.
-  const size_t repair_count = std::min(GetRepairCount(source_count_, loss.rate, loss.continuation,
-                                                      GetResidualLoss(priority_, is_repair_cheap)),
-                                       (source_count_ / (IsPaced(priority_) ? 6 : 1)) + 2);
+  const size_t repair_count =
+      std::min(GetRepairCount(source_count_, loss.rate, loss.continuation, residual_loss),
+               (source_count_ / (IsPaced(priority_) ? 6 : 1)) + 2);
   const std::vector<ByteView> views(sources_.begin(), sources_.end());
   symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();
   next_index_ = 0;
@@ -66,10 +76,11 @@ size_t RepairEncoder::WriteRepair(size_t max_size, ByteWriter& writer) {
   return fits ? source_count_ + index + 1 : 0;
 }
 
-size_t GetCopyCount(const LossStatistics& loss, bool is_repair_cheap) {
+size_t GetCopyCount(const LossStatistics& loss, size_t packet_size,
+                    double bandwidth_delay_product) {
   return GetRepairCount(
       1, loss.rate, loss.continuation,
-      GetResidualLoss(Priority::kUrgent, is_repair_cheap) * kCopyResidualFraction);
+      GetResidualLoss(loss, Priority::kUrgent, packet_size, bandwidth_delay_product));
 }
 
 }  // namespace vantage

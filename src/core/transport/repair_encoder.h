@@ -23,9 +23,9 @@ class RepairEncoder {
   size_t GetOpenSourceCount() const { return sources_.size(); }
   // The block should not take another packet.
   bool IsFull() const { return is_full_; }
-  // Sizes the redundancy for `loss`. With `is_repair_cheap`, ten times fewer interactive messages
-  // need a retransmission.
-  void CloseBlock(const LossStatistics& loss, bool is_repair_cheap = false);
+  // Sizes the redundancy for `loss`. The larger the route's `bandwidth_delay_product`, in bytes,
+  // the fewer interactive messages need a retransmission. The block must have a packet.
+  void CloseBlock(const LossStatistics& loss, double bandwidth_delay_product = 0);
 
   bool HasRepair() const { return next_index_ < symbols_.size(); }
   // Writes the next repair frame and returns the number of packets from the block's first to this
@@ -42,7 +42,7 @@ class RepairEncoder {
   size_t next_index_ = 0;
 };
 
-// Returns how many extra copies of a single small packet to send.
-size_t GetCopyCount(const LossStatistics& loss, bool is_repair_cheap = false);
+// Returns how many extra copies of a single small packet to send. See CloseBlock().
+size_t GetCopyCount(const LossStatistics& loss, size_t packet_size, double bandwidth_delay_product);
 
 }  // namespace vantage

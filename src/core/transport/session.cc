@@ -231,7 +231,6 @@ Bandwidth Session::GetFairRate() const {
 void Session::HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) {
   if (interactive_ != nullptr && context_.link_context.tuning.reply_reservation) {
     context_.links.ReserveDownlink(interactive_->GetNextHop(), prediction.size, prediction.delay);
-    interactive_->GetNextHop().ScheduleReply(prediction.min_size, prediction.delay);
   }
 }
 

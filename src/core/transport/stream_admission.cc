@@ -294,8 +294,10 @@ void SessionAdmission::SetRelay(std::optional<NodeId> relay_id) {
   relay_sender_.is_exempt = false;
   if (relay_id) {
     std::weak_ptr<RelayAdmission>& entry = node_.relays_[*relay_id];
-    relay_ =
-        entry.expired() ? std::make_shared<RelayAdmission>(node_.context_.runtime) : entry.lock();
+    relay_ = entry.expired()
+                 ? std::make_shared<RelayAdmission>(node_.context_.runtime,
+                                                    node_.context_.tuning.queue_time_admission)
+                 : entry.lock();
     entry = relay_;
     relay_->ChangeBacklog(0, backlog_bytes_);
   }
@@ -346,6 +348,8 @@ void SessionAdmission::AddReceivedData(const StreamGrowth& growth) {
   node_.received_.demanded_bytes += static_cast<double>(growth.initial_bytes);
   node_.received_.carried_bytes = node_.received_.demanded_bytes;
   node_.later_data_rate_.Add(GetNow(), static_cast<double>(growth.later_bytes));
+  node_.context_.downlink.GetIncastMonitor().AddOpenStreamBytes(
+      GetNow(), static_cast<double>(growth.repeated_bytes));
 }
 
 AdmissionController::Arrival SessionAdmission::CountDemand(uint64_t open_count) {

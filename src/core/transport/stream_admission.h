@@ -33,6 +33,9 @@ class NodeAdmission {
   using Arrival = AdmissionController::Arrival;
   using Sample = AdmissionController::Sample;
 
+  AdmissionController CreateController(Bottleneck bottleneck) const {
+    return AdmissionController(bottleneck, context_.tuning.queue_time_admission);
+  }
   Result<> AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt);
   // The strictest of the three.
   OpenLimitFrame GetOpenLimit() const;
@@ -68,9 +71,9 @@ class NodeAdmission {
   double route_backlog_bytes_ = 0;
   ServiceRateMeter cpu_meter_;
 
-  AdmissionController uplink_{Bottleneck::kUplink};
-  AdmissionController downlink_{Bottleneck::kDownlink};
-  AdmissionController cpu_{Bottleneck::kCpu};
+  AdmissionController uplink_ = CreateController(Bottleneck::kUplink);
+  AdmissionController downlink_ = CreateController(Bottleneck::kDownlink);
+  AdmissionController cpu_ = CreateController(Bottleneck::kCpu);
   GapController downlink_gap_;
   // Counts the streams that openers have refused for their UploadWindow.
   ExponentialMovingSum window_refusals_;
@@ -102,7 +105,7 @@ class SessionAdmission {
     Instant unanswered_since = kDistantFuture;
     // As the first relay reports it for its own downlink, or zero.
     Duration relay_incast_delay{};
-    // Of the first hop. See OverflowDetector::IsOverflowing().
+    // Of the first hop. See BottleneckModel::IsBufferOverflowing().
     bool has_full_buffer = false;
   };
 
@@ -129,7 +132,7 @@ class SessionAdmission {
   void ExpectRouteChange(Instant time) { route_change_time_ = time; }
   // The capacity and the queue of the former route do not limit the next.
   void HandleRouteChange() {
-    route_ = AdmissionController(Bottleneck::kRoute);
+    route_ = node_.CreateController(Bottleneck::kRoute);
     upload_window_.HandleRouteChange(GetNow());
   }
   // Call for each acknowledgment of interactive packets on that circuit.
@@ -207,7 +210,7 @@ class SessionAdmission {
   RecentOpeners::Opener opener_{.send_limit = send_frame_};
   Duration open_gap_{};
   ServiceRateMeter send_meter_;
-  AdmissionController route_{Bottleneck::kRoute};
+  AdmissionController route_ = node_.CreateController(Bottleneck::kRoute);
   std::optional<NodeId> relay_id_;
   // Null on the direct path.
   std::shared_ptr<RelayAdmission> relay_;

@@ -85,13 +85,11 @@ void WriteReservation(const Reservation& reservation, ByteWriter& writer) {
   WriteExtendedHeader(PayloadKind::kReservation, writer);
   writer.WriteU16(reservation.byte_count);
   writer.WriteU16(static_cast<uint16_t>(reservation.delay / Reservation::kDelayUnit));
-  writer.WriteU16(static_cast<uint16_t>(reservation.pause_duration / Reservation::kDelayUnit));
 }
 
 std::optional<Reservation> ParseReservation(ByteView encoded) {
   ByteReader reader(encoded);
-  const Reservation reservation{reader.ReadU16(), reader.ReadU16() * Reservation::kDelayUnit,
-                                reader.ReadU16() * Reservation::kDelayUnit};
+  const Reservation reservation{reader.ReadU16(), reader.ReadU16() * Reservation::kDelayUnit};
   return reader.IsValid() ? std::optional(reservation) : std::nullopt;
 }
 
@@ -174,10 +172,19 @@ void WriteDelayReport(const DelayReport& report, ByteWriter& writer) {
     writer.WriteU8(std::max<uint8_t>(1, EncodeDelay(report.incast_delay)));
     writer.WriteU8(0);
   }
+  if (report.interactive_limit < Bandwidth::Unlimited()) {
+    writer.WriteU16(EncodeRate(report.interactive_limit));
+    writer.WriteU16(0);
+  }
 }
 
 std::optional<size_t> ParseTrailingDelayReport(ByteView body, DelayReport& report) {
-  // No report has a count of 0, which therefore marks an incast delay. Its code is never 0.
+  // No report has a count of 0, which therefore marks an incast delay. Its code is never 0, which
+  // therefore marks an interactive limit.
+  if (body.size() >= 4 && body.back() == 0 && body[body.size() - 2] == 0) {
+    report.interactive_limit = DecodeRate(ByteReader(body.last(4)).ReadU16());
+    body = body.first(body.size() - 4);
+  }
   if (body.size() >= 2 && body.back() == 0 && body[body.size() - 2] != 0) {
     report.incast_delay = DecodeDelay(body[body.size() - 2]);
     body = body.first(body.size() - 2);

@@ -96,13 +96,17 @@ struct DelayReport {
   Bandwidth capacity = Bandwidth::Unlimited();
   // The queue that the interactive packets of several links keep in that downlink, or zero.
   Duration incast_delay{};
+  // For the link's interactive packets. Finite only after a lasting incast.
+  Bandwidth interactive_limit = Bandwidth::Unlimited();
   // The lowest receive timestamp minus send timestamp. It includes the clock offset.
   uint32_t base_delay_ticks = 0;
   // Each packet's delay above that, or kMissing. Not empty.
   boost::container::static_vector<uint16_t, kMaxPacketCount> offsets;
 
-  static constexpr size_t GetEncodedSize(size_t packet_count, Duration incast_delay = {}) {
-    return 11 + (2 * packet_count) + (incast_delay > Duration::zero() ? 2 : 0);
+  static constexpr size_t GetEncodedSize(size_t packet_count, Duration incast_delay = {},
+                                         Bandwidth interactive_limit = Bandwidth::Unlimited()) {
+    return 11 + (2 * packet_count) + (incast_delay > Duration::zero() ? 2 : 0) +
+           (interactive_limit < Bandwidth::Unlimited() ? 4 : 0);
   }
 };
 
@@ -148,8 +152,6 @@ struct Reservation {
 
   uint16_t byte_count = 0;
   Duration delay{};
-  // Its interactive packets pause for this long after `delay`.
-  Duration pause_duration{};
 };
 
 // Writes a whole payload of kind kExtended.

@@ -190,6 +190,9 @@ TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
         .rate_limit = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
         .capacity = Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>()),
         .incast_delay = DecodeDelay(values.DrawFlag() ? values.DrawInteger<uint8_t>() : 0),
+        .interactive_limit = values.DrawFlag()
+                                 ? Bandwidth::FromMbps(1 + values.DrawInteger<uint16_t>())
+                                 : Bandwidth::Unlimited(),
         .base_delay_ticks = values.DrawInteger<uint32_t>(kTimestampBits)};
     report.offsets.resize(1 + values.DrawBelow(DelayReport::kMaxPacketCount));
     std::ranges::generate(report.offsets, [&] { return values.DrawInteger<uint16_t>(); });
@@ -198,13 +201,15 @@ TEST(LinkPacketTest, ReportRoundTripsAfterAnyPayload) {
     ByteWriter writer(body);
     WriteDelayReport(report, writer);
     EXPECT_EQ(body.size() - payload_size,
-              DelayReport::GetEncodedSize(report.offsets.size(), report.incast_delay));
+              DelayReport::GetEncodedSize(report.offsets.size(), report.incast_delay,
+                                          report.interactive_limit));
 
     DelayReport parsed;
     ASSERT_EQ(ParseTrailingDelayReport(body, parsed), payload_size);
     EXPECT_EQ(std::tie(parsed.first_sequence, parsed.base_delay_ticks, parsed.offsets),
               std::tie(report.first_sequence, report.base_delay_ticks, report.offsets));
     EXPECT_EQ(parsed.incast_delay, report.incast_delay);
+    EXPECT_EQ(parsed.interactive_limit, DecodeRate(EncodeRate(report.interactive_limit)));
     EXPECT_NEAR(parsed.capacity / report.capacity, 1, 1e-3);
     EXPECT_NEAR(parsed.rate_limit / report.rate_limit, 1, 1e-3);
     const size_t truncated_size = values.DrawBelow(body.size() - payload_size);

@@ -1,4 +1,4 @@
-#include "congestion/overflow_detector.h"
+#include "congestion/bottleneck_model.h"
 
 #include <algorithm>
 #include <utility>
@@ -10,10 +10,6 @@ namespace {
 
 // Above the hosts' noise.
 constexpr Duration kMinQueueDelay = 2ms;
-// As in BufferDepthEstimator.
-constexpr Duration kMaxShallowDepth = 16ms;
-// DeliveryWindow drains a longer queue by its delay alone.
-constexpr Duration kMaxQueueDelay = 250ms;
 // Flights that collide overflow a buffer for less than this.
 constexpr Duration kMinPeriodDuration = 200ms;
 constexpr int kMinPacketCount = 16;
@@ -25,6 +21,11 @@ constexpr size_t kSizeTolerance = 100;
 // Spans the next period of a link that sends about one request a second.
 constexpr Duration kLifetime = 2s;
 constexpr Duration kMemory = 60s;
+// A buffer that is shallow, or that others fill, overflows in episodes, which an average
+// understates.
+constexpr double kShallowOverflowRate = 0.05;
+constexpr double kPolicerOverflowRate = 0.01;
+constexpr double kCompetingOverflowRate = 0.04;
 
 // A link with few packets takes the swings of a shared queue for jitter of the same height.
 bool HasQueued(const PacketFeedback& feedback) {
@@ -35,12 +36,40 @@ bool HasQueued(const PacketFeedback& feedback) {
 
 }  // namespace
 
-void OverflowDetector::AddFeedback(Instant now, const PacketFeedback& feedback) {
+PathProperties BottleneckModel::GetOutboundProperties() const {
+  const bool passes_no_pair = delays_.GetBandwidthEstimator(Direction::kOutbound).PassesNoPair();
+  return {.base_rtt = delays_.GetBaseRtt().value_or(rtt_.GetSmoothed()),
+          .jitter = delays_.GetJitter(Direction::kOutbound),
+          .bandwidth = GetBandwidth(Direction::kOutbound),
+          .buffer_depth = passes_no_pair ? kMinBufferDepth : buffer_.GetDepth(),
+          .has_held_long_batch = buffer_.HasHeldLongBatch()};
+}
+
+void BottleneckModel::AddOutcome(const PacketFeedback& feedback, bool may_be_random,
+                                 bool is_adjacent) {
+  if (may_be_random) {
+    random_loss_.AddPacket(feedback.is_lost, is_adjacent);
+  }
+  buffer_.AddFeedback(feedback);
+}
+
+LossStatistics BottleneckModel::GetRepairedLoss(bool passes_bursts, bool is_competing) const {
+  double overflow_rate = is_competing ? kCompetingOverflowRate : 0;
+  if (buffer_.GetDepth() && !is_competing) {
+    overflow_rate = passes_bursts ? kPolicerOverflowRate : kShallowOverflowRate;
+  }
+  const LossStatistics measured = random_loss_.GetStatistics();
+  return {std::min(1.0, measured.rate + overflow_rate),
+          std::min(1.0, measured.continuation + overflow_rate),
+          measured.prior_rate + overflow_rate};
+}
+
+void BottleneckModel::DetectFullBuffer(Instant now, const PacketFeedback& feedback) {
   if (!feedback.is_lost) {
-    is_behind_queue_ = feedback.queue_delay >= kMaxShallowDepth && now < expiry_ + kMemory;
+    is_behind_queue_ = feedback.queue_delay >= kMaxShallowDepth && now < full_until_ + kMemory;
     const Duration delay = feedback.unfiltered_delay.delay;
     latest_delay_ = delay;
-    if (!HasQueued(feedback) || feedback.queue_delay > kMaxQueueDelay) {
+    if (!HasQueued(feedback) || feedback.queue_delay > kCollapseDelay) {
       period_ = {};
       return;
     }
@@ -71,7 +100,11 @@ void OverflowDetector::AddFeedback(Instant now, const PacketFeedback& feedback) 
     return;
   }
   if (period_.lost_count > period_.packet_count * kMinLossFraction) {
-    expiry_ = now + kLifetime;
+    if (!IsBufferFull(now) &&
+        random_loss_.GetStatistics().rate > LossEstimator().GetStatistics().rate) {
+      ResetLoss();  // It has counted the overflow so far as random loss.
+    }
+    full_until_ = now + kLifetime;
     full_delay_ = period_.max_delay;
   }
   period_ = {};

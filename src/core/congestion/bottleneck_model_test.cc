@@ -1,4 +1,4 @@
-#include "congestion/overflow_detector.h"
+#include "congestion/bottleneck_model.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 namespace vantage {
 namespace {
 
-class OverflowDetectorTest : public testing::Test {
+class BottleneckModelTest : public testing::Test {
  protected:
   // Reports a packet every 10 ms for 1 s. In the repeated `pattern`, 'x' is a lost packet, 'q' one
   // that has queued for 8 ms, and '-' one that has not.
@@ -15,36 +15,36 @@ class OverflowDetectorTest : public testing::Test {
     for (size_t index = 0; index < 100; ++index, now_ += 10ms) {
       const char outcome = pattern[index % pattern.size()];
       const Duration delay = outcome == 'q' ? 8ms : 0ms;
-      detector_.AddFeedback(now_, {.sample = {now_, delay, 1400},
-                                   .unfiltered_delay = {delay, 8ms},
-                                   .is_lost = outcome == 'x'});
+      model_.DetectFullBuffer(now_, {.sample = {now_, delay, 1400},
+                                     .unfiltered_delay = {delay, 8ms},
+                                     .is_lost = outcome == 'x'});
     }
   }
 
   Instant now_ = Instant() + 1h;
-  OverflowDetector detector_;
+  BottleneckModel model_;
 };
 
-TEST_F(OverflowDetectorTest, HeavyLossBehindAStandingQueueIsAFullBufferUntilItEnds) {
+TEST_F(BottleneckModelTest, HeavyLossBehindAStandingQueueIsAFullBufferUntilItEnds) {
   ReportPackets("qx");
-  EXPECT_TRUE(detector_.IsBufferFull(now_));
-  EXPECT_FALSE(detector_.IsBufferFull(now_ + 2s));
+  EXPECT_TRUE(model_.IsBufferFull(now_));
+  EXPECT_FALSE(model_.IsBufferFull(now_ + 2s));
 }
 
-TEST_F(OverflowDetectorTest, OverflowEndsWithTheQueue) {
+TEST_F(BottleneckModelTest, OverflowEndsWithTheQueue) {
   ReportPackets("qx");
-  EXPECT_TRUE(detector_.IsOverflowing(now_));
+  EXPECT_TRUE(model_.IsBufferOverflowing(now_));
   ReportPackets("-x");
 
-  EXPECT_FALSE(detector_.IsOverflowing(now_));
+  EXPECT_FALSE(model_.IsBufferOverflowing(now_));
 }
 
-TEST_F(OverflowDetectorTest, RandomLossAndOutagesAreNoFullBuffer) {
+TEST_F(BottleneckModelTest, RandomLossAndOutagesAreNoFullBuffer) {
   for (const std::string& pattern : {std::string("-x"), std::string("-qxqxqxqx"),
                                      std::string("qqqqqqqqqx"), std::string(60, 'x') + "q"}) {
-    detector_ = {};
+    model_ = {};
     ReportPackets(pattern);
-    EXPECT_FALSE(detector_.IsBufferFull(now_)) << pattern;
+    EXPECT_FALSE(model_.IsBufferFull(now_)) << pattern;
   }
 }
 
