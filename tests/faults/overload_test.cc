@@ -167,7 +167,8 @@ TEST(OverloadTest, OverloadedRouteToOnePeerCausesNoRefusalForAnother) {
 }
 
 TEST(OverloadTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
-  FaultHarness harness(MakeRelayedScenario());
+  // Only the peer's uplink is narrow, or the opener's own downlink might refuse the excess first.
+  FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/0, /*other_mbit=*/100));
   Simulator& simulator = harness.GetSimulator();
   const auto get_availability = [&] {
     return simulator.WakeNode(kClient)->GetPeerAvailability(simulator.GetId(kServer));

@@ -16,14 +16,15 @@ inline constexpr NodeIndex kServer = 1;
 inline constexpr std::array<NodeIndex, 3> kRelays = {2, 3, 4};
 inline constexpr Duration kRoundTrip = 80ms;
 
-// Returns a mesh of 10 Mbit/s links in which the client reaches the server only through relays.
-inline std::string MakeRelayedScenario(double loss_percent = 0) {
+// Returns a mesh in which the client reaches the server only through relays. The server has 10
+// Mbit/s.
+inline std::string MakeRelayedScenario(double loss_percent = 0, int other_mbit = 10) {
   std::string text = "name = \"relayed\"\nsettle_s = 10\nduration_s = 1\nwarmup_s = 0\n";
   for (NodeIndex node = 0; node <= kRelays.back(); ++node) {
     text += fmt::format(
-        "[[node]]\nname = \"node-{0}\"\nrole = \"{1}\"\nsite = \"s{0}\"\nup_mbit = 10\n"
-        "down_mbit = 10\nbuffer_ms = 300\n",
-        node, node == kClient ? "home" : "office");
+        "[[node]]\nname = \"node-{0}\"\nrole = \"{1}\"\nsite = \"s{0}\"\nup_mbit = {2}\n"
+        "down_mbit = {2}\nbuffer_ms = 300\n",
+        node, node == kClient ? "home" : "office", node == kServer ? 10 : other_mbit);
     for (NodeIndex peer = 0; node >= kRelays[0] && peer < node; ++peer) {
       text += fmt::format(
           "[[path]]\nbetween = [\"s{}\", \"s{}\"]\nrtt_ms = {}\nloss_percent = {}\n", peer, node,

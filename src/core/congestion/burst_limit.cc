@@ -66,31 +66,39 @@ void BurstLimit::FinishFlight(const PathProperties& path) {
   }
   const bool is_mostly_lost = 2 * flight.lost_count >= flight.packet_count;
   if (std::exchange(was_mostly_lost_, is_mostly_lost) && is_mostly_lost) {
-    HandleOverflow(flight, kMinRate);
+    HandleOverflow(flight, kMinRate, path);
   } else if (flight.lost_count < kMinLostCount) {
     rate_ = rate_ < kMaxRate ? rate_ * (1 + growth_) : Bandwidth::Unlimited();
   } else if (path.buffer_depth) {
     const Bandwidth affordable_rate = Bandwidth::FromBytes(
         kFlightLength * kFullPacketSize, Scale(path.base_rtt + kPacingTick, kMaxPacingFraction));
-    HandleOverflow(flight, std::min(affordable_rate, path.bandwidth.mean.value_or(kMinRate)));
+    HandleOverflow(flight, std::min(affordable_rate, path.bandwidth.mean.value_or(kMinRate)), path);
   } else if (path.bandwidth.mean) {
     // Until the buffer is known to be shallow, a flight only stops overtaking its narrowest hop.
-    HandleOverflow(flight, *path.bandwidth.mean);
+    HandleOverflow(flight, *path.bandwidth.mean, path);
   }
 }
 
 // What arrived was served while the flight left, or waited in the buffer.
-void BurstLimit::HandleOverflow(const Flight& flight, Bandwidth min_rate) {
+void BurstLimit::HandleOverflow(const Flight& flight, Bandwidth min_rate,
+                                const PathProperties& path) {
+  const Bandwidth delivered_rate =
+      Bandwidth::FromBytes((flight.packet_count - flight.lost_count) * kFullPacketSize,
+                           flight.last_send_time - flight.first_send_time + kMinBufferDepth);
+  const Bandwidth rate = std::max(min_rate, delivered_rate);
+  if (rate > rate_ * kMinBucketRatio) {
+    return;  // The flight was far slower than such a loss calls for, so that was random.
+  }
   const Duration gap = flight.last_send_time - std::exchange(overflow_time_, flight.last_send_time);
-  if (rate_ == Bandwidth::Unlimited() && gap > kOverflowMemory) {
+  // Two bursts of random loss in a row can cause a first cut far below the bottleneck bandwidth.
+  const Bandwidth half_bandwidth = path.bandwidth.mean.value_or(Bandwidth()) / 2;
+  if ((rate_ == Bandwidth::Unlimited() && gap > kOverflowMemory) ||
+      (rate < half_bandwidth && rate_ > half_bandwidth)) {
     growth_ = kMaxGrowth;
   } else if (gap > kEpisodeGap) {
     growth_ = std::max(kMinGrowth, growth_ / kGrowthReduction);
   }
-  const Bandwidth delivered_rate =
-      Bandwidth::FromBytes((flight.packet_count - flight.lost_count) * kFullPacketSize,
-                           flight.last_send_time - flight.first_send_time + kMinBufferDepth);
-  rate_ = std::min(rate_, std::max(min_rate, delivered_rate));
+  rate_ = std::min(rate_, rate);
 }
 
 }  // namespace vantage

@@ -23,7 +23,7 @@ class BurstLimit {
   };
 
   void FinishFlight(const PathProperties& path);
-  void HandleOverflow(const Flight& flight, Bandwidth min_rate);
+  void HandleOverflow(const Flight& flight, Bandwidth min_rate, const PathProperties& path);
 
   Flight flight_;
   bool was_mostly_lost_ = false;
