@@ -340,12 +340,13 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
       queue_delay > alarm_delay_ +
                         (context_.runtime.GetBatchGrid().IsActive() ? kBatchDelayJump : kDelayJump);
   alarm_delay_ = has_delay_jumped ? queue_delay : std::min(alarm_delay_, queue_delay);
-  // A packet that is missing beside an interactive one may be in the sender's HopRepair.
+  // A packet that is missing beside an interactive one may be in the sender's HopRepair. Behind a
+  // long queue it is not resent, and more reports would only add to the load.
   const bool is_interactive = header.payload_kind == PayloadKind::kCircuit;
   const bool needs_repair =
       (std::exchange(was_last_packet_interactive_, is_interactive) || is_interactive) &&
-      sequence > expected_sequence && context_.tuning.hop_repair && !path_.IsTcp() &&
-      !header.load.is_shared && !context_.load.GetLoad(receive_time).is_shared;
+      sequence > expected_sequence && queue_delay < kLongQueueDelay && context_.tuning.hop_repair &&
+      !path_.IsTcp() && !header.load.is_shared && !context_.load.GetLoad(receive_time).is_shared;
   ScheduleReport(has_delay_jumped || needs_repair ? ReportUrgency::kImmediate : header.urgency);
   if (header.has_report) {
     HandleReport(report);
