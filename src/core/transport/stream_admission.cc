@@ -480,7 +480,7 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
     return MakeRefusal(throttle_.GetLimit());
   }
   if (static_cast<double>(route.bytes_in_flight) > UploadWindow::kMinUploadBytes) {
-    RecordUploadWait(route.shared_wait);
+    RecordUploadWait(std::max(route.shared_wait, route.relay_incast_delay));
   }
   if (route.unanswered_since < now - route.base_rtt - kMaxAckLateness) {
     upload_window_.HandleRouteFault(now);
