@@ -109,7 +109,7 @@ TEST(CongestionControlTest, BufferOfOnePacketPassesRepliesAndBulk) {
         MeasureLatencyRatio("cases/one_packet_buffer", 0.7, {.seed = seed}, kLateHost));
   }
   std::ranges::sort(ratios, std::greater());
-  EXPECT_LE(ratios[1], 2.1);
+  EXPECT_LE(ratios[0], 2.1);
   EXPECT_LE(ratios[4], 1.5);
 }
 
