@@ -62,6 +62,12 @@ std::vector<Scenario> ListScenarios() {
        {"tree/new", {{"tree/new", kDirectoryContent}}, false, Precondition::kAbsent},
        MakePut("tree/new", {{"tree/new/c", "c2"}, {"tree/new/d", "d2"}}, false,
                Precondition::kAbsent)},
+      {"FailedNewTree",
+       initial,
+       {.path = "tree/new",
+        .source = AddDirectories({{"tree/new/c", "c1"}}, "tree/new"),
+        .has_unreadable_source = true},
+       MakePut("tree/new", {{"tree/new/d", "d2"}}, false, Precondition::kAbsent)},
       {"NewTreeInUpdate", initial,
        MakePut("tree/new", {{"tree/new/c", "c1"}, {"tree/new/d", "d1"}}),
        MakePut("tree", {{"tree/a", "a2"}, {"tree/new/c", "c2"}})},
@@ -141,7 +147,7 @@ std::optional<std::string> RunWithFault(const Scenario& scenario, const RunOptio
   // result.
   const bool is_conditional = scenario.first.precondition == Precondition::kAbsent ||
                               scenario.first.precondition == Precondition::kVersion;
-  if (!runs_second && !scenario.first.is_download &&
+  if (!runs_second && !scenario.first.is_download && !scenario.first.has_unreadable_source &&
       first.operation.outcome != Outcome::kSucceeded &&
       !(is_conditional &&
         GetSubtree(simulation.DumpTree(), scenario.first.path) == scenario.first.source)) {

@@ -30,6 +30,8 @@ struct Request {
   // For Precondition::kVersion.
   Tree expected;
   bool is_download = false;
+  // It fails after it has observed its destination.
+  bool has_unreadable_source = false;
 };
 
 enum class Outcome : uint8_t { kSucceeded, kFailed, kUnknown };

@@ -292,6 +292,9 @@ Result<> Simulation::RunAttempt(Client& client, MemoryFileSystem& process,
   } else if (!transaction) {
     ASSIGN_OR_RETURN(transaction, Transaction::Resume(std::move(options), client.transaction_id));
   }
+  if (request.has_unreadable_source) {
+    return MakeError(ErrorCode::kIo, "the source is unreadable");
+  }
   Manifest manifest;
   RETURN_IF_ERROR(FillManifest(request.source, request.path, manifest));
   while (!transaction->GetResult()) {
