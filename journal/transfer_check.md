@@ -87,3 +87,9 @@ Of the 46 that concern transfers, 38 passed on 0.2.1 and 36 pass now. Four were 
 | `get_overwrites_later_put_after_state_restore` | Setup fails; showed its bug before | It needs a suspended put to lock a new tree. `test_interrupted_transfers_do_not_undo_a_later_put_across_restarts` replaces it |
 | `earlier_put_wins`, `delayed_put_replaces_symlink` | Still show their order | No design excludes it. Tests require that the later data is retained |
 | `stale_hash_cache_after_disconnect` | Setup fails, as before | The sender syncs a file before it caches its hashes |
+
+With a new tree staged inside its destination, four of those that failed in their setup pass: `resume_after_writeback_error`, `retry_timeout_ignores_stalled_attempt`, `waiting_put_overwrites_later_put` and
+`get_overwrites_later_put_after_state_restore`. `resume_after_write_error` now gets further, but ext4 aborts its journal when an extent block misses the full pool. That happened in every run, and in one of six on 0.2.1.
+
+A second review of the deleted tests found five promises that had lost theirs: a transfer that only waits creates nothing, waiting transfers keep their order, cancelled ones do not count
+as a stalled share, a long refusal makes a `put` late, and a destination that is renamed during an outage is an error. All five held, and have tests again.

@@ -40,11 +40,13 @@ behind, and a `get` of a tree that was arriving failed instead of waiting. A pla
 | The first commit | Deleting the marker is an ordinary, fenced change | Deleting it afterwards: two `--if-absent` of an empty tree take no lock, and both succeed |
 | Removal after a failure | Under the parent's lock, which every commit below checks | Two `rmdir`: the same empty tree after a crash. A plain rename after a check: a suspended caller takes away a later commit |
 
+The simulation finds both the late deletion of the marker and the two `rmdir`. It found the latter only once it had a scenario whose source fails, because no other reaches the removal before its fault.
+
 The cost is that a crash within the commit now leaves a new tree marked, like an update. Files still do not appear one by one as in 0.2.1: a failed transfer would then have changed its destination.
 
 ## What each mechanism gains
 
-The simulation has 113 tests. Each row removes one mechanism from the production code.
+The simulation had 113 tests when this was measured. Each row removes one mechanism from the production code.
 
 | Removed | Failing tests |
 |---|---|
@@ -93,8 +95,7 @@ Three alternating runs on loopback, on three cores of a machine with a load of a
 | `put` that replaces all of them | 1.05-1.15 s | 2.3-2.7 s |
 | `get` that replaces all of them | 0.8-2.9 s | 3.0-3.7 s |
 
-That `get` makes 22 calls per directory that change names, and reads each displaced file twice. Nothing has been optimized yet. The first candidates are the second read, which could be limited
-to files whose stamp is unreliable, and one stage for a whole subtree.
+That `get` makes 22 calls per directory that change names, and reads each displaced file twice. [The speed of transfers](transfer_speed.md) continues from here.
 
 The estimate for this part was 1,000 lines in place of 3,850. It has 4,500, besides 830 for the file system layer. Much of that is what 0.2.1 also did or what is new: read-only
 directories, full disks, excludes, case, old markers, reuse of partial data, history and eviction.
