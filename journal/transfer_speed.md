@@ -43,6 +43,8 @@ all wait, so all would choose the highest level. Compressed blocks are not cache
 | Which scan a reader may use | One that starts after its arrival, or an older one that a later walk confirms | The running one: it could miss a `put` that was confirmed before the `get` began |
 | Threads | A state machine for each reader, on a pool for each device | One pool: a stalled disk would stop every share. Waiting for a scan on the reader's own thread: 6,000 readers of a cold build arrive together |
 
+With 200 readers of a 30 MB tree and no peers, the office peaked at 221 MB and 23 threads, and had 53-85 MB afterwards. It took 12.6 CPU s/GB, of which 8.8 in the event loop,
+but its two cores were shared with a load of 60, so the aim of 3.2 is neither met nor fairly measured.
 With 60 readers of 2,000 files on a loaded machine, unchanged gets took 17 ms of the office's CPU each, against 260 ms in the stress test of 0.2.1.
 A profile of full gets gave the transfer code about 1.2 CPU s/GB, mostly copies and wake-ups, and the transport about 6.
 
