@@ -82,6 +82,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Transfers as transactions](transfer_transactions.md)
 - [A version is the root of a Merkle manifest](transfer_manifest.md)
 - [The speed of transfers from one source](transfer_speed.md)
+- [Builds travel between their readers](peer_distribution.md)
 - [A transfer is one version of a tree](transfer_versions.md)
 - [Mirrors, `any:`, `--reuse` and rate limits](mirrors.md)
 - [File transfer](file_transfer.md) (0.1.0)
