@@ -63,6 +63,9 @@ The first version had 8 sources and reached 1.313. Each row changes that version
 | `HAVE` waits 200 ms instead of 40 | 1.323 | |
 | With 5 sources, the origin admits 16 readers instead of all | 1.320 against 1.29 | |
 
+With 7 of 20 homes behind symmetric NATs and 10 behind port-restricted ones, ranking sources by their NATs gives 1.81 against 2.10 (six seeds). Leaving public
+members to the symmetric ones accounts for 0.03 of that.
+
 Wrong guesses and their repairs:
 
 - **Telling readers what the origin has sent does not stop repeats.** The notice waits behind a piece, for 0.8 s at 0.8 Mbit/s a reader, and a fifth of the first copy's

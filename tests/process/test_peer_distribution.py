@@ -356,7 +356,8 @@ def test_serving_leaves_a_fifth_of_the_quota(cluster, office, home, reader, buil
                    "the holder has reached its limit")
         office.send_signal(signal.SIGCONT)
         assert finish_get(process, reader, build)["peer_bytes"] <= 1_600_000
-    assert home.get_status()["relayed_bytes_this_month"] < 1_900_000
+    # This counts the pieces that were read ahead. Relaying may use the rest of the quota.
+    assert get_served_bytes(home) < 1_800_000
 
 
 def test_rate_limit_covers_the_peers_and_the_origin_together(cluster, office, home, reader, build):

@@ -77,11 +77,14 @@ TEST(ReleaseTest, SilentSourcesAreReplacedWithinSeconds) {
 TEST(ReleaseTest, OriginSendsEachPieceOnceBeforeItRepeatsOne) {
   const Scenario scenario = MakeSwarmScenario();
   WorkloadRunner runner(scenario);
-  runner.GetSimulator().RunUntil(8s);
+  runner.Run();
   const std::vector<swarm::PieceIndex>& reads = GetRelease(runner, "office").ListReadPieces();
-  const size_t count = ReleaseLayout(scenario).piece_sizes.size() * 3 / 4;
-  ASSERT_GE(reads.size(), count);
-  EXPECT_EQ(std::set(reads.begin(), reads.begin() + count).size(), count);
+  const size_t count = ReleaseLayout(scenario).piece_sizes.size();
+  const auto count_distinct = [&](size_t read_count) {
+    return std::set(reads.begin(), reads.begin() + std::min(read_count, reads.size())).size();
+  };
+  EXPECT_EQ(count_distinct(count * 3 / 4), count * 3 / 4);
+  EXPECT_EQ(count_distinct(count * 13 / 10), count);
 }
 
 TEST(ReleaseTest, CorruptSourcesCostOnlyTime) {
@@ -97,16 +100,18 @@ TEST(ReleaseTest, CorruptSourcesCostOnlyTime) {
   EXPECT_LT(GetRelease(runner, "home-0").GetHost().GetServedSize(), 2'500'000);
 }
 
-// The two offices could supply the symmetric homes in 15 s, and all homes in 29 s.
+// If the tracker ignores NATs, relays carry many pieces, and the median takes twice the bound.
 TEST(ReleaseTest, SymmetricNatsDoNotStarve) {
   const Scenario scenario = MakeScenario(
-      FormatNode("office", 10, 100) + FormatNode("office-b", 10, 100) +
-      FormatNode("home-open", 20, 50, "buffer_ms = 300\ncount = 2") +
-      FormatNode("home-cone", 6, 50, "buffer_ms = 300\ncount = 6\nnat = 'port-restricted'") +
-      FormatNode("home-symmetric", 6, 50, "buffer_ms = 300\ncount = 6\nnat = 'symmetric'") +
-      FormatRelease(6));
-  WorkloadRunner runner(scenario);
-  ExpectBoundRatioBelow(runner, 3.3);
+      FormatNode("office", 20, 50, "buffer_ms = 200") +
+      FormatNode("office-b", 10, 50, "buffer_ms = 200") +
+      FormatNode("home-open", 20, 50, "buffer_ms = 200\ncount = 3") +
+      FormatNode("home-cone", 8, 50, "buffer_ms = 200\ncount = 10\nnat = 'port-restricted'") +
+      FormatNode("home-symmetric", 8, 50, "buffer_ms = 200\ncount = 7\nnat = 'symmetric'") +
+      FormatRelease(10));
+  const FetchMetrics fetch = WorkloadRunner(scenario).Run().release.fetches.at(0);
+  EXPECT_LT(fetch.time_s.p50 / fetch.bound_s, 1.83);
+  EXPECT_LT(fetch.bound_ratio, 2.3);
 }
 
 // home-holder has the build by 12 s. The office is then too slow to matter.
