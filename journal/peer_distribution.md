@@ -91,10 +91,14 @@ into the office's buffer of 100 ms. The same manifests are a throughput problem 
 
 The last solves both problems, and is a version with one file to everything but its reader.
 
-The remaining misses are homes at 20 ms from the office, whose requests wait 5-9 ms in their own uplink's queue or 5-7 ms in the office's. That is the congestion controller's target, not the swarm's.
+The remaining misses are homes at 20 ms from the office, whose requests wait 5-9 ms in their own uplink's queue or 5-7 ms in the office's. No scheduler setting moved that.
+
+On real daemons the change took lookups from 1.49-2.79 to 1.40-1.54 and one 2.03, and the last home from 1.31-1.36 to 1.29-1.34 (six and four seeds, run alternately; other changes lie between the two commits).
+So real daemons miss the goal of 1.3 by about 0.2 more than the simulator does. That gap, and the 2.03, are not explained.
 
 ## Not done
 
+- 6,000 homes were not simulated: 600 take an hour of CPU time. Their last homes finish 16 s after the median, which was not investigated. The tracker's 300 bytes for a member are computed, not measured.
 - Peers send no deltas. A signature would disclose the reader's old files to any member, and a crowd's update is therefore whole chunks.
 - A source shares its uplink equally among its readers. Sending one piece at a time would shorten each hop, which matters where the origin's uplink is near the bound:
   12 homes and 6 MB take 1.7 times the bound, of which 4 s follow the origin's first copy.
