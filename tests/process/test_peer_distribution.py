@@ -233,7 +233,7 @@ def test_deleted_build_leaves_its_space_to_the_next(cluster, office, home, reade
 
 
 def test_origin_serves_a_reader_that_joins_long_after_its_manifest(cluster, office, home, reader,
-                                                                  build):
+                                                                   build):
     cluster.start()
     run_get(home, build)
     home.stop(signal.SIGKILL)
