@@ -139,7 +139,7 @@ After a restart of the whole mesh, joins waited for every voter, where 0.2.1 nee
 
 - **Four offices have four voters.** A commit on W of N voters and a recovery from R of them survive F rollbacks if W + R - N > F. Three voters gave F = 1 with R = 3, all of them. Four give the same F with W = R = 3.
 - **A voter that is down for two minutes is dropped even without a spare.** An office that failed yesterday then does not block today's restart. This also covers one of three down and a later restart of another.
-  It costs one rare case: if the dropped office returns only after one of the last two has failed, that one must return or be revoked, where `force-ready` used to suffice.
+  It costs one rare case: if the dropped office returns only after one of the last two has failed, that one must return or be revoked, where `force-ready` used to suffice, or no command if the dropped one had kept running. Five offices that have dropped one also survive only one rollback, not two.
 
 What remains is an office that fails together with the restart, in a mesh of three, or of five or more if it votes. With N = 5, W = 3 and F = 2, R must be 5. R = 4 would need W = 4, which stops joins with two offices down, or F = 1, which is a wrong answer in
 a case that the log survives today. We kept the right answer.

@@ -113,8 +113,8 @@ Error MemberLog::DescribeMissingQuorum() const {
           ? "some cannot write to their disks, or have lost them; run \"vantage doctor\" at each, "
             "and after a repair \"vantage force-ready\" at one"
           : fmt::format(
-                "no answer from {}; start those that are down, revoke those that are gone or, if a "
-                "majority is up, run \"vantage force-ready\" at one",
+                "no answer from {}; start those that are down, revoke those that are gone or, if "
+                "most voters are up, run \"vantage force-ready\" at one",
                 fmt::join(missing, ", "));
   return describe(
       fmt::format("has no quorum of the voting offices ({}): {}", fmt::join(voters, ", "), remedy));

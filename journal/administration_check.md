@@ -1,0 +1,83 @@
+# An independent check of quorums, policy and host names
+
+A model that wrote none of this code read it, and ran real daemons against the manual. It follows the [first check of 0.3.0](independent_check_0_3_0.md), whose
+membership script is now [a campaign](../docs/fault-testing.md#the-membership-log) in the repository.
+
+## The quorum rule
+
+fec2e02c lets any three of four voters recover, and drops a voter that is down for two minutes.
+
+**Safety holds.** With four voters, every quorum has three members unless voters are revoked. Two quorums share two, so one rollback leaves a voter that remembers. An empty disk does not count
+towards a triple. A drop is an ordinary entry, which the old voters decide, and the dropped office alone is no quorum of those. Two costs were not stated:
+
+| Case | Before | Now |
+|---|---|---|
+| Of three offices, C is paused for 150 s. A fails, and then C resumes | 0.2.1 enrols after 0.9 s | No join until A returns or is revoked. `force-ready` does not help, although the error advised it |
+| Of five offices one has been dropped, and two are rolled back while a third is down | Joins wait | The two and a stale one are three of four, and can give a name again. By reasoning and the model check, not on daemons |
+
+The first is the price of the drop. If A and B may recover without C, and B and C may commit without A, the two sets share only B, whose rollback then loses an entry. We kept the drop,
+because a restart during a long outage is likelier than two outages that overlap. The manual now has both cases, and the error names the voters as the majority that it needs.
+
+| Offices | Rounds | Rollbacks | Other disk faults | Joins confirmed, of tried | Revocations | Policies | Violations |
+|---|---|---|---|---|---|---|---|
+| 3 | 12 | 9 | 4 | 363 of 658 | 82 | 107 | 0 |
+| 4, two runs | 33 | 27 | 6 | 1,184 of 2,250 | 238 | 404 | 0 |
+| 5 | 12 | 12 | 3 | 434 of 845 | 89 | 156 | 0 |
+| 6 | 10 | 15 | 5 | 477 of 905 | 83 | 171 | 0 |
+| 7 | 12 | 20 | 1 | 560 of 1,061 | 98 | 209 | 0 |
+
+Each run includes an outage of 150 s. All ran on 0a777a6e, but that with six offices, which ran on 09da2d74.
+
+The campaign found each planted fault in its first round, as `token_uses` and `unique_name`: two of four voters as a quorum, and any majority of three with intact disks. That round is aimed,
+since a fork needs a stale office, a rollback and a retry at once. The campaign does not replace offices, change groups or lose packets; the earlier script does the first two, and found no violation in 70 rounds with four and five offices.
+
+The 28 restarts with lost files gave the earlier results but one: seven offices with three empty disks did not enrol within 5 s. Three repeats did after 1.9 s. The rule refuses if all three
+are voters, which depends on the order of the first start; that run did not record its voters. Seven meshes of 0.2.1, three of them with four offices, kept their tokens, names and revocations through an upgrade, also with an office down.
+The stored fixtures of 0.1.0 and 0.2.0 open whole.
+
+## Policy and support
+
+| Finding | Outcome |
+|---|---|
+| A token that was pasted among the seeds appeared whole in a support bundle, through the error of the reload | Fixed where the error is made, which also covers the log and the health report |
+| A policy's forward could take an address that the resolver had given to a name, and a program with that address cached reached another service | Fixed: such a rule does not apply |
+| `ca revoke` cancelled a token with uses left, and did not say so | It names the token |
+
+These held:
+
+- Mirrors wrote nothing outside `mirror_directory`, through the owner's symlinks and hard links, the source's symlinks, or eight malformed paths. Setuid bits were dropped.
+- An owner's forward, proxy, metrics listener or service target took its address from the policy at a reload, also as a wildcard.
+- A policy with `max_streams = 1` and no relaying did not keep its successor from arriving.
+- Neither an office without a key nor an unprivileged user could use `--node`. Any office may list the members' health.
+- Twelve reports and both logs showed file names with escape sequences as text.
+
+Within `mirror_directory`, a policy's mirror can delete the files of an owner's share, or overlap an owner's mirror that is named through a symlink. The owner has given up that directory.
+
+The [missing health report](policy.md#health) did not recur. We guessed that all of that home's neighbours lacked a path to an office too. With a quarter of 120 simulated homes each stopped, cut off or relayed,
+every relayed home still had a neighbour with a path, and a report under 30 s old. For at least 70 s after the block, about half were not yet marked as relayed.
+
+## Host names
+
+| Finding | Outcome |
+|---|---|
+| `sync-hosts` emptied a hosts file that another program was rewriting in place | Fixed. 1,508 concurrent appends, rewrites and renames then lost no line |
+| Root copied any name from the daemon's file, whatever `domains` said | Fixed |
+| A FIFO as that file blocked `sync-hosts`, and its names stayed after a SIGTERM | Fixed |
+| The hosts file lost its mode, group and attributes, and a bind mount failed | Fixed |
+| An office that does not sign took a public name at a home's proxy | `domains` now limits the proxy. A node without them still serves every claim, as the threat model says |
+| `localhost4.localdomain4` could be claimed | Fixed |
+
+Requests on one proxy connection reached the right service for each name and port. The PROXY header had the member's current groups, and names with spaces or line feeds were refused.
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| `JoinsWithOneTokenShareTheirCalls…` | The assertion of 0.2.1 again, and stricter than its deleted substitute |
+| `ChoosesItsVoters…`, `FindsAConflictIfHalf…` | They follow the new rule, and the second keeps its old case |
+| `AnOverrideReplacesVotersThatAreAllRevoked` | The same assertions. It needs six offices to have one that does not vote |
+| `OverrideLastsForOneLease…` | Its setup waits 1 s longer. The lease's exact length is still asserted after the override |
+
+## Not covered
+
+No member ran a modified program, so the refusal of a forged remote request rests on its unit test. The systemd units were read, not run. There was no power loss or wrong clock, and at most seven offices.
