@@ -56,6 +56,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 ## Overload, CPU and scale
 
 - [Stable overload](overload_stability.md)
+- [Admission by queueing time](queue_time_admission.md)
+- [Overloads that admission could not see or stop](open_stream_limit.md)
 - [The collapse of a large office](office_collapse.md)
 - [Many uploaders into one downlink](many_uploaders.md)
 - [Batching bulk when CPU time is short](bulk_batching.md)

@@ -1,4 +1,4 @@
-# Uploads on open connections starve single homes (open)
+# Uploads on open connections starve single homes
 
 **Found by** the independent, model-run test of the core.
 
@@ -21,4 +21,6 @@ was level at a loss of a third. Nothing drew the shares together, and a small wi
   of uploads at half of a link's rate were then refused. Requiring 15% of loss first did not prevent that. Letting that evidence expire after 2 s brought
   back waits of 17-33 s.
 
-**Test.** `test_uploads_on_open_connections_starve_no_home` is the expected failure.
+**Fix.** [The receiver limits each link](open_stream_limit.md).
+
+**Test.** `test_uploads_on_open_connections_starve_no_home`.

@@ -23,5 +23,4 @@ responder. Freezing the estimate alone did not help uploads.
 If TCP fills an office's downlink, openers' refusals can start a limit although the uploads fit: 2 of 24 simulated runs refused 85 of about 1,000
 instead of 27. One case with a buffer of 10 ms, 20 ms of jitter and an episode of 30% loss now fails about 54 uploads instead of 16.
 
-**Still open.** A buffer of about 10 ms holds too short a queue for an incast. The median accepted upload can then take over ten times its floor.
-`test_overload_by_uploads_at_a_tiny_buffer_keeps_accepted_ones_fast` is the expected failure.
+A buffer of about 10 ms held too short a queue for an incast, until [its overflow counted as delay](open_stream_limit.md#buffers-of-5-10-ms).

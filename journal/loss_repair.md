@@ -54,3 +54,12 @@ packet. `long_haul` can: its mean p99.9 falls from 1.40 to 1.16 at the same good
 
 At 0.15%, a run of 200 requests has its p99 at two round trips with a probability of 0.4%, one of 199
 with 4%, and one of 99, whose p99 is its maximum, with 14%. These follow from the binomial distribution.
+
+## Hop repair beside erasure coding, and the cost of a repair packet
+
+Even without bulk, 27 of 700 generated meshes missed P4's limit for requests that lose a packet. [The measurements](remaining_p4_misses.md#a-second-attempt) led to two changes.
+
+- **Links resend the lost interactive packets of relayed circuits.** On a direct route the link's report is no faster than the acknowledgment, so both would resend.
+  Repairing any loss hid a hop that lost 30% from routing, in 6 of 6 placebos, so a link now stops beyond 8%.
+- **The residual loss is a fifth of a packet's size over the bandwidth-delay product**, within 0.02-0.3%, which replaces the two thresholds above. `head_of_line` gains 0.01 of goodput ratio, and `wireless` loses as much.
+  With the assumed loss of a new link it added packets to a CPU overload (5 of 6 placebos refused late, against 1), so it applies only to measured loss.

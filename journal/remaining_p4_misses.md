@@ -80,3 +80,32 @@ In the traces read, the bulk sender was further away than the server, so its gap
 
 The p90 target of 1.4 leaves no room for bulk: without any, the same meshes have a p90 of 1.40. The floor assumes the best route
 even where that crosses a 6 Mbit/s home and the requests alone are 3-6 Mbit/s.
+
+## A second attempt
+
+Seeds 40001-40700 had 62 misses. Screening used 64 of the worst, then 240 meshes chosen for a slow home and not for their result. The first set flattered every change:
+a placebo alone took it from 33 to 31, and a combination with 24 there gave 56 of the 700. "Lossless" and "lossy" are geometric means of p99 over its limit.
+
+| 240 slow meshes | Misses | Lossless | Lossy | Goodput ratio | Kept |
+|---|---|---|---|---|---|
+| Before; placebo | 43; 39 | 0.879; 0.874 | 0.708; 0.709 | 0.861 | |
+| Residual loss by cost | 38 | 0.877 | 0.704 | 0.860 | Yes |
+| And hop repair; each row below adds to this one | 36 | 0.879 | 0.694 | 0.860 | Yes |
+| Reservations start 5 ms early instead of 2 | 32 | 0.877 | 0.682 | 0.859 | Yes |
+| Headroom up to 15% where a reply's time is long beside the round trip | 40 | 0.878 | 0.687 | 0.854 | No |
+| A residual loss of up to 0.7% on short, slow paths | 44 | 0.880 | 0.703 | 0.861 | No |
+| A flight's tail times out 8 ms sooner | 36 | 0.878 | 0.692 | 0.860 | No |
+| It times out 5 ms after the latest round trip | 37 | 0.889 | 0.681 | 0.852 | No: on slow links the tail is only queued |
+
+**Fresh meshes miss as often as before.** On seeds 42001-42400, all kept changes have 43 misses against 42: 29 against 28 without loss, and 20 against 24 with loss. The
+mean goodput ratio is 0.878 against 0.881. The target of 5% is not met.
+
+Nothing moved the lossless requests. On these meshes bulk adds about 5% to their p99, the limit is 20% above one noisy p99 without bulk, and the slowest replies overlap each other.
+About ten of the 62 take a longer route, several because overflow at a 3 ms access buffer penalizes the direct one.
+
+**Reply slots are gone.** On 103 meshes with a 3 ms buffer, two placebos had 21 and 16 misses with them, and 21 and 17 without. The p90 of the headline was 1.87-1.93 and 2.00-2.05.
+
+**Probing.** With 40 homes that each pull from eight others, the slowest lookups met the office's probe, every 7 s, as 5-10 ms of queue. From 1.32, one run each gave 1.27 for a growth of 1.5% a
+second once the capacity has repeated (kept), 1.28 for a threshold of 1 ms, and 1.29 for cruises of 24 s, all at the same goodput.
+
+**A burst limit that never recovered.** Bursts of random loss slowed its growth to 0.3% per flight without lowering it. Two more in a row then held a home at 2 Mbit/s, and `short_buffer` at 1.85 instead of 1.21.
