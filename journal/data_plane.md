@@ -52,6 +52,12 @@ Gbit/s of payload, one run each, on virtual machines whose speed differs by up t
 | Turns of 88 packets instead of 32; readers wake each other | 1.2 | 4.0, 4.1 |
 | The threads write whole runs | 1.6-2.3 | 4.6, 4.8, 7.1, 7.9 |
 
+The spread of the fifth step is unexplained. In a slow run the loop was only 72% busy and spent a sixth of that in `futex`, so
+the sending threads no longer wait for each other, and their queue holds 32 batches instead of 16. That last step was timed only
+on a loaded machine, with four cores for the office and four for all homes: 7.2, 6.8 and 1.6, against 3.8, 6.8 and 2.4 without it
+and 1.1 to 1.4 for the old code. That shows no gain beyond the noise. The fast runs there filled the homes' cores, and had a lookup
+p99 of 125 to 139 ms.
+
 | Removed alone | From the third step (5.0-5.3) | From the fifth (4.6-7.9) |
 |---|---|---|
 | Runs | 3.7 | 2.6, which also leaves encryption on the loop |
@@ -59,6 +65,12 @@ Gbit/s of payload, one run each, on virtual machines whose speed differs by up t
 | Encryption on threads | 3.5 | |
 | All sending threads but one | 3.7 | 4.8 |
 | The rule for probes | | 3.8 |
+
+With one core for the daemon and its server, the old code carried 1.4 Gbit/s and the new 2.0; with two, 1.9 and 3.3. On one core
+both refuse some of the 200 pulls that start at one instant: 1 and 9 in those runs.
+
+ThreadSanitizer reported nothing for the tests of `io` and `gateway`, or for a daemon at 0.5 Gbit/s with long turns and threads forced
+on. The tests catch a batch that overtakes, a reused chunk, and (in 6 of 30 runs) a socket write beside a pending read.
 
 ## What it costs
 
@@ -81,7 +93,6 @@ A fast office also keeps up to 128 ms of each pull unsent instead of 5, at most 
   bytes were paced probes. They cannot form runs.
 - **A job per packet** (key, nonce, data reference) cost a quarter of the loop. Trivial functions took 80 ns each,
   presumably in stores to cache lines that a sending thread had just read. Prefetching them did not show a gain.
-- **Threads that waited for a predecessor** of their batch were half idle while the loop waited for them.
 
 ## What is left
 
