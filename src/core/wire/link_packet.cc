@@ -183,6 +183,9 @@ std::optional<size_t> ParseTrailingDelayReport(ByteView body, DelayReport& repor
   // therefore marks an interactive limit.
   if (body.size() >= 4 && body.back() == 0 && body[body.size() - 2] == 0) {
     report.interactive_limit = DecodeRate(ByteReader(body.last(4)).ReadU16());
+    if (report.interactive_limit >= Bandwidth::Unlimited()) {
+      return std::nullopt;
+    }
     body = body.first(body.size() - 4);
   }
   if (body.size() >= 2 && body.back() == 0 && body[body.size() - 2] != 0) {

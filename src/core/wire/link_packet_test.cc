@@ -239,6 +239,16 @@ TEST(LinkPacketTest, SetupDatagramNeedsTheMagicButNotTheVersion) {
   EXPECT_FALSE(ParseSetupDatagram(Bytes({1, 'V', 'T', 'X', kProtocolVersion})));
 }
 
+TEST(DelayReportTest, InteractiveLimitMustBeFinite) {
+  Bytes body;
+  ByteWriter writer(body);
+  WriteDelayReport({.offsets = {7}}, writer);
+  writer.WriteU16(EncodeRate(Bandwidth::Unlimited()));
+  writer.WriteU16(0);
+  DelayReport parsed;
+  EXPECT_FALSE(ParseTrailingDelayReport(body, parsed));
+}
+
 TEST(DelayReportTest, IncastDelayBelowTheResolutionKeepsItsEncodedSize) {
   const DelayReport report{.incast_delay = 1ns, .offsets = {7}};
   Bytes encoded;
