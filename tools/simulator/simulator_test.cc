@@ -112,9 +112,15 @@ TEST(WorkloadRunnerTest, TracerAttributesLossesAndBytesAcrossARelay) {
   // Each request has about nine packets, all but one of which can be lost only on their second hop.
   const auto request_count = static_cast<double>(label.time_ms.count);
   EXPECT_NEAR(static_cast<double>(label.lossy_rtt_ratio.count) / request_count, 0.17, 0.04);
-  const ByteCounts& relayed = runner.GetTracer().GetByteCounts().at(1).sent;
-  EXPECT_NEAR(relayed[static_cast<size_t>(ByteCategory::kInteractivePayload)] / request_count,
-              10'200, 200);
+  const auto get_payload_size = [&](const ByteCounts& counts) {
+    return static_cast<double>(counts[static_cast<size_t>(ByteCategory::kInteractivePayload)]) /
+           request_count;
+  };
+  const NodeByteCounts& relay = runner.GetTracer().GetByteCounts().at(1);
+  const NodeByteCounts& office = runner.GetTracer().GetByteCounts().at(2);
+  EXPECT_NEAR(get_payload_size(office.sent), 10'000, 100);
+  // The relay forwards the replies and each copy of a request, and resends the 2% that get lost.
+  EXPECT_NEAR(get_payload_size(relay.sent) - get_payload_size(office.delivered), 10'200, 100);
 }
 
 TEST(WorkloadRunnerTest, PacketCostBoundsThePacketRateOfAProcess) {
