@@ -17,7 +17,7 @@ No `get` returned wrong bytes, a mixture or a replaced version.
 | A mirror whose source became a file put that inside the old tree, and reported `current` | A moved symlink | Fixed: it fails and changes nothing |
 | A mirror misses a write through `mmap` at a source on tmpfs, and refills the directory under an unmounted disk | Direct | Documented. Finding the first would hash such a source continually |
 
-Reading found all six, and the random campaign none. Each needs a size, a mount or an instant that a campaign does not draw by chance.
+Reading and directed experiments found all of these, and the random campaign none. Each needs a size, a mount or an instant that a campaign does not draw by chance.
 The first two came from asking what each timeout and each `stat` assumes.
 
 For the mirror's record, a second comparison of the content would also have worked, at the price of reading each 40 GB build twice. Requiring the
@@ -41,7 +41,7 @@ during its update, or whose source is being put or has lost an inner disk; unmou
 
 P1 and P3 held in every run. The threads start only when the event loop is busy, which no campaign's links achieve. So a patched `EventLoop::IsBusy()` returned true for
 52 ms of every 65, which also tests both transitions. With that patch, ThreadSanitizer reported nothing at b96a2752 in 136 process tests, 23 faults of releases and 40 of streams. Two of
-those tests failed in that slow build: one by a refusal for CPU overload, and the quota's test once in two runs, for a reason that was not kept.
+those tests failed in that slow build: one by a refusal for CPU overload, and the quota's test once in two runs, for a reason that was not kept. It reported nothing at d3ea5ae3 either, in 34 tests and 30 faults at the high rates.
 
 | Simulated meshes | Commit | Failing seeds |
 |---|---|---|
