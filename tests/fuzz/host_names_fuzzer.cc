@@ -37,6 +37,7 @@ std::vector<Bytes> ListSeedInputs() {
   return {CopyBytes(AsBytes("id\1\0\0\1\0\0\0\0\0\0\1a\7example\0\0\1\0\1"sv)),
           EncodeHostTable({{"a.example", Protocol::kTcp, {443, 445}, "assets"}}),
           CopyBytes(AsBytes("80, 443,27000-27009")),
+          CopyBytes(AsBytes("127.128.1.2 b.example # managed by vantage")),
           CopyBytes(AsBytes(FormatHostEntries({{"b.example", kAddress}})))};
 }
 

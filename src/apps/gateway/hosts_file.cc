@@ -68,7 +68,8 @@ std::string MergeHostEntries(std::string_view text, const HostEntries& entries) 
   std::string merged;
   while (!text.empty()) {
     const std::string_view line = TakeLine(text);
-    merged += ParseLine(line) ? "" : line;
+    // An editor may have removed the last line feed.
+    merged += ParseLine(line) || ParseLine(fmt::format("{}\n", line)) ? "" : line;
   }
   if (!entries.empty() && !merged.empty() && !merged.ends_with('\n')) {
     merged += '\n';
