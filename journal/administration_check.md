@@ -25,8 +25,10 @@ because a restart during a long outage is likelier than two outages that overlap
 | 5 | 12 | 12 | 3 | 434 of 845 | 89 | 156 | 0 |
 | 6 | 10 | 15 | 5 | 477 of 905 | 83 | 171 | 0 |
 | 7 | 12 | 20 | 1 | 560 of 1,061 | 98 | 209 | 0 |
+| 3, 4 and 5, after the last fixes | 22 | 22 | 6 | 926 of 1,824 | 151 | 385 | 0 |
 
-Each run includes an outage of 150 s. All ran on 0a777a6e, but that with six offices, which ran on 09da2d74.
+Each run includes an outage of 150 s. Six offices ran on 09da2d74, the last row on 84a04bb3, and the others on 0a777a6e.
+The checks of policy and host names below, and two upgrades, were repeated on 84a04bb3 without a new finding.
 
 The campaign found each planted fault in its first round, as `token_uses` and `unique_name`: two of four voters as a quorum, and any majority of three with intact disks. That round is aimed,
 since a fork needs a stale office, a rollback and a retry at once. The campaign does not replace offices, change groups or lose packets; the earlier script does the first two, and found no violation in 70 rounds with four and five offices.
