@@ -1,7 +1,7 @@
 # An independent check of releases, the data plane and TCP links
 
 A model that wrote none of peer distribution, mirrors, the sending threads or the TCP links read them, listed what the manual promises, and
-compared that with what clients sent and got. The first pass ran on 9e9ff966, and the last one recorded here on d3ea5ae3. The machine had a load
+compared that with what clients sent and got. The first pass ran on 9e9ff966, and [the last](#after-the-last-fixes) on 6b4d37f6. The machine had a load
 average of 45 to 90 on 32 cores, which matters for every stall below.
 
 ## Findings
@@ -49,6 +49,18 @@ those tests failed in that slow build: one by a refusal for CPU overload, and th
 | 2,000 from 43000000 | e7d99da2 | 43000274 and `--anycast` 43000209 (late errors; the first at an endpoint that drops large packets) |
 | 2,000 from 44000000 | d3ea5ae3 | `--outages` 44000219 (`unreachable`) |
 
+## After the last fixes
+
+The product of 6b4d37f6 differs from the final one only in `sync-hosts`. All of these ran at once on six cores.
+
+| Campaign | Size | Result |
+|---|---|---|
+| Releases, seed 7 | 158 faults, 476 successful gets | No violation |
+| Transfers and membership, seed 62 | 48 rounds, 6,024 transfers | No violation |
+| Streams over UDP, seed 21, and `--anycast`, seed 23 | 300 faults, 49,837 streams | No violation; longest stall 1.7 s |
+| `--tcp`, seed 22 | 200 faults, 30,483 streams | 13 stalls of 3.1 to 4.1 s, in three episodes. P1 and P3 held |
+| Simulated meshes from 45000000 | 2,000 | `--outages` 45000141, with a needless `unreachable` |
+
 ## Changed tests
 
 Most changes follow a format or an interface. For those that became weaker, the old condition ran on unseen seeds beside release 0.2.1.
@@ -62,6 +74,7 @@ Most changes follow a format or an interface. For those that became weaker, the 
 
 None shows a regression beyond chance, except the first one's median. `OriginSendsEachPieceOnce…` had lost the last quarter of the pieces, and covers it again.
 `OpenerKnowsWhetherItsPeerIsOverloaded…` has wider links, and `RequestsOnALinkDoNotCount…` takes a mean; neither was measured in its old form.
+The `--outages` generator excuses `unreachable` from 300 ms before a lease ends. Without that excuse, the same one of 400 seeds fails.
 
 ## Not covered
 
