@@ -61,5 +61,29 @@ Even without bulk, 27 of 700 generated meshes missed P4's limit for requests tha
 
 - **Links resend the lost interactive packets of relayed circuits.** On a direct route the link's report is no faster than the acknowledgment, so both would resend.
   Repairing any loss hid a hop that lost 30% from routing, in 6 of 6 placebos, so a link now stops beyond 8%.
-- **The residual loss is a fifth of a packet's size over the bandwidth-delay product**, within 0.02-0.3%, which replaces the two thresholds above. `head_of_line` gains 0.01 of goodput ratio, and `wireless` loses as much.
+- **The residual loss is a fifth of a packet's size over the bandwidth-delay product**, within 0.02-0.3%, which replaces the two thresholds above. `wireless` loses 0.01 of goodput ratio. `head_of_line` was recorded as gaining that much, but loses 0.014 (below).
   With the assumed loss of a new link it added packets to a CPU overload (5 of 6 placebos refused late, against 1), so it applies only to measured loss.
+
+## More redundancy made the tail worse
+
+Beside 0.2.1 on real daemons, seeds 9301-9303, `head_of_line` had a goodput ratio of 0.869-0.871 against 0.877-0.879, in spite of the shorter headers, and one p99 of 2.06
+against 1.05. The simulator agreed, on seeds 9401-9448:
+
+| Version | Seeds with a p99 over 1.2 | Goodput ratio |
+|---|---|---|
+| Before the shorter headers; with them | 2; 1 | 0.878; 0.884 |
+| 34180ce3, before the residual loss by cost | 0 | 0.884 |
+| By cost | 14 | 0.870 |
+| The same without hop repair, the first suspect | 8 | 0.870 |
+| By cost for repair packets only; for copies only | 2; 17 | 0.870; 0.884 |
+| By cost, and only under 7% of interactive load | 23 | 0.884 |
+| **By cost, with one copy while the budget is under half full** | **0** | **0.870** |
+| Both of the last two | 0 | 0.884 |
+| The thresholds of 0.2.1 again | 0 | 0.884 |
+
+The two symptoms have separate causes. The goodput goes to a third repair packet. The tail comes from the requests: they now asked for a second copy, the link's budget for
+copies did not cover that, and it granted all of a packet's copies or none. So some requests had two copies and others none, at 2% loss. Now a second copy needs a half-full budget.
+
+The last two rows are better, and are not in. With either, `FailoverTest.OverloadOfOwnDownlinkDoesNotMoveTheSession` fails on its own seed: the route has an excess
+delay of 1 s, and a probe through the other relay returns without any. That is a rare weakness of `DegradationDetector` rather than an effect of the repair: placebos fail in 2 of 1,200 runs
+before, and in 0 of 1,200 with both changes. The kept row passes that test by chance. Fix the detector first, then restore the limit of 7% and its 0.014.

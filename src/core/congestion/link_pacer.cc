@@ -251,14 +251,18 @@ Instant LinkPacer::GetInteractiveReleaseTime(Instant now) const {
        is_overtaking ? interactive_queue_.GetReleaseTime(kMaxOvertakingQueueSize) : kDistantPast});
 }
 
-bool LinkPacer::TryChargeCopies(Instant now, size_t size) {
+size_t LinkPacer::ChargeCopies(Instant now, size_t count, size_t size) {
   copy_budget_.Refill(now, std::max(kMinCopyRate, controller_.GetRate() * kCopyFraction),
                       kCopyAllowance);
   if (copy_budget_.GetTokens() <= 0) {
-    return false;
+    return 0;
   }
-  copy_budget_.Consume(static_cast<double>(size));
-  return true;
+  // A second copy of one packet must not take the budget for the first copy of the next.
+  if (copy_budget_.GetTokens() < kCopyAllowance / 2) {
+    count = std::min<size_t>(count, 1);
+  }
+  copy_budget_.Consume(static_cast<double>(count * size));
+  return count;
 }
 
 void LinkPacer::AddReservation(Instant now, const Reservation& reservation) {

@@ -51,8 +51,9 @@ class LinkPacer {
   PacingMark HandleRunPacketSent(size_t size);
   void FinishRun(Instant now, size_t size);
 
-  // Returns false if the link has no room for `size` IP bytes of copies of an urgent packet.
-  bool TryChargeCopies(Instant now, size_t size);
+  // Returns how many of `count` copies of an urgent packet of `size` IP bytes the link has room
+  // for.
+  size_t ChargeCopies(Instant now, size_t count, size_t size);
 
   void AddReservation(Instant now, const Reservation& reservation);
   // The IP bytes that wait at large-message priority.

@@ -26,6 +26,20 @@ int CountPacketsOfTurn(bool is_uplink_shared, const PathProperties& path,
   return packet_count;
 }
 
+TEST(LinkPacerTest, SecondCopiesLeaveTheBudgetForEveryFirstCopy) {
+  SeededRandom random(1);
+  Instant now(1h);
+  Runtime runtime(random, now, {});
+  LinkPacer pacer(runtime);
+  pacer.GetController().SetReceiverLimit(now, Bandwidth::FromMbps(1));
+  EXPECT_EQ(pacer.ChargeCopies(now, 2, 400), 2);
+  // One copy of each packet takes 0.32 Mbit/s of the budget's 0.5.
+  for (int index = 0; index < 1000; ++index) {
+    now += 10ms;
+    ASSERT_GE(pacer.ChargeCopies(now, 2, 400), 1) << index;
+  }
+}
+
 TEST(LinkPacerTest, CreditLostInAStallIsNotUnusedRate) {
   SeededRandom random(1);
   Instant now(1h);

@@ -32,10 +32,11 @@ bool IsProbeDeferred(const Circuit& circuit) {
          link->GetPath().IsLargeUrgentPacketQueued();
 }
 
-bool TryChargeCopies(Instant now, Neighbor& next_hop, size_t copy_count, size_t payload_size) {
-  return next_hop.GetActiveLink() != nullptr &&
-         next_hop.GetPacer().TryChargeCopies(
-             now, copy_count * (payload_size + Link::kOverhead + kIpv4Overhead));
+size_t ChargeCopies(Instant now, Neighbor& next_hop, size_t copy_count, size_t payload_size) {
+  return next_hop.GetActiveLink() == nullptr
+             ? 0
+             : next_hop.GetPacer().ChargeCopies(now, copy_count,
+                                                payload_size + Link::kOverhead + kIpv4Overhead);
 }
 
 }  // namespace
@@ -374,15 +375,15 @@ ReportUrgency Circuit::RecordBulkSent(size_t size) {
 
 void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {
   const LossStatistics loss = GetOutboundLoss();
-  const size_t count =
+  const size_t needed_count =
       context_.tuning.erasure_coding && owner_.GetPeerLoad().TryChargeCopy()
           ? std::min(GetCopyCount(loss, payload.writer.GetSize(), GetRepairBandwidthDelayProduct()),
                      owner_.GetLimits().max_copy_count)
           : 0;
   const Duration gap = loss.continuation > kBurstyContinuation ? kBurstyRepetitionGap : 0ms;
   const Instant now = runtime_.GetNow();
-  if (TryChargeCopies(now, *next_hop_, count, payload.writer.GetSize()) &&
-      repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {
+  const size_t count = ChargeCopies(now, *next_hop_, needed_count, payload.writer.GetSize());
+  if (repetitions_.AddPacket(now, payload, count, gap) && gap > Duration::zero()) {
     send_timer_.ArmNoLaterThan(now + gap);
     recovery_.GetSent(Priority::kUrgent).PostponeLoss(1, now + (static_cast<int64_t>(count) * gap));
   }
