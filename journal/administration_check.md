@@ -1,7 +1,7 @@
 # An independent check of quorums, policy and host names
 
 A model that wrote none of this code read it, and ran real daemons against the manual. It follows the [first check of 0.3.0](independent_check_0_3_0.md), whose
-membership script is now [a campaign](../docs/fault-testing.md#the-membership-log) in the repository.
+membership script is now [a campaign](../docs/internals/fault-testing.md#the-membership-log) in the repository.
 
 ## The quorum rule
 

@@ -85,7 +85,7 @@ first 40 seeds of `vantage-fault-sim --anycast`.
 ## What the checker excuses
 
 At first, a stream that no office accepted could fail near any fault of any node, and be refused whenever one
-office was overloaded. The rule is now [what P3 forces](../docs/fault-testing.md#streams-to-serviceany), and 12 of
+office was overloaded. The rule is now [what P3 forces](../docs/internals/fault-testing.md#streams-to-serviceany), and 12 of
 the first 300 seeds violated it.
 
 | Seeds | Cause | Fix |

@@ -3,7 +3,7 @@
 ## Problem
 
 With 200 homes pulling, one event loop carried 1.2 to 2.3 Gbit/s, depending on the machine. TCP carries 9.5.
-The target was 8 Gbit/s on eight cores. `bench.fast_office` reproduces it ([docs/cpu.md](../docs/cpu.md#a-fast-office)).
+The target was 8 Gbit/s on eight cores. `bench.fast_office` reproduces it ([docs/cpu.md](../docs/internals/cpu.md#a-fast-office)).
 
 At 2.2 Gbit/s the loop spent 5.1 us per packet, and 8 Gbit/s allows 1.4.
 

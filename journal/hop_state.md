@@ -30,7 +30,7 @@ access link's queue, and the guards together excluded this case.
 3. **Return only after carrying copies.** Probes and trains pass a token bucket, a relay's cap and a path that is merely too narrow.
    The old timers were long because a wrong return cost refusals. A failed mirror costs nothing, so the backoff is 3 to 40 s.
 
-[routing.md](../docs/routing.md#leaving-a-route) has the rules. Seven expected failures of `SaturatedRouteTest` now pass.
+[routing.md](../docs/internals/routing.md#leaving-a-route) has the rules. Seven expected failures of `SaturatedRouteTest` now pass.
 
 ## Results
 

@@ -1,7 +1,7 @@
 # An independent check of 0.3.0
 
 Release 0.3.0 replaces the enrolment ledger with a replicated log, and changes routing and the streams' deadlines. A model that wrote none of
-that code read it, and checked what clients send and get back against the [guarantees](../docs/guarantees.md). The first pass ran on 02eb124
+that code read it, and checked what clients send and get back against the [guarantees](../docs/internals/guarantees.md). The first pass ran on 02eb124
 and later commits, and the last on 0e75142. The baseline is the binary of 0.2.1. Transfers have [their own check](transfer_check.md).
 
 ## Membership
@@ -51,7 +51,7 @@ takes 35 s, and should have come first.
 | 1,000 from 33000000, at 0e75142 | One late error, and one session that did not return to its best route | One needless `unreachable`, two late errors |
 
 P1 and P3 held everywhere. Five failing meshes against six show no difference. Only 0.3.0 missed `best_route`, once in 850 `--outages` meshes, and its cause is open.
-The checker's own tests and planted faults pass. Fifteen streams across outages of 40 to 70 s on real daemons survived or were reset as [documented](../docs/streams.md#timeouts).
+The checker's own tests and planted faults pass. Fifteen streams across outages of 40 to 70 s on real daemons survived or were reset as [documented](../docs/internals/streams.md#timeouts).
 
 ## Gateway and status
 

@@ -21,7 +21,7 @@ office lies, and whatever their capacity. A mesh with 10 homes per city therefor
 | **Rows from the rendezvous offices** | Chosen. An office already has a link to each home around it. A route's first hop is the home's own probe, so no estimate is inferred |
 
 Equal rows identify a city without any geography. An office draws each home's relays from the fastest quarter of a site, so the
-homes per relay do not grow with the site. [routing.md](../docs/routing.md#the-latency-map) has the rules.
+homes per relay do not grow with the site. [routing.md](../docs/internals/routing.md#the-latency-map) has the rules.
 
 It replaced the Meridian search, queries that made a neighbour probe a target, the list of useful relays, and the limit of 24
 subscribers with its hand-over. A home keeps 6 lasting links to homes instead of up to 20.

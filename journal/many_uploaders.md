@@ -12,7 +12,7 @@ That was wrong. Traces showed four separate causes:
 4. A relay holds the queue itself, so the server saw one healthy link.
 
 Figures are medians of `simulator.sweep_overload` with seeds from 1 to 5, 7 or 11, which guided the work.
-[The manual](../docs/overload.md) has seeds that did not.
+[The manual](../docs/internals/overload.md) has seeds that did not.
 
 ## What spacing can reach
 

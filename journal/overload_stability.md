@@ -7,7 +7,7 @@ at 20 us. 100 real daemons that started on one core refused 97-100% of requests 
 
 "Quarter" below is `busiest_office` with 1,500 homes, a quarter of the uplink and four times the cost per
 datagram; it takes 30 s. "Sweep" is `simulator.sweep_overload` with seeds 1-3, which guided the work.
-[docs/overload.md](../docs/overload.md) has seeds that did not. The link controller and the cost per packet
+[docs/overload.md](../docs/internals/overload.md) has seeds that did not. The link controller and the cost per packet
 changed during this work, so rows that are far apart are not a paired comparison.
 
 ## The loops

@@ -8,7 +8,7 @@ all uplinks. For 6,000 homes and 10 GB, one office needs 31 days and all uplinks
 times their floor. The goal was 1.35, with lookups at 1.3, and 1.8 when a fifth of the homes lose power.
 
 All tuning below used seeds 101 to 103 of the simulator. A figure is their mean of last home / bound, and differences below 0.02 are noise.
-[The manual](../docs/peer-distribution.md#performance) has the results on other seeds.
+[The manual](../docs/internals/peer-distribution.md#performance) has the results on other seeds.
 
 ## Where the swarm runs
 

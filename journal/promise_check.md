@@ -105,7 +105,7 @@ fault test has a weaker limit, timing, workload or seed, and no test is disabled
 | `PeerLoadTest`, `BandwidthForecasterTest`, `TokenBucketModelTest` | Their inputs follow the changed mechanisms |
 | `LargeReplyTest.RepliesAreSlowWithoutPreemption` | New; its bound was then lowered from 2 to 1.5 |
 | The checker's rule for `SERVICE.any`; the cases `Uploads` and `BesideAnotherOffice` | Stricter |
-| `--wide` never drops an endpoint's large packets | It leaves out a known miss of P2, which [guarantees.md](../docs/guarantees.md) lists |
+| `--wide` never drops an endpoint's large packets | It leaves out a known miss of P2, which [guarantees.md](../docs/internals/guarantees.md) lists |
 
 Not checked: more than 30 nodes on this commit, power loss, address changes on real daemons, `ca cancel`, the
 proxy and UDP forwards.
@@ -209,8 +209,8 @@ The rest is of 0.1.0.
 |---|---|---|---|---|
 | 20,000 simulated seeds | 179,327 | 2,377,512 | 217 GB | None. The longest stall was 2.2 s; 99% of the seeds stayed under 1.3 s |
 | Real daemons on the emulator, 3 runs | 300 | 50,618 | 3.7 GB | None; the longest stall was 2.2 s |
-| 6,040 real daemons, 2 [mass failures](../docs/scale.md) | | 35,939 | 8.3 GB | None. Nothing with a route failed; the slowest request took 1.7 s and the longest bulk stall 1.6 s |
-| 6,040 real daemons, [three regimes](../docs/scale.md), no fault | | 33,293 | 0.2 GB | None; the longest stall of 7,400 pulls was 1.3 s |
+| 6,040 real daemons, 2 [mass failures](../docs/internals/scale.md) | | 35,939 | 8.3 GB | None. Nothing with a route failed; the slowest request took 1.7 s and the longest bulk stall 1.6 s |
+| 6,040 real daemons, [three regimes](../docs/internals/scale.md), no fault | | 33,293 | 0.2 GB | None; the longest stall of 7,400 pulls was 1.3 s |
 | 13 fuzzers, 10 minutes each | | | | No finding |
 
 On real processes without loss, p99 was 1.30 round trips on `bufferbloat`, 1.18 on `detour`, 1.15 on
@@ -284,7 +284,7 @@ trips that P4 allows after a loss. The requests themselves take 0.6-4 Mbit/s of 
 
 - In the run that gave 2.69, every request over 1.5 began in a second in which a daemon spent over 150 ms
   in the run queue (`/proc/PID/schedstat`). The emulator's timing error was 0.28 ms at p99, so that check
-  does not find this. P4 does depend on spare CPU, as [guarantees.md](../docs/guarantees.md) says.
+  does not find this. P4 does depend on spare CPU, as [guarantees.md](../docs/internals/guarantees.md) says.
 - P4 also needs the requests to be a small part of the link. At 70% of an uplink with 1% loss they queue
   behind each other: p99 is 2.4-2.7 round trips, and nothing is refused.
 

@@ -4,7 +4,7 @@ The generated meshes of `check_generated` have at most ten homes, and missed eve
 `simulator.check_recovery` disturbs meshes of up to 230. In seeds 1-200, release 0.2.0 misses a condition in 45 cases:
 the median in 30, and with failed streams in 20.
 
-With the rules for [long queues](../docs/congestion-control.md#long-queues), which were developed on these seeds, 29 cases
+With the rules for [long queues](../docs/internals/congestion-control.md#long-queues), which were developed on these seeds, 29 cases
 miss: the median in 14, and with failed streams in 8. [Overloaded relays](bug_many_homes_overload_one_relay.md) and
 [deep drops](bug_slow_recovery_from_a_deep_drop.md) were the worst. [Their fixes](#after-the-fixes-for-relays-and-deep-drops) followed.
 

@@ -31,7 +31,7 @@ during its update, or whose source is being put or has lost an inner disk; unmou
 
 | Campaign on real daemons | Size | Result |
 |---|---|---|
-| [Releases](../docs/fault-testing.md#releases), three runs | 301 faults, 955 successful gets, 521 of them with peers | No violation |
+| [Releases](../docs/internals/fault-testing.md#releases), three runs | 301 faults, 955 successful gets, 521 of them with peers | No violation |
 | The same with three planted faults: no digest check at the peer, none at the reader, and no closing of deleted files | 23 faults | 12 `one_version`, 5 `version_digest`, 4 `recovery` |
 | Transfers and membership | 32 rounds, 4,630 transfers | No violation |
 | Streams over UDP, two runs | 250 faults, 39,488 streams | One episode of 3.3 s: a home resumed after 15 s while two relays began to drop large packets |

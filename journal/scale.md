@@ -323,7 +323,7 @@ The target is a p99 ratio of 1.5 at a goodput ratio of 0.85, with no refusal.
 | Cores, median home machine | 0.36 / 0.14 / 0.04 / 0.26 | 0.44 / 0.19 / 0.05 / 0.27 | 0.45 / 0.23 / 0.04 / 0.31 |
 | Timing error p99, median machine | 2.1 ms | 3.3 ms | 3.7 ms |
 
-An office's daemon waits for a core, so it [lowers its bulk rate](../docs/overload.md#bulk-and-background-work).
+An office's daemon waits for a core, so it [lowers its bulk rate](../docs/internals/overload.md#bulk-and-background-work).
 Most offices then refuse nothing. In each run one to four offices fall behind and make nearly all the
 refusals. **Such an office can collapse**: in `all_pull` the socket of the busiest one dropped 65% of its
 datagrams, so refusals came seconds late and pulls stalled.
@@ -374,7 +374,7 @@ The manual gave these for 0.1.0, on 107 larger machines. "Headline" is the p99 r
 - Each office had a virtual machine of 4 cores, the busiest offices the fastest ones. 90 homes
   shared each machine of 8 cores. The machines share hosts, differ in speed by over a factor of 2,
   and are joined by a userspace tunnel. The daemons ran under `nice 5`.
-  [testbed.md](../docs/testbed.md#several-machines) has the commands.
+  [testbed.md](../docs/internals/testbed.md#several-machines) has the commands.
 - Offices had `net.ipv4.tcp_notsent_lowat = 262144`, which that commit needed.
 - The load generator verifies every byte. The history checker judged 11,100 more streams between 200
   homes and all offices (`--history-clients 200`), except in the overload.
@@ -478,7 +478,7 @@ includes their last exchange. Medians of CPU are averaged over seconds 32 to 70,
 14 are that quiet.
 
 The first limit is an office's event loop. When all pull, the busiest office handles about 39,000
-datagrams per second with 1.0 core in all threads; [cpu.md](../docs/cpu.md) has the loop's capacity.
+datagrams per second with 1.0 core in all threads; [cpu.md](../docs/internals/cpu.md) has the loop's capacity.
 
 ### Other runs
 
@@ -494,7 +494,7 @@ since.
 
 ### Simulated results
 
-The [simulator](../docs/simulator.md) runs the production core of all 6,040 nodes, at 10 us of CPU per
+The [simulator](../docs/internals/simulator.md) runs the production core of all 6,040 nodes, at 10 us of CPU per
 datagram. It has no timing error and charges nothing for streams and sockets, so it is more
 favourable than real machines. Each figure is one run with seed 1, and a second value is seed 2. They
 ran on an AMD EPYC virtual machine that had other load, with jemalloc and huge pages.

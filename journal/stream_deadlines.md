@@ -11,7 +11,7 @@ ssh connection that direct TCP kept.
 ## The rule
 
 `FailExpiredStreams` gives each stream one of three waits (a route, data, nothing), and fails it when that wait has lasted for its
-timeout. [The manual](../docs/streams.md#timeouts) has the table. The session supplies three times: when a route was last validated,
+timeout. [The manual](../docs/internals/streams.md#timeouts) has the table. The session supplies three times: when a route was last validated,
 when one last worked, and since when none has.
 
 - A stream is new if it opened after the last validation. That is one comparison with one time, which a circuit supplies: the send time

@@ -4,7 +4,7 @@
 
 In 0.2.1 a version was an XOR of inode stamps. It meant nothing on another machine, so it could be neither a precondition
 nor a way to verify data from a peer. The sender also streamed entries, hashes and data in one order and kept a window of
-them, so nothing could be requested from anywhere else. [The protocol](../docs/transfer-protocol.md) has the result.
+them, so nothing could be requested from anywhere else. [The protocol](../docs/internals/transfer-protocol.md) has the result.
 
 ## What a version covers
 

@@ -1,6 +1,6 @@
 # Transfers as transactions
 
-[Transfer storage](../docs/transfer-storage.md) specifies the result. This page says why it is so.
+[Transfer storage](../docs/internals/transfer-storage.md) specifies the result. This page says why it is so.
 
 ## The problem
 

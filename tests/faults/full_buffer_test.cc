@@ -1,4 +1,4 @@
-// A buffer that overflows briefly must cause no refusal. See docs/overload.md.
+// A buffer that overflows briefly must cause no refusal. See docs/internals/overload.md.
 
 #include <gtest/gtest.h>
 

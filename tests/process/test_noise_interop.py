@@ -70,7 +70,7 @@ class Reference:
         return bytes(payload)
 
     def export_secret(self, label: bytes) -> bytes:
-        """Implements the exporter of docs/security.md. dissononce keeps ck private."""
+        """Implements the exporter of docs/internals/security.md. dissononce keeps ck private."""
         message = bytes([len(label)]) + label + self.symmetric_state.get_handshake_hash()
         return hmac.digest(self.symmetric_state._ck, message, "sha256")
 

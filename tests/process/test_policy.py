@@ -95,8 +95,8 @@ def test_node_keeps_its_policy_if_a_later_release_signs_an_unknown_key(cluster, 
     apply_policy(office, "# key = 1\n" + format_forward("node:home-17", address))
     wait_for_policy(1, office, home)
     office.stop()
-    # docs/security.md has the format. An office's key file ends with its intermediate's seed and a
-    # checksum.
+    # docs/internals/security.md has the format. An office's key file ends with its intermediate's
+    # seed and a checksum.
     path = office.state_directory / "policy.state"
     fields = b"\x01" + (2).to_bytes(8) + path.read_bytes()[9:-64].replace(b"# key", b"  key")
     seed = (office.state_directory / "identity.key").read_bytes()[-64:-32]

@@ -1,4 +1,4 @@
-// Requests that exceed a relay's `max_rate_mbit`. See docs/overload.md.
+// Requests that exceed a relay's `max_rate_mbit`. See docs/internals/overload.md.
 
 #include <gtest/gtest-spi.h>
 

@@ -1,4 +1,4 @@
-// An office with hundreds of links that is short of CPU time. See docs/overload.md.
+// An office with hundreds of links that is short of CPU time. See docs/internals/overload.md.
 
 #include "benchmark_test_support.h"
 #include "network/test_scenarios.h"

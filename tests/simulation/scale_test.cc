@@ -1,4 +1,4 @@
-// Reduced forms of the full-scale runs in docs/scale.md.
+// Reduced forms of the full-scale runs in docs/internals/scale.md.
 
 #include <algorithm>
 #include <numeric>

@@ -1,1 +1,1 @@
-"""Runs scenarios against real processes on an emulated WAN. See docs/testbed.md."""
+"""Runs scenarios against real processes on an emulated WAN. See docs/internals/testbed.md."""

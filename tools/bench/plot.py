@@ -1,6 +1,6 @@
 """Plots each system's p99 latency ratio against its goodput ratio, one point per scenario.
 
-Usage: PYTHONPATH=tools python3 -m bench.plot bench/results.csv docs/latency.svg
+Usage: PYTHONPATH=tools python3 -m bench.plot bench/results.csv docs/internals/latency.svg
 """
 
 import argparse

@@ -9,7 +9,7 @@
 
 namespace vantage::testbed {
 
-// Executes the emulator's control commands, which docs/testbed.md lists.
+// Executes the emulator's control commands, which docs/internals/testbed.md lists.
 class ControlChannel {
  public:
   // `scenario_text` and `overrides` are what `scenario` was parsed from. `scenario` and `emulator`

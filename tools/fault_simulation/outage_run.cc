@@ -69,7 +69,7 @@ std::string DrawScenario(uint64_t seed, const Mesh& mesh, RandomSource& random) 
   return mesh.has_home_relays ? text + FormatPath("home-client", server, 250, loss) : text;
 }
 
-// As docs/membership.md states it, whatever the implementation uses.
+// As docs/internals/membership.md states it, whatever the implementation uses.
 constexpr Duration kLeaseDuration = 10s;
 
 class OutageRun {

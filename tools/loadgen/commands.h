@@ -3,7 +3,7 @@
 #include "network/scenario.h"
 
 // The subcommands of vantage-loadgen. They use standard input and output, whose formats are in
-// docs/testbed.md, and throw std::exception on failure.
+// docs/internals/testbed.md, and throw std::exception on failure.
 namespace vantage::testbed {
 
 void PrintDescription(const Scenario& scenario);

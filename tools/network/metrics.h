@@ -9,8 +9,9 @@
 #include "network/scenario.h"
 #include "network/workload.h"
 
-// The metrics are defined in docs/simulator.md. T is a request's time, R the unloaded round trip of
-// the best live route, and the floor is R plus serialization. A failure has infinite T.
+// The metrics are defined in docs/internals/simulator.md. T is a request's time, R the unloaded
+// round trip of the best live route, and the floor is R plus serialization. A failure has infinite
+// T.
 namespace vantage::testbed {
 
 // Nearest-rank percentiles.

@@ -5,7 +5,7 @@
 #include "network/metrics.h"
 #include "simulator/workload_runner.h"
 
-// Reports on a finished run. docs/simulator.md explains the columns.
+// Reports on a finished run. docs/internals/simulator.md explains the columns.
 namespace vantage::testbed {
 
 // Where the capacity of the busiest access links went. The runner must have counted bytes.

@@ -2,7 +2,7 @@
 
 Each seed gives one office, 1-230 homes, possibly a relay, and one disturbance of an access link.
 The requests that start 3 s after its end are compared with those of an undisturbed run at the final
-rates. See docs/simulator.md.
+rates. See docs/internals/simulator.md.
 """
 
 import argparse

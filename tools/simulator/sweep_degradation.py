@@ -2,7 +2,7 @@
 
 Each seed gives 1-3 offices, one home or a region of homes, and relays that keep good paths. Under
 open sessions the homes' paths narrow, lengthen or get policed, and later recover. Each comparison
-runs the same seeds. See docs/simulator.md.
+runs the same seeds. See docs/internals/simulator.md.
 
 Unrecognized options, such as --no-bulk or --set=controller=bbr, go to every run.
 """

@@ -13,7 +13,7 @@
 
 // Enrolment and renewal take one datagram each way on the mesh's UDP port, outside any link,
 // because the requester may have no valid certificate. A request is padded to the size of the
-// largest reply. docs/security.md has the layouts.
+// largest reply. docs/internals/security.md has the layouts.
 
 namespace vantage {
 

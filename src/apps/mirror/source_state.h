@@ -1,6 +1,7 @@
 #pragma once
 
-// What a node tells the mirrors of one of its paths. docs/transfer-protocol.md specifies it.
+// What a node tells the mirrors of one of its paths. docs/internals/transfer-protocol.md specifies
+// it.
 
 #include <optional>
 #include <string>

@@ -1,7 +1,7 @@
 #pragma once
 
-// The lower levels of the Merkle manifest: chunks, segments and files. docs/transfer-protocol.md
-// specifies their encodings, on which every version depends.
+// The lower levels of the Merkle manifest: chunks, segments and files.
+// docs/internals/transfer-protocol.md specifies their encodings, on which every version depends.
 
 #include <cstdint>
 #include <vector>

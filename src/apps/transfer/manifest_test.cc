@@ -36,7 +36,7 @@ std::string ComputeVersion(const std::vector<Entry>& entries) {
 }
 
 // Users store versions, so these must never change. A separate program computed them from
-// docs/transfer-protocol.md.
+// docs/internals/transfer-protocol.md.
 TEST(ManifestTest, VersionsFollowTheSpecification) {
   EXPECT_EQ(ComputeVersion(MakeTree()),
             "d3e1fd5174fdef14d27241804bfd11614dd32c6bf836f6463216d61dc44663c2");

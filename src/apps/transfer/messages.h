@@ -1,6 +1,6 @@
 #pragma once
 
-// The messages of the file transfer protocol. docs/transfer-protocol.md specifies it.
+// The messages of the file transfer protocol. docs/internals/transfer-protocol.md specifies it.
 
 #include <cstdint>
 #include <string>

@@ -1,7 +1,7 @@
 #pragma once
 
 // The protocol between a `get` and the swarm in its own daemon, in the frames of
-// swarm::FrameParser. docs/peer-distribution.md specifies it.
+// swarm::FrameParser. docs/internals/peer-distribution.md specifies it.
 
 #include <filesystem>
 #include <optional>

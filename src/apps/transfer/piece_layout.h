@@ -1,6 +1,6 @@
 #pragma once
 
-// The pieces in which peers exchange a version. docs/peer-distribution.md specifies them.
+// The pieces in which peers exchange a version. docs/internals/peer-distribution.md specifies them.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The files that a transaction stores. docs/transfer-storage.md specifies them.
+// The files that a transaction stores. docs/internals/transfer-storage.md specifies them.
 
 #include <functional>
 #include <optional>

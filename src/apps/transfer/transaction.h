@@ -1,7 +1,7 @@
 #pragma once
 
-// A change of one destination, which takes effect at most once. docs/transfer-storage.md specifies
-// its stored format and its commit protocol.
+// A change of one destination, which takes effect at most once. docs/internals/transfer-storage.md
+// specifies its stored format and its commit protocol.
 
 #include <functional>
 #include <memory>

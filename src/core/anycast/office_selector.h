@@ -25,7 +25,7 @@ struct OfficeEstimate {
 double ComputePerturbation(NodeId opener, NodeId office);
 
 // Resolves SERVICE.any to an office, and holds the streams to a named peer while it restarts.
-// docs/anycast.md describes the rules.
+// docs/internals/anycast.md describes the rules.
 class OfficeSelector final : public DestinationPolicy {
  public:
   // `get_silence` returns how long an answer has been overdue while nothing else arrived, less the

@@ -11,7 +11,7 @@
 namespace vantage {
 
 // The congestion control law, for one bottleneck. Each link runs it on its path, and each node on
-// the two directions of its access link. See docs/congestion-control.md.
+// the two directions of its access link. See docs/internals/congestion-control.md.
 //
 // The rate cycles around the capacity: it grows until a queue stands, drains that queue while it
 // measures the capacity, and resumes just below it. Every sender behind a queue drains it, so the

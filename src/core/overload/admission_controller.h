@@ -13,7 +13,8 @@ namespace vantage {
 //
 // It admits everything until streams have kept arriving faster than the bottleneck serves them,
 // which a burst does not do. It then admits nothing until the queue has drained, and from there on
-// the rate that keeps the queue short, until the offered streams fit. See docs/overload.md.
+// the rate that keeps the queue short, until the offered streams fit. See
+// docs/internals/overload.md.
 class AdmissionController {
  public:
   // Poisson arrivals of 10 KB replies at 70% utilization queue this much once in a thousand.

@@ -18,7 +18,7 @@ struct CpuMetrics {
 
 // Batches, and if that is not enough limits, the bulk that a node sends and receives, so that its
 // CPU keeps a short queue. Priority inside the node cannot do that, because the bulk of one process
-// delays the requests of every other process on its core. See docs/overload.md.
+// delays the requests of every other process on its core. See docs/internals/overload.md.
 class BulkThrottle {
  public:
   // Call once per measurement of the CPU's queueing delay.

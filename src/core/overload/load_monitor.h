@@ -11,7 +11,7 @@ namespace vantage {
 
 // Measures the queue in front of a node's CPU: how long datagrams and timers wait for the event
 // loop, whether behind the node's own work or behind other processes. As in CoDel (RFC 8289), only
-// a standing queue counts, not a burst or a single stall. See docs/overload.md.
+// a standing queue counts, not a burst or a single stall. See docs/internals/overload.md.
 class LoadMonitor {
  public:
   // Twice the longest delay that the BulkThrottle allows.

@@ -9,7 +9,7 @@ namespace vantage {
 //
 // Most peers of such a node send too rarely to follow an announced limit, and all of them retry
 // once the queue exceeds their timeouts. So each request, for a stream or a handshake, is judged by
-// its own wait, and no estimate of the capacity can go stale. See docs/overload.md.
+// its own wait, and no estimate of the capacity can go stale. See docs/internals/overload.md.
 class LoadShedder {
  public:
   // `load` must outlive this object.

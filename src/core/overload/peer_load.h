@@ -11,7 +11,7 @@ namespace vantage {
 // A retry is any packet that is sent because an answer may not come: a copy, a retransmission, a
 // probe, a race of routes or a repeated handshake. While neither node is late, retries are free.
 // Otherwise each takes time from the budget in proportion to the lateness, so lateness lowers the
-// traffic that it causes. See docs/overload.md.
+// traffic that it causes. See docs/internals/overload.md.
 class PeerLoad {
  public:
   // Both must outlive this object.

@@ -12,7 +12,7 @@ namespace vantage {
 
 // Admission control for the sessions of a node whose requests and replies leave through the same
 // relay. Together they can overload it while no session's own backlog is long. See
-// docs/overload.md.
+// docs/internals/overload.md.
 class RelayAdmission {
  public:
   // The state for one session, owned by that session.

@@ -10,7 +10,7 @@ namespace vantage {
 
 // Bounds what one opener adds to an incast at its responder, which sees uploads only after they
 // have crossed the queue. The openers' delivery rates add up to the responder's capacity, so their
-// windows bound the wait. See docs/overload.md.
+// windows bound the wait. See docs/internals/overload.md.
 class UploadWindow {
  public:
   // More than the requests for lookups that are in flight at once.

@@ -1,7 +1,7 @@
 #pragma once
 
-// The messages of peer distribution. docs/peer-distribution.md specifies them. A decoder ignores
-// the bytes after the fields that it knows.
+// The messages of peer distribution. docs/internals/peer-distribution.md specifies them. A decoder
+// ignores the bytes after the fields that it knows.
 
 #include <optional>
 #include <string_view>

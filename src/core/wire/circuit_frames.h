@@ -13,7 +13,7 @@
 #include "wire/route.h"
 
 // The encrypted frames that belong to a circuit. They precede a packet's stream frames.
-// docs/protocol.md has the layouts.
+// docs/internals/protocol.md has the layouts.
 
 namespace vantage {
 

@@ -11,7 +11,7 @@
 #include "wire/priority.h"
 #include "wire/route.h"
 
-// The part of a circuit packet that relays read. docs/protocol.md has the layouts.
+// The part of a circuit packet that relays read. docs/internals/protocol.md has the layouts.
 
 namespace vantage {
 

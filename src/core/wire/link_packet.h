@@ -9,7 +9,7 @@
 #include "wire/byte_io.h"
 #include "wire/cpu_load.h"
 
-// The outer layer of every datagram. docs/protocol.md has the layouts.
+// The outer layer of every datagram. docs/internals/protocol.md has the layouts.
 
 namespace vantage {
 

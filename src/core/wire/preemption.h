@@ -8,7 +8,7 @@
 #include "base/units.h"
 
 // The link payloads with which a large message preempts other senders' bulk on a downlink.
-// docs/protocol.md has the layouts.
+// docs/internals/protocol.md has the layouts.
 
 namespace vantage {
 

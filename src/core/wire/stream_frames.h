@@ -11,8 +11,8 @@
 #include "wire/extension.h"
 #include "wire/stream_class.h"
 
-// The frames of the stream layer. docs/streams.md has their layout. Parsed frames refer to the
-// packet's bytes.
+// The frames of the stream layer. docs/internals/streams.md has their layout. Parsed frames refer
+// to the packet's bytes.
 namespace vantage {
 
 inline constexpr uint8_t kFirstStreamFrameType = 0x10;

@@ -15,7 +15,7 @@
 #include "membership/revocation.h"
 
 // The CA directory: the root key, and the certificates and revocations that it signed.
-// docs/security.md has the layout.
+// docs/internals/security.md has the layout.
 
 namespace vantage {
 

@@ -6,7 +6,7 @@
 #include "base/error.h"
 #include "membership/identity.h"
 
-// The identity file of a node's state directory. docs/security.md has the format.
+// The identity file of a node's state directory. docs/internals/security.md has the format.
 
 namespace vantage {
 
