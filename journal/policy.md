@@ -30,7 +30,7 @@ Two hazards were not obvious:
 - A thief could sign the highest version, and so block every later policy. An intermediate's versions are bounded by its `issued_at`, which the root signs. That needs no clock, so the log stays deterministic.
 - A forward on loopback can still lend a home's identity. If it takes the port of one of the owner's services while that server is down, the service's users reach the forward. Such a rule does not apply.
 
-With 6,000 simulated homes, the last connected one had the policy 1.3 s after the command, in each of two runs; [the manual](../docs/policy.md#measurements) has the rest. The mesh carried no bulk, and
+With 6,000 simulated homes, the last connected one had the policy 1.3 s after the command, in each of two runs; [the manual](../docs/internals/policy.md#measurements) has the rest. The mesh carried no bulk, and
 we did not measure one office that serves all 6,000: a policy of 16 KB is then 98 MB, or 4 s at 200 Mbit/s, and one of 64 KiB would exceed 10 s.
 
 ## Health

@@ -1,6 +1,6 @@
 # The speed of transfers from one source
 
-[File transfer](../docs/transfer.md#performance) has the current figures. This page says where the time went, and what was tried.
+[File transfer](../docs/internals/transfer-performance.md) has the current figures. This page says where the time went, and what was tried.
 Unless a line says otherwise, times come from `tools/bench/local_transfers.py` on eight cores of a quiet machine. Its disk has ext4 without a journal.
 
 ## The problem

@@ -55,10 +55,21 @@ def prefix(request, tmp_path, monkeypatch):
     return directory
 
 
+def has_anchor(page, anchor):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    anchors = [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+    return anchor in [f"{name}-{anchors[:index].count(name)}" if name in anchors[:index] else name
+                      for index, name in enumerate(anchors)]
+
+
 def list_broken_links(directory):
-    return [(page.name, target) for page in directory.rglob("*.md")
-            for target in re.findall(r"\]\((?!https?:)([^)# ]+)[)#]", page.read_text())
-            if not (page.parent / target).exists()]
+    broken_links = []
+    for page in directory.rglob("*.md"):
+        for path, anchor in re.findall(r"\]\((?!https?:)([^)# ]*)#?([^) ]*)\)", page.read_text()):
+            target = page.parent / path if path else page
+            if not target.exists() or (anchor and not has_anchor(target, anchor)):
+                broken_links.append((page.name, path, anchor))
+    return broken_links
 
 
 def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tunnel, request):
@@ -79,6 +90,11 @@ def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tu
 def test_link_check_finds_the_links_that_leave_the_manual(tmp_path):
     assert list_broken_links(REPOSITORY / "docs") == []
     assert list_broken_links(shutil.copytree(REPOSITORY / "docs", tmp_path / "docs")) != []
+
+
+def test_link_check_finds_a_missing_heading(tmp_path):
+    (tmp_path / "page.md").write_text("# A `b`\n# A b\n[c](#a-b) [d](page.md#a-b-1) [e](#a-b-2)")
+    assert list_broken_links(tmp_path) == [("page.md", "", "a-b-2")]
 
 
 @requires_portable_build

@@ -1,4 +1,4 @@
-"""The encoding of the local protocol, which docs/client-libraries.md specifies."""
+"""The encoding of the local protocol, which docs/internals/local-protocol.md specifies."""
 
 import enum
 import struct

@@ -1,6 +1,6 @@
 #pragma once
 
-// The protocol between the daemon and its local clients. docs/client-libraries.md specifies it.
+// The protocol between the daemon and its local clients. See docs/internals/local-protocol.md.
 
 #include <cstdint>
 #include <functional>

@@ -12,7 +12,7 @@ class PolicyService;
 // Returns "ok", or the first problem.
 std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_count);
 
-// The output of `vantage status --json`; docs/commands.md describes it. Lists hold only their
+// The output of `vantage status --json`; see docs/json-output.md. Lists hold only their
 // busiest entries.
 boost::json::object BuildStatusReport(const DaemonView& daemon, const PolicyService& policy,
                                       const TrafficSummary& summary);
