@@ -99,3 +99,27 @@ a test plants a corrupt one. libtorrent 2.0.8, seed 1, one run each on six share
 
 The emulator's timing error had a p99 of over 100 ms under TCP and of 1 to 4 ms under uTP, so TCP's figures are rough.
 The first runner waited for killed homes until the timeout. Its test had killed a home before the start, when `get` fails at once; it now kills one meanwhile.
+
+## Three wrong answers
+
+An independent check found that a mirror could go back to a lagging office's version, stay `current` with other content, and fill the directory beneath its unmounted disk.
+
+**Order.** Versions are digests, and offices share no log of them. A rollback by `put` and an old build that arrives late leave the same files at an office, so no rule
+can tell them apart from that office alone. The mirror must then keep its copy and say so.
+
+| Evidence that another office's version is newer | Against |
+|---|---|
+| That office's history contains the copy's version | An office has no history of a path that nobody watches, and one that skipped the version would be refused for ever |
+| The time at which that office first saw it | A lagging office that scans for the first time looks newest |
+| The change times of its entries | A `put` in progress changes the directory's, and `cp -al` those of all old files, just when the office lags |
+| A timeout | It only delays the wrong answer |
+| **The modification times of its files, and of symlinks such as `latest`** | Chosen. Copies keep them, and a moved symlink dates a rollback. Builds with fixed times need the symlink |
+
+The followed office needs no evidence, so its rollbacks always propagate. The record precedes the update, and the update is pinned to the announced version, so a crash leaves
+the record at least as new as the copy. An update that fails without a change restores it; otherwise an office that died while sending the newest build would bar the second newest.
+
+**Content.** Adding the change time to the record would have left tmpfs, ZFS and open mappings wrong, and an edit in the instant after the commit. Both ends now use the sender's rule:
+a stamp stands for content only if it was reliable when that content was hashed, and anything else is hashed again within a fixed share of the time. This replaced the guess at edits from
+recent modification times. It costs one more read of the copy after each update.
+
+**Mounts.** The shares' record of mount points now serves mirrors too. Unlike a share, a mirror creates its parents, so a mount point that vanished with its removable disk still counts.

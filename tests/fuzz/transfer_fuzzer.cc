@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "fuzz/fuzz_target.h"
-#include "mirror/source_state.h"
+#include "mirror/publication_record.h"
 #include "transfer/delta.h"
 #include "transfer/exclude_list.h"
 #include "transfer/manifest_reader.h"
@@ -111,7 +111,8 @@ std::vector<Bytes> ListSeedInputs() {
       transfer::Accept{"1f", "a/b"}.Encode(),
       transfer::ListedEntry::FromEntry(entries.back()).Encode(),
       transfer::Header{}.Encode(),
-      transfer::SourceState{transfer::SourceIdentity{}}.Encode(),
+      transfer::SourceState{transfer::Publication{}}.Encode(),
+      transfer::PublicationRecord{"any:builds", "london"}.Encode(),
       segment.Encode(),
       EncodeManifest(entries, segment),
       transfer::EncodeHistoryEntry({.id = "1f", .member = "home"}),
@@ -130,6 +131,7 @@ void RunInput(ByteView input) {
   CheckCodec<transfer::Need>(input);
   CheckCodec<transfer::Summary>(input);
   CheckCodec<transfer::SourceState>(input);
+  CheckCodec<transfer::PublicationRecord>(input);
   std::ignore = transfer::DecodeHistoryEntry(input);
   CheckManifest(input);
   CheckDelta(input);

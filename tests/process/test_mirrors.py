@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import mmap
 import os
 import shutil
 import signal
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from cluster import TIMEOUT, wait_until
+from disks import mount_directory, mount_tmpfs
 from policies import apply_policy
 from shares import (WITHOUT_CAPABILITIES, add_share, allow_group_access, is_public, list_files,
                     list_paths, make_user_wrapper, read_texts, requires_root, update_share,
@@ -223,6 +225,118 @@ def test_mirror_of_any_office_leaves_one_that_stops(cluster, office, home, tmp_p
     offices.pop(wait_for_state(home, "current")["node"]).stop()
     [other] = offices
     wait_for_texts(copy, publish_build(tmp_path / other, "2", {"a": "2"}))
+
+
+@pytest.mark.parametrize("is_rollback", [False, True], ids=["build", "rollback"])
+@pytest.mark.parametrize("uses_symlink", [False, True], ids=["put", "symlink"])
+def test_mirror_of_any_office_waits_for_one_that_lags(cluster, office, home, tmp_path, uses_symlink,
+                                                      is_rollback):
+    paris = cluster.add_node("paris", "office")
+    for node in (office, paris):
+        add_share(node, tmp_path / node.name)
+    cluster.start()
+
+    def publish(node, build):
+        if uses_symlink:
+            return publish_build(tmp_path / node.name, build, {"a": build})
+        if not (tmp_path / build).exists():
+            write_texts(tmp_path / build, {"a": build})
+        home.run("put", tmp_path / build, f"{node.name}:builds/latest")
+        return {"a": build}
+
+    publish(office, "1")
+    copy = set_mirror(home, tmp_path / "copy", "any:builds/latest")
+    wait_for_texts(copy, {"a": "1"})
+    old, new = "21" if is_rollback else "12"
+    publish(paris, old)
+    update_share(paris, allow=["node:other"])
+    for build in (old, new):
+        wait_for_texts(copy, texts := publish(office, build))
+    wait_for_state(home, "current")
+    update_share(paris, allow=["*"])
+    assert home.stop() == 0 and office.stop() == 0
+    home.start()
+    wait_until(lambda: "paris lags" in get_mirror(home)["problem"] or read_texts(copy) != texts,
+               "the mirror has asked paris")
+    assert read_texts(copy) == texts
+
+    publish(paris, new)
+    assert wait_for_state(home, "current")["node"] == "paris"
+    wait_for_texts(copy, publish(paris, "3"))
+    wait_for_texts(copy, publish(paris, "2"))
+
+
+def test_rollback_reaches_a_mirror_through_another_office(cluster, office, home, tmp_path):
+    share = add_share(office, tmp_path / "share", allow=["*"])
+    paris = cluster.add_node("paris", "office")
+    paris_share = add_share(paris, tmp_path / "paris", allow=["node:other"])
+    set_mirror(paris, paris_share / "latest", delete=True)
+    texts = publish_build(share, "1", {"a": "1"})
+    copy = set_mirror(home, tmp_path / "copy", "any:builds/latest")
+    cluster.start()
+    wait_for_texts(copy, publish_build(share, "2", {"a": "2"}))
+    assert home.stop() == 0
+    publish_build(share, "1", {})
+    wait_for_texts(paris_share / "latest", texts)
+    update_share(paris, allow=["*"])
+    office.stop()
+    home.start()
+    wait_for_texts(copy, texts)
+
+
+@pytest.fixture(params=["disk", pytest.param("tmpfs", marks=requires_root)])
+def volume(request, tmp_path):
+    if request.param == "disk":
+        yield tmp_path / "volume"
+    else:
+        with mount_tmpfs(tmp_path / "volume", "1M") as directory:
+            yield directory
+
+
+def test_mirror_follows_a_write_that_sets_no_time(cluster, office, home, volume, tmp_path):
+    publish_build(add_share(office, volume), "1", {"a": "1"})
+    with open(volume / "1/a", "r+b") as file, mmap.mmap(file.fileno(), 0) as content:
+        content[:] = b"2"
+        copy = set_mirror(home, tmp_path / "copy")
+        cluster.start()
+        wait_for_texts(copy, {"a": "2"})
+        content[:] = b"3"
+        wait_for_texts(copy, {"a": "3"})
+
+
+def test_edit_that_keeps_size_mode_and_time_is_repaired(home, share, volume):
+    texts = publish_build(share, "1", {"a": "1"})
+    copy = set_mirror(home, volume / "copy")
+    wait_for_state(home, "current")
+    status = (copy / "a").stat()
+    with open(copy / "a", "r+b") as file, mmap.mmap(file.fileno(), 0) as content:
+        # After a read fault, tmpfs sets not even the change time.
+        content[0] += 1
+    if (copy / "a").stat().st_mtime_ns != status.st_mtime_ns:
+        os.utime(copy / "a", ns=(status.st_atime_ns, status.st_mtime_ns))
+    wait_for_texts(copy, texts)
+
+
+@requires_root
+@pytest.mark.parametrize("path, mount_path", [("disk", "disk"), ("disk/new/copy", "disk"),
+                                              ("copy", "copy/deep")])
+def test_mirror_waits_for_its_unmounted_disk(home, share, tmp_path, path, mount_path):
+    texts = publish_build(share, "1", {"deep/a": "1"})
+    copy, mount_point = tmp_path / path, tmp_path / mount_path
+    mount_point.mkdir(parents=True)
+    with mount_tmpfs(tmp_path / "device", "1M") as device:
+        with mount_directory(["mount", "--bind", device], mount_point):
+            wait_for_texts(set_mirror(home, copy), texts)
+            wait_for_state(home, "current")
+        texts = publish_build(share, "2", {"deep/a": "2"})
+        for _ in range(2):
+            wait_until(lambda: "is not mounted" in get_mirror(home)["problem"]
+                       or os.listdir(mount_point), "the mirror has checked its copy")
+            assert os.listdir(mount_point) == []
+            assert home.stop() == 0
+            home.start()
+        with mount_directory(["mount", "--bind", device], mount_point):
+            wait_for_texts(copy, texts)
 
 
 @pytest.mark.parametrize("path", [".", "link"])

@@ -1,74 +1,99 @@
 #include "mirror/local_copy.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+#include <bit>
 
 #include "base/text.h"
 #include "file_system/posix_file_system.h"
 #include "io/durable_file.h"
-#include "io/system.h"
+#include "mirror/publication_record.h"
+#include "transfer/chunk_reader.h"
+#include "transfer/file_operations.h"
 #include "transfer/marker.h"
+#include "transfer/mount_record.h"
 #include "transfer/result_macros.h"
 #include "transfer/transfer_client.h"
 
 namespace vantage::transfer {
-namespace {
 
-// A file system may round or refuse the source's times, so only a recent one shows an edit.
-bool IsEdited(const Entry& actual, const std::optional<Entry>& expected, WallTime start_time) {
-  if (expected && (actual.type != expected->type || actual.size != expected->size ||
-                   actual.text != expected->text)) {
-    return true;
-  }
-  const WallTime time{std::chrono::seconds(actual.time_s)};
-  return actual.type == EntryType::kFile && time >= start_time && time <= ReadWallClock() &&
-         (!expected || actual.time_s != expected->time_s || actual.time_ns != expected->time_ns);
-}
-
-}  // namespace
-
-LocalCopy::LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory)
+LocalCopy::LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory,
+                     std::stop_token stop)
     : mirror_(std::move(mirror)),
-      record_path_(state_directory / fmt::format("mirror-{:016x}", ComputeFingerprint(AsBytes(
-                                                                       mirror_.path.native())))) {}
+      record_path_(GetMirrorRecordPath(mirror_, state_directory, "")),
+      mount_record_path_(GetMirrorRecordPath(mirror_, state_directory, ".mounts")),
+      stop_(std::move(stop)),
+      cache_(state_directory) {}
 
 std::string LocalCopy::GetTransferPath() const {
   const std::filesystem::path& base = mirror_.confinement_directory;
   return base.empty() ? mirror_.path : mirror_.path.lexically_relative(base.lexically_normal());
 }
 
-bool LocalCopy::Matches(const SourceIdentity& identity) const {
-  const Result<Bytes> stored = ReadBoundedFile(record_path_, sizeof(Sha256Digest));
-  const auto is_stored = [&](const Sha256Digest& record) {
-    return std::ranges::equal(record, *stored);
-  };
-  const auto skip_entry = [](const Entry&) { return Result<>(); };
-  return stored && ComputeRecord(identity, skip_entry).map(is_stored).value_or(false);
+Result<DirectoryPointer> LocalCopy::PinVolume() const {
+  std::filesystem::path ancestor = mirror_.path;
+  for (std::error_code error;
+       ancestor.has_relative_path() && !std::filesystem::is_directory(ancestor, error);) {
+    ancestor = ancestor.parent_path();
+  }
+  ASSIGN_OR_RETURN(DirectoryPointer directory,
+                   GetPosixFileSystem().OpenRoot(ancestor, ancestor, Confinement::kNone));
+  ASSIGN_OR_RETURN(const std::filesystem::path resolved_ancestor, directory->ResolvePath());
+  const std::string path = ancestor == mirror_.path
+                               ? resolved_ancestor
+                               : resolved_ancestor / mirror_.path.lexically_relative(ancestor);
+  ASSIGN_OR_RETURN(const std::vector<std::string> unmounted_paths,
+                   FindUnmountedPaths(mount_record_path_, mirror_.path, path));
+  for (const std::string& mount_point : unmounted_paths) {
+    if (const std::string inner_path = GetRelativePath(mount_point, path).value_or("");
+        inner_path.empty() || !excludes_.IsBelowExcludedPath(inner_path)) {
+      return MakeError(ErrorCode::kConflict, "{} is not mounted; if that is permanent, delete {}",
+                       QuoteText(mount_point, kMaxPathSize), mount_record_path_.string());
+    }
+  }
+  return directory;
 }
 
-Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& manifest,
-                                WallTime start_time) const {
-  size_t missing_count = 0;
-  RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry&) {
-    ++missing_count;
-    return Result<>();
-  }));
-  bool is_edited = false;
-  const auto check_entry = [&](const Entry& actual) {
-    return manifest.FindEntry(actual.path).map([&](const std::optional<Entry>& expected) {
-      missing_count -= expected ? 1 : 0;
-      is_edited |=
-          (expected || mirror_.deletes_extra_entries) && IsEdited(actual, expected, start_time);
+std::optional<Sha256Digest> LocalCopy::ComputeMetadataDigest() const {
+  const Result<Record> record = InspectCopy({});
+  return record ? std::optional(record->metadata_digest) : std::nullopt;
+}
+
+bool LocalCopy::MayMatch(const SourceIdentity& identity) const {
+  const Result<Record> stored = LoadRecord();
+  return stored && InspectCopy(identity).map(&Record::metadata_digest) == stored->metadata_digest;
+}
+
+bool LocalCopy::Matches(const SourceIdentity& identity) {
+  const Result<Record> stored = LoadRecord();
+  Result<Record> actual = stored ? InspectCopy(identity) : stored;
+  if (!actual || actual->metadata_digest != stored->metadata_digest) {
+    return false;
+  }
+  return actual->stamp_digest == stored->stamp_digest ||
+         (HashCopy(*actual) && actual->version == stored->version &&
+          (*actual == *stored || StoreRecord(*actual)));
+}
+
+Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& manifest) {
+  ASSIGN_OR_RETURN(Record record, InspectCopy(identity));
+  const Result<Manifest> entries = HashCopy(record);
+  if (!entries) {
+    return HasFileError(entries, FileError::kNotFound) ? Result<>()
+                                                       : tl::unexpected(entries.error());
+  }
+  bool is_edited = mirror_.deletes_extra_entries && record.version != identity.version;
+  RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry& expected) {
+    return entries->FindEntry(expected.path).map([&](const std::optional<Entry>& actual) {
+      is_edited |= expected.IsTransferred() &&
+                   (!actual || actual->type != expected.type || actual->digest != expected.digest ||
+                    actual->text != expected.text);
     });
-  };
-  ASSIGN_OR_RETURN(const Sha256Digest record, ComputeRecord(identity, check_entry));
-  return is_edited || missing_count > 0
-             ? Result<>()
-             : WriteDurableFile(record_path_, record, ExistingFile::kReplace);
+  }));
+  return is_edited ? Result<>() : StoreRecord(record);
 }
 
 Result<> LocalCopy::MarkIfUnfilled() const {
+  ASSIGN_OR_RETURN(const DirectoryPointer volume, PinVolume());
   ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
   const Result<DirectoryPointer> directory = base->OpenDirectory(GetTransferPath());
   if (!directory) {
@@ -85,26 +110,59 @@ Result<DirectoryPointer> LocalCopy::OpenBase() const {
   return OpenLocalBase(GetTransferPath(), mirror_.confinement_directory);
 }
 
-Result<Sha256Digest> LocalCopy::ComputeRecord(const SourceIdentity& identity,
-                                              const Manifest::Visitor& visit) const {
-  Sha256Hasher hasher;
-  hasher.Update(identity.version);
-  hasher.Update(identity.attribute_digest);
-  hasher.Update(Request{.exclude_patterns = mirror_.exclude_patterns,
-                        .deletes_extra_entries = mirror_.deletes_extra_entries}
-                    .Encode());
+Result<Source> LocalCopy::OpenCopy() const {
   ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
-  ASSIGN_OR_RETURN(const Source copy, Source::Open(GetPosixFileSystem(), base, GetTransferPath()));
-  // Inode and mount numbers are left out, so that a reboot makes no home read its builds again.
-  RETURN_IF_ERROR(copy.VisitMetadata(ExcludeList(mirror_.exclude_patterns), [&](Entry entry) {
+  return Source::Open(GetPosixFileSystem(), base, GetTransferPath());
+}
+
+Result<LocalCopy::Record> LocalCopy::InspectCopy(const SourceIdentity& identity) const {
+  Sha256Hasher metadata_hasher;
+  Sha256Hasher stamp_hasher;
+  metadata_hasher.Update(identity.version);
+  metadata_hasher.Update(identity.attribute_digest);
+  metadata_hasher.Update(Request{.exclude_patterns = mirror_.exclude_patterns,
+                                 .deletes_extra_entries = mirror_.deletes_extra_entries}
+                             .Encode());
+  ASSIGN_OR_RETURN(const Source copy, OpenCopy());
+  RETURN_IF_ERROR(copy.VisitMetadata(excludes_, [&](Entry entry, FileStatus status) {
     if (entry.type == EntryType::kDirectory) {
       entry.time_s = entry.time_ns = 0;
+    } else {
+      // A reboot can renumber the devices, and should make no home read its builds again.
+      status.device = 0;
+      stamp_hasher.Update(AsBytes(EncodeStamp(status)));
     }
-    hasher.Update(AsBytes(entry.path + '\0'));
-    hasher.Update(entry.Encode());
-    return visit(entry);
+    metadata_hasher.Update(AsBytes(entry.path + '\0'));
+    metadata_hasher.Update(entry.Encode());
+    return Result<>();
   }));
-  return hasher.Finish();
+  return Record{metadata_hasher.Finish(), stamp_hasher.Finish()};
+}
+
+Result<Manifest> LocalCopy::HashCopy(Record& record) {
+  GetPosixFileSystem().Sleep(ChunkReader::kMinChangeAge);
+  ASSIGN_OR_RETURN(const Source copy, OpenCopy());
+  ASSIGN_OR_RETURN(SourceSnapshot snapshot, copy.TakeSnapshot(excludes_, cache_, [this] {
+    return stop_.stop_requested() ? MakeError(ErrorCode::kReset, "the mirror has stopped")
+                                  : Result<>();
+  }));
+  record.version = snapshot.header.version;
+  record.stamp_digest = snapshot.stamp_digest ? record.stamp_digest : Sha256Digest{};
+  return std::move(snapshot.manifest);
+}
+
+Result<LocalCopy::Record> LocalCopy::LoadRecord() const {
+  // The digests of a short record are zero, and match nothing.
+  return ReadBoundedFile(record_path_, sizeof(Record)).map([](const Bytes& bytes) {
+    ByteReader reader(bytes);
+    const auto read_digest = [&] { return reader.ReadArray<sizeof(Sha256Digest)>(); };
+    return Record{read_digest(), read_digest(), read_digest()};
+  });
+}
+
+Result<> LocalCopy::StoreRecord(const Record& record) const {
+  return WriteDurableFile(record_path_, std::bit_cast<std::array<uint8_t, sizeof(Record)>>(record),
+                          ExistingFile::kReplace);
 }
 
 }  // namespace vantage::transfer

@@ -1,37 +1,66 @@
 #pragma once
 
+#include <stop_token>
+
 #include "config/config.h"
 #include "mirror/source_state.h"
 #include "transfer/source.h"
 
 namespace vantage::transfer {
 
-// The file or tree that a mirror writes, and the record of which source it matches. That record is
-// one digest of the mirror's table, the source's identity and the copy's metadata, so it stops
-// matching when any of them changes. Losing it costs one comparison of the content.
+// The file or tree that a mirror writes, and the record of which source it matches. Only hashing
+// the copy writes that record, and only reliable stamps replace hashing. Losing the record costs
+// one comparison with the source.
 class LocalCopy {
  public:
-  LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory);
+  // `stop` cancels the hashing.
+  LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory,
+            std::stop_token stop);
 
   // The path for TransferOptions::local_path.
   std::string GetTransferPath() const;
-  // Reads the metadata of the copy, but no content.
-  bool Matches(const SourceIdentity& identity) const;
-  // Call it after a transfer that began at `start_time` has committed `manifest` without failures.
-  // Records nothing if another program has changed the copy since that commit.
-  Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest,
-                       WallTime start_time) const;
+  // Fails while a disk that has held a part of the copy is not mounted. The result keeps the copy's
+  // disk busy, so that a transfer cannot reach the directory beneath it.
+  Result<DirectoryPointer> PinVolume() const;
+  // A digest of the types, sizes, modes and times of the entries. Each commit changes it.
+  std::optional<Sha256Digest> ComputeMetadataDigest() const;
+  // Reads no content, so the copy may still differ.
+  bool MayMatch(const SourceIdentity& identity) const;
+  bool Matches(const SourceIdentity& identity);
+  // Call it after a transfer has committed `manifest` without failures. Records nothing if another
+  // program has changed the copy since that commit.
+  Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest);
   // Marks an empty directory as incomplete until the next transfer. Otherwise a share would
   // offer it as a version, and a reader's --delete would remove everything.
   Result<> MarkIfUnfilled() const;
 
  private:
+  struct Record {
+    // Covers the mirror's table, the source's identity and the metadata that a transfer sets.
+    Sha256Digest metadata_digest{};
+    // Covers the change times and inode numbers. Zero if a write could leave those equal.
+    Sha256Digest stamp_digest{};
+    // Of the copy, with any extra entries.
+    Version version{};
+
+    bool operator==(const Record&) const = default;
+  };
+
   Result<DirectoryPointer> OpenBase() const;
-  Result<Sha256Digest> ComputeRecord(const SourceIdentity& identity,
-                                     const Manifest::Visitor& visit) const;
+  Result<Source> OpenCopy() const;
+  // Leaves Record::version empty.
+  Result<Record> InspectCopy(const SourceIdentity& identity) const;
+  // Completes `record`, which InspectCopy() has returned. Returns the copy's entries.
+  Result<Manifest> HashCopy(Record& record);
+  Result<Record> LoadRecord() const;
+  Result<> StoreRecord(const Record& record) const;
 
   const MirrorConfig mirror_;
+  const ExcludeList excludes_{mirror_.exclude_patterns};
   const std::filesystem::path record_path_;
+  const std::filesystem::path mount_record_path_;
+  const std::stop_token stop_;
+  TransferCache cache_;
 };
 
 }  // namespace vantage::transfer

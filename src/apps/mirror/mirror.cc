@@ -52,6 +52,15 @@ Result<> ReadStates(MessageStream& messages, SourceState& state) {
   }
 }
 
+Error DescribeRefusal(const std::string& node, const SourceState& state,
+                      const PublicationRecord& record) {
+  return state.problem.empty()
+             ? Error{ErrorCode::kConflict,
+                     fmt::format("{} lags: its version was published before the one from {}", node,
+                                 MaskUnprintable(record.node))}
+             : Error{ErrorCode::kIo, fmt::format("{}: {}", node, MaskUnprintable(state.problem))};
+}
+
 }  // namespace
 
 Mirror::Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<TransferLog> log)
@@ -75,6 +84,12 @@ MirrorStatus Mirror::GetStatus() const {
 }
 
 Error Mirror::FollowAnyNode() {
+  const Result<PublicationRecord> record =
+      PublicationRecord::Load(mirror_, config_.state_directory);
+  if (!record) {
+    return record.error();
+  }
+  publication_ = *record;
   Result<client::Client> client = client::Client::Open(config_.socket_path);
   const Result<std::vector<std::string>> nodes =
       client ? ListSourceNodes(*client, mirror_.from) : tl::unexpected(client.error());
@@ -92,7 +107,12 @@ Error Mirror::FollowAnyNode() {
         *client, node,
         {Operation::kGet, mirror_.from.share, mirror_.from.path, mirror_.exclude_patterns},
         kMinStallTimeout, follow_node, kWatchServiceName);
-    first_error = first_error.value_or(status.error());
+    if (!first_error || status.error().code == ErrorCode::kConflict) {
+      first_error = status.error();
+    }
+    if (GetStatus().state == MirrorState::kCurrent) {
+      SetState(MirrorState::kConnecting, node);
+    }
   }
   return *first_error;
 }
@@ -102,7 +122,7 @@ Result<> Mirror::FollowNode(MessageStream& messages, const std::string& node, bo
       SourceState state,
       messages.ReceivePayload(MessageType::kSourceState).and_then(SourceState::Decode));
   // An outage of the stream has replaced the status, but must not shorten the delay of an update.
-  if (checked_identity_ && copy_.Matches(*checked_identity_)) {
+  if (checked_identity_ && copy_.MayMatch(*checked_identity_)) {
     checked_identity_.reset();
   }
   for (Instant keepalive_time = ReadMonotonicClock() + kKeepaliveInterval;;
@@ -113,14 +133,15 @@ Result<> Mirror::FollowNode(MessageStream& messages, const std::string& node, bo
       keepalive_time = now + kKeepaliveInterval;
       messages.ReportWork();
     }
-    if (!state.problem.empty()) {
-      const Error error{ErrorCode::kIo,
-                        fmt::format("{}: {}", node, MaskUnprintable(state.problem))};
+    const std::optional<PublicationRecord> next =
+        state.publication ? publication_.ComputeSuccessor(node, *state.publication) : std::nullopt;
+    if (!state.problem.empty() || (state.publication && !next)) {
+      const Error error = DescribeRefusal(node, state, publication_);
       RETURN_IF_ERROR(has_other_node ? tl::unexpected(error) : Result<>());
       RecordFailure(error.message, /*is_certain=*/true);
       checked_identity_.reset();
-    } else if (state.identity && (state.identity != checked_identity_ || now >= check_time_)) {
-      const Result<> status = CheckCopy(node, *state.identity);
+    } else if (next && (next->identity != checked_identity_ || now >= check_time_)) {
+      const Result<> status = CheckCopy(node, *next);
       if (!status && has_other_node && IsSourceError(status.error()) &&
           (update_failure_count_ <= kMaxFailoverCount || !IsPermanentError(status.error()))) {
         check_time_ = kDistantPast;
@@ -130,8 +151,8 @@ Result<> Mirror::FollowNode(MessageStream& messages, const std::string& node, bo
   }
 }
 
-Result<> Mirror::CheckCopy(const std::string& node, const SourceIdentity& identity) {
-  const bool is_repeated = std::exchange(checked_identity_, identity) == identity;
+Result<> Mirror::CheckCopy(const std::string& node, const PublicationRecord& next) {
+  const bool is_repeated = std::exchange(checked_identity_, next.identity) == next.identity;
   const Instant start_time = ReadMonotonicClock();
   const auto get_interval = [&] {
     return std::clamp(kCheckIntervalFactor * (ReadMonotonicClock() - start_time), kMinCheckInterval,
@@ -140,15 +161,9 @@ Result<> Mirror::CheckCopy(const std::string& node, const SourceIdentity& identi
   if (GetStatus().state == MirrorState::kOutsideHours && is_repeated && !IsWithinHours()) {
     return {};
   }
-  if (copy_.Matches(identity)) {
-    RecordSuccess(node, identity.version);
-    check_time_ = ReadMonotonicClock() + get_interval();
-    return {};
-  }
-  Result<> status = IsWithinHours() ? UpdateCopy(node, identity)
-                                    : MakeError(ErrorCode::kReset, "outside the hours");
+  Result<> status = AcceptPublication(node, next);
   if (status) {
-    // The source had moved on if the version is not that of `identity`, whose successor is due.
+    // An update can have been followed by an edit, or have fetched a later version than `next`.
     check_time_ = ReadMonotonicClock() + (is_repeated ? get_interval() : kMinCheckInterval);
   } else if (!IsWithinHours()) {
     SetState(MirrorState::kOutsideHours, node);
@@ -161,6 +176,30 @@ Result<> Mirror::CheckCopy(const std::string& node, const SourceIdentity& identi
                   DrawRetryDelay(update_failure_count_, std::max(get_interval(), kMinRetryLimit));
   }
   return status;
+}
+
+Result<> Mirror::AcceptPublication(const std::string& node, const PublicationRecord& next) {
+  ASSIGN_OR_RETURN(const DirectoryPointer volume, copy_.PinVolume());
+  if (copy_.Matches(next.identity)) {
+    return StorePublication(next).map([&] { RecordSuccess(node, next.identity.version); });
+  }
+  if (!IsWithinHours()) {
+    return MakeError(ErrorCode::kReset, "outside the hours");
+  }
+  const PublicationRecord previous = publication_;
+  const std::optional<Sha256Digest> metadata_digest = copy_.ComputeMetadataDigest();
+  RETURN_IF_ERROR(StorePublication(next));
+  return UpdateCopy(node, next.identity).or_else([&](const Error&) {
+    if (copy_.ComputeMetadataDigest() == metadata_digest) {
+      static_cast<void>(StorePublication(previous));
+    }
+  });
+}
+
+Result<> Mirror::StorePublication(const PublicationRecord& record) {
+  return record == publication_
+             ? Result<>()
+             : record.Store(mirror_, config_.state_directory).map([&] { publication_ = record; });
 }
 
 Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& identity) {
@@ -193,6 +232,8 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .confinement_directory = mirror_.confinement_directory,
       .exclude_patterns = mirror_.exclude_patterns,
       .deletes_extra_entries = mirror_.deletes_extra_entries,
+      // The order of another version would be unknown.
+      .source_version = mirror_.from.IsAnycast() ? std::optional(identity.version) : std::nullopt,
       // With any:, this failure lets another office continue.
       .retry_timeout = mirror_.from.IsAnycast() ? 0s : 1h,
       .max_rate = mirror_.max_rate,
@@ -200,13 +241,12 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .is_volume_permanent = true,
       .may_go_inside = false,
       .retry_callback = [this](const Error& error) { RecordFailure(error.ToString()); }};
-  const WallTime start_time = ReadWallClock();
   const Result<TransferResult> result = RunTransfer(options, progress);
   const Result<> status = result.and_then([&](const TransferResult& transferred) {
     return CheckFailures(transferred.summary).and_then([&] {
       // The source can have changed since `identity` was sent. Its next state then differs too.
       return copy_.RecordMatch({transferred.version, identity.attribute_digest},
-                               transferred.manifest.value(), start_time);
+                               transferred.manifest.value());
     });
   });
   entry->Finish(status);

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "mirror/local_copy.h"
+#include "mirror/publication_record.h"
 #include "transfer/message_stream.h"
 #include "transfer/transfer_log.h"
 
@@ -40,12 +41,15 @@ class Mirror {
   void Stop() { stop_.request_stop(); }
 
  private:
-  // Tries each node of the source, and returns the first one's error.
+  // Tries each node of the source, and returns the most relevant error.
   Error FollowAnyNode();
   // Returns when the stream fails, or when another node should be tried.
   Result<> FollowNode(MessageStream& messages, const std::string& node, bool has_other_node);
   // Updates the copy if necessary. Sets `check_time_` and the status.
-  Result<> CheckCopy(const std::string& node, const SourceIdentity& identity);
+  Result<> CheckCopy(const std::string& node, const PublicationRecord& next);
+  // Makes `next` the `publication_`, unless the update fails before it changes the copy.
+  Result<> AcceptPublication(const std::string& node, const PublicationRecord& next);
+  Result<> StorePublication(const PublicationRecord& record);
   Result<> UpdateCopy(const std::string& node, const SourceIdentity& identity);
   bool IsWithinHours() const;
   // Clears the problem.
@@ -57,8 +61,10 @@ class Mirror {
   const MirrorConfig mirror_;
   const Config config_;
   const std::shared_ptr<TransferLog> log_;
-  const LocalCopy copy_{mirror_, config_.state_directory};
   std::stop_source stop_;
+  LocalCopy copy_{mirror_, config_.state_directory, stop_.get_token()};
+  // Never older than the copy.
+  PublicationRecord publication_;
   // The copy is compared with the source then, or as soon as that has another identity.
   Instant check_time_ = kDistantPast;
   std::optional<SourceIdentity> checked_identity_;

@@ -4,6 +4,7 @@
 
 #include "file_system/posix_file_system.h"
 #include "io/system.h"
+#include "mirror/publication_record.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/interruptible_sleep.h"
 #include "transfer/request_handler.h"
@@ -15,10 +16,16 @@ namespace {
 
 // A poll notices a moved symlink or a new root at once. Other changes take a walk.
 constexpr Duration kPollInterval = 500ms;
-// Walks over an unchanged tree take at most the inverse of this as their share of one core.
+// Walks and scans of an unchanged tree each take at most the inverse of this share of the time.
 constexpr int kWalkIntervalFactor = 50;
 // A source that keeps changing for this long is scanned anyway, and a failure is then reported.
 constexpr Duration kMaxSettlingTime = 30s;
+
+// A modification time can be set to the future, unlike the change time.
+uint64_t GetModificationTimeNs(const FileStatus& status) {
+  const FileTime time = std::min(status.modification_time, status.change_time);
+  return time.seconds < 0 ? 0 : (time.seconds * uint64_t{std::nano::den}) + time.nanoseconds;
+}
 
 }  // namespace
 
@@ -31,9 +38,9 @@ void SourceScanner::Run(const std::stop_token& stop,
   for (Duration delay{}; SleepUnlessStopped(stop, delay);) {
     const Instant start_time = ReadMonotonicClock();
     const Result<> status = CatchThreadFailure([&] {
-      return Poll(stop).map([&](const std::optional<SourceIdentity>& identity) {
-        if (identity) {
-          publish({.identity = identity});
+      return Poll(stop).map([&](const std::optional<Publication>& publication) {
+        if (publication) {
+          publish({.publication = publication});
         }
       });
     });
@@ -53,11 +60,17 @@ void SourceScanner::Run(const std::stop_token& stop,
   }
 }
 
-Result<std::optional<SourceIdentity>> SourceScanner::Poll(const std::stop_token& stop) {
+Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& stop) {
+  const uint64_t previous_symlink_time_ns = symlink_time_ns_;
   ASSIGN_OR_RETURN(const Source source, OpenWatchedSource());
   ASSIGN_OR_RETURN(const std::string root_stamp, source.GetRoot().GetStatus().map(EncodeStamp));
   const Instant start_time = ReadMonotonicClock();
-  if (!change_time_ && root_stamp == root_stamp_ && start_time < next_walk_time_) {
+  if (symlink_time_ns_ != previous_symlink_time_ns ||
+      (next_scan_time_ && start_time >= *next_scan_time_)) {
+    scanned_digest_.reset();
+  }
+  if (scanned_digest_ && !change_time_ && root_stamp == root_stamp_ &&
+      start_time < next_walk_time_) {
     return std::nullopt;
   }
   const auto check_stop = [&]() -> Result<> {
@@ -85,17 +98,60 @@ Result<std::optional<SourceIdentity>> SourceScanner::Poll(const std::stop_token&
   if (!snapshot) {
     return tl::unexpected(snapshot.error());
   }
-  ASSIGN_OR_RETURN(const SourceIdentity identity,
-                   SourceIdentity::FromManifest(snapshot->header.version, snapshot->manifest));
+  ASSIGN_OR_RETURN(publication_, DescribePublication(source, *snapshot));
   scanned_digest_ = digest;
+  const Instant end_time = ReadMonotonicClock();
+  next_scan_time_ = snapshot->stamp_digest
+                        ? std::nullopt
+                        : std::optional(end_time + (kWalkIntervalFactor * (end_time - start_time)));
   change_time_.reset();
-  return identity;
+  return publication_;
+}
+
+Result<Publication> SourceScanner::DescribePublication(const Source& source,
+                                                       const SourceSnapshot& snapshot) {
+  ASSIGN_OR_RETURN(const SourceIdentity identity,
+                   SourceIdentity::FromManifest(snapshot.header.version, snapshot.manifest));
+  uint64_t time_ns = symlink_time_ns_;
+  RETURN_IF_ERROR(source.VisitMetadata(excludes_, [&](const Entry& entry,
+                                                      const FileStatus& status) {
+    // An entry that has changed since the snapshot is no part of it. A directory's time changes
+    // as soon as a transfer into it begins.
+    return snapshot.manifest.FindEntry(entry.path).map([&](const std::optional<Entry>& scanned) {
+      if (entry.type != EntryType::kDirectory && scanned && scanned->time_s == entry.time_s &&
+          scanned->time_ns == entry.time_ns) {
+        time_ns = std::max(time_ns, GetModificationTimeNs(status));
+      }
+    });
+  }));
+  // An office that offers its own mirror passes on the time of the original.
+  for (const MirrorConfig& mirror : config_->mirrors) {
+    ASSIGN_OR_RETURN(const PublicationRecord record,
+                     PublicationRecord::Load(mirror, config_->state_directory));
+    if (std::error_code error;
+        record.identity.version == identity.version &&
+        std::filesystem::equivalent(mirror.path, source.GetRoot().ResolvePath().value_or(""),
+                                    error)) {
+      time_ns = record.time_ns;
+    }
+  }
+  const uint64_t now_ns = GetPosixFileSystem().GetTime().time_since_epoch().count();
+  return Publication{identity, time_ns,
+                     identity == publication_.identity ? publication_.scan_time_ns : now_ns};
 }
 
 Result<Source> SourceScanner::OpenWatchedSource() {
   const ShareConfig& share =
       *std::ranges::find(config_->shares, request_.share, &ShareConfig::name);
   ASSIGN_OR_RETURN(const ShareRoot root, OpenShareRoot(share, *config_, context_->path_inspector));
+  // This precedes the opening, so that no earlier target gets the time of a later symlink.
+  symlink_time_ns_ = 0;
+  for (std::string path = request_.path; !path.empty() && path != "/"; path = GetParentPath(path)) {
+    if (const Result<FileStatus> status = root.directory->GetChildStatus(path);
+        status && status->type == FileType::kSymlink) {
+      symlink_time_ns_ = std::max(symlink_time_ns_, GetModificationTimeNs(*status));
+    }
+  }
   return OpenCurrentSource(request_, {GetPosixFileSystem(), root.directory, root.unmounted_paths,
                                       /*retention=*/{}, context_->cache});
 }

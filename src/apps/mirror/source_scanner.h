@@ -30,8 +30,10 @@ class SourceScanner {
 
  private:
   // Returns nothing if the source is unchanged, or is still being written.
-  Result<std::optional<SourceIdentity>> Poll(const std::stop_token& stop);
+  Result<std::optional<Publication>> Poll(const std::stop_token& stop);
+  // Also sets `symlink_time_ns_`.
   Result<Source> OpenWatchedSource();
+  Result<Publication> DescribePublication(const Source& source, const SourceSnapshot& snapshot);
 
   const std::shared_ptr<Context> context_;
   const std::shared_ptr<const Config> config_;
@@ -43,6 +45,11 @@ class SourceScanner {
   // The stamps just before the last complete scan.
   std::optional<Sha256Digest> scanned_digest_;
   Instant next_walk_time_ = kDistantPast;
+  // Set if that scan found a file that can change without a change of its stamp.
+  std::optional<Instant> next_scan_time_;
+  // The latest modification of a symlink on the path.
+  uint64_t symlink_time_ns_ = 0;
+  Publication publication_;
   // Set while a change is not yet published.
   std::optional<Instant> change_time_;
 };

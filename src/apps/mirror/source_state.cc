@@ -1,7 +1,5 @@
 #include "mirror/source_state.h"
 
-#include "wire/byte_io.h"
-
 namespace vantage::transfer {
 
 Result<SourceIdentity> SourceIdentity::FromManifest(const Version& version,
@@ -16,12 +14,20 @@ Result<SourceIdentity> SourceIdentity::FromManifest(const Version& version,
       [&] { return SourceIdentity{version, hasher.Finish()}; });
 }
 
+SourceIdentity SourceIdentity::Read(ByteReader& reader) {
+  return {reader.ReadArray<sizeof(Version)>(), reader.ReadArray<sizeof(Sha256Digest)>()};
+}
+
+void SourceIdentity::Write(ByteWriter& writer) const {
+  writer.WriteBytes(version);
+  writer.WriteBytes(attribute_digest);
+}
+
 Result<SourceState> SourceState::Decode(ByteView payload) {
   ByteReader reader(payload);
   SourceState state{.problem = std::string(reader.ReadText())};
   if (reader.ReadBoundedU8(1) != 0) {
-    state.identity = {reader.ReadArray<sizeof(Version)>(),
-                      reader.ReadArray<sizeof(Sha256Digest)>()};
+    state.publication = {SourceIdentity::Read(reader), reader.ReadU64(), reader.ReadU64()};
   }
   if (!reader.IsValid() || state.problem.size() > kMaxPathSize) {
     return MakeProtocolError("malformed source state");
@@ -33,10 +39,11 @@ Bytes SourceState::Encode() const {
   Bytes payload;
   ByteWriter writer(payload);
   writer.WriteText(std::string_view(problem).substr(0, kMaxPathSize));
-  writer.WriteU8(identity ? 1 : 0);
-  if (identity) {
-    writer.WriteBytes(identity->version);
-    writer.WriteBytes(identity->attribute_digest);
+  writer.WriteU8(publication ? 1 : 0);
+  if (publication) {
+    publication->identity.Write(writer);
+    writer.WriteU64(publication->time_ns);
+    writer.WriteU64(publication->scan_time_ns);
   }
   return payload;
 }

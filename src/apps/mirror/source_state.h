@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "transfer/messages.h"
+#include "wire/byte_io.h"
 
 namespace vantage::transfer {
 
@@ -20,13 +21,27 @@ struct SourceIdentity {
   Sha256Digest attribute_digest{};
 
   static Result<SourceIdentity> FromManifest(const Version& version, const Manifest& manifest);
+  static SourceIdentity Read(ByteReader& reader);
+  void Write(ByteWriter& writer) const;
 
   bool operator==(const SourceIdentity&) const = default;
 };
 
+// What a path has at one node. The times count from 1970.
+struct Publication {
+  SourceIdentity identity;
+  // The latest modification of a file or symlink in the source or on its path. A copy keeps these
+  // times, so a version that reaches an office late does not appear new.
+  uint64_t time_ns = 0;
+  // When the node first found `identity`, which is after the change that produced it.
+  uint64_t scan_time_ns = 0;
+
+  bool operator==(const Publication&) const = default;
+};
+
 // The payload of kSourceState. It has neither field during the first scan.
 struct SourceState {
-  std::optional<SourceIdentity> identity;
+  std::optional<Publication> publication;
   // Why the source cannot be read.
   std::string problem;
 

@@ -68,7 +68,8 @@ void WatchServer::Run(const std::stop_token& stop) {
     std::unique_lock lock(mailbox_->mutex);
     mailbox_->has_event = false;
     const bool needs_sweep = std::exchange(mailbox_->needs_sweep, false);
-    if (config_ && config_->shares != mailbox_->config->shares) {
+    if (config_ && (config_->shares != mailbox_->config->shares ||
+                    config_->mirrors != mailbox_->config->mirrors)) {
       // A scanner keeps the configuration that it began with, so each stream gets a new one.
       watches_.clear();
       std::ranges::for_each(subscribers_, [](Subscriber& subscriber) { subscriber.watch.reset(); });

@@ -9,20 +9,16 @@
 
 #include "base/text.h"
 #include "file_system/posix_file_system.h"
-#include "io/durable_file.h"
 #include "io/mount_table.h"
 #include "transfer/file_operations.h"
+#include "transfer/mount_record.h"
 #include "transfer/result_macros.h"
-#include "wire/byte_io.h"
 
 namespace vantage::transfer {
 namespace {
 
 // The kernel's limit for one path.
 constexpr int kMaxSymlinkCount = 40;
-
-constexpr uint8_t kMountRecordVersion = 1;
-constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
 
 bool IsInodeAtPath(const struct stat& status, const std::filesystem::path& path) {
   struct stat other;
@@ -44,45 +40,21 @@ bool ContainsPath(const struct stat& status, const std::filesystem::path& path) 
   return false;
 }
 
-// An unmounted disk leaves an ordinary directory, so only a record tells it from an empty share.
 // `root_path` is that of the share without symlinks. Returns ShareRoot::unmounted_paths.
 Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                                                       const Config& config,
                                                       const std::string& root_path) {
   const std::filesystem::path record_path = config.state_directory / "share-mounts" / share.name;
-  ASSIGN_OR_RETURN(std::set<std::filesystem::path> mount_points, ListMountPoints(root_path));
-  ASSIGN_OR_RETURN(const Bytes old_record, IsMissingPath(record_path)
-                                               ? Bytes()
-                                               : ReadBoundedFile(record_path, kMaxMountRecordSize));
-  ByteReader reader(old_record);
-  const bool has_same_path =
-      reader.ReadU8() == kMountRecordVersion && reader.ReadText() == root_path;
-  std::vector<std::string> unmounted_paths;
-  while (has_same_path && !reader.IsEmpty()) {
-    const std::string mount_point(reader.ReadText());
-    if (mount_points.contains(mount_point) || IsMissingPath(mount_point)) {
-      continue;
-    }
+  ASSIGN_OR_RETURN(std::vector<std::string> unmounted_paths,
+                   FindUnmountedPaths(record_path, root_path, root_path));
+  for (std::string& path : unmounted_paths) {
     spdlog::warn("share {}: {} is not mounted; if that is permanent, delete {}",
-                 QuoteText(share.name), QuoteText(mount_point), record_path.string());
-    unmounted_paths.push_back(GetRelativePath(mount_point, root_path).value_or(""));
-    if (unmounted_paths.back().empty()) {
+                 QuoteText(share.name), QuoteText(path), record_path.string());
+    path = GetRelativePath(path, root_path).value_or("");
+    if (path.empty()) {
       return MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
                        QuoteText(share.name));
     }
-    mount_points.insert(mount_point);
-  }
-  Bytes record;
-  ByteWriter writer(record);
-  writer.WriteU8(kMountRecordVersion);
-  writer.WriteText(root_path);
-  for (const std::filesystem::path& mount_point : mount_points) {
-    writer.WriteText(mount_point.native());
-  }
-  // What the record lacks is mounted now, and the next request tries again.
-  if (record != old_record && (!old_record.empty() || !mount_points.empty())) {
-    static_cast<void>(WriteDurableFile(record_path, record, ExistingFile::kReplace)
-                          .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
   }
   return unmounted_paths;
 }

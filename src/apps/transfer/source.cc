@@ -331,9 +331,9 @@ Result<Sha256Digest> Source::ComputeStampDigest(
       .map(&TreeWalk::Digests::Combine);
 }
 
-Result<> Source::VisitMetadata(const ExcludeList& excludes, const Manifest::Visitor& visit) const {
+Result<> Source::VisitMetadata(const ExcludeList& excludes, const MetadataVisitor& visit) const {
   return WalkSource(*file_system_, GetRoot(), tree_, excludes,
-                    [&](const InspectedEntry& item) { return visit(item.entry); })
+                    [&](const InspectedEntry& item) { return visit(item.entry, item.status); })
       .map([](const TreeWalk::Digests&) {});
 }
 

@@ -41,7 +41,8 @@ class Source {
   Result<Sha256Digest> ComputeStampDigest(
       const ExcludeList& excludes, const std::function<Result<>()>& check_cancellation) const;
   // As that, but visits the entries, which have no digests.
-  Result<> VisitMetadata(const ExcludeList& excludes, const Manifest::Visitor& visit) const;
+  using MetadataVisitor = std::function<Result<>(const Entry& entry, const FileStatus& status)>;
+  Result<> VisitMetadata(const ExcludeList& excludes, const MetadataVisitor& visit) const;
   // Visits the children of a tree, or a lone file, with names as paths and without digests.
   Result<> VisitListing(const Manifest::Visitor& visit) const;
 

@@ -273,12 +273,11 @@ class Download {
     RETURN_IF_ERROR(CheckTargetPath(receiver.GetTransaction()));
     RETURN_IF_ERROR(WaitForTurn(receiver, accept.source_mode));
     ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
-    if (command_.rotation
-            ? !command_.rotation->AcceptVersion(header.version, accept.resolved_path)
-            : std::exchange(has_version_, true) && header.version != command_.result.version) {
+    if (command_.rotation ? !command_.rotation->AcceptVersion(header.version, accept.resolved_path)
+                          : header.version != version_.value_or(header.version)) {
       return MakeChangedFileError(DescribeSourcePath(command_.options));
     }
-    command_.result.version = header.version;
+    version_ = command_.result.version = header.version;
     peers_.origin = command_.node;
     ASSIGN_OR_RETURN(command_.result.summary, receiver.Receive(messages, header));
     command_.result.manifest = receiver.TakeManifest();
@@ -376,7 +375,7 @@ class Download {
   // For a file and for a tree. Only one remains once the source's type is known.
   std::array<std::unique_ptr<Receiver>, 2> receivers_;
   std::optional<bool> is_tree_;
-  bool has_version_ = false;
+  std::optional<Version> version_ = command_.options.source_version;
   bool is_late_ = false;
 };
 

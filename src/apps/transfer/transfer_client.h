@@ -30,6 +30,8 @@ struct TransferOptions {
   Version expected_version{};
   // kGet: unless it is empty, the source is what this commit displaced.
   std::string commit_id;
+  // kGet from a named node: the transfer fails if the source has another version.
+  std::optional<Version> source_version;
   // The transfer fails after this long without progress.
   Duration retry_timeout = 1h;
   // Limits the bytes that cross the network, from the source and from peers together.

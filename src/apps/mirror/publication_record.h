@@ -1,0 +1,37 @@
+#pragma once
+
+#include "config/config.h"
+#include "mirror/source_state.h"
+
+namespace vantage::transfer {
+
+// The path in `state_directory` of the record of `mirror` that has `suffix`.
+std::filesystem::path GetMirrorRecordPath(const MirrorConfig& mirror,
+                                          const std::filesystem::path& state_directory,
+                                          std::string_view suffix);
+
+// The latest publication that a mirror has accepted. It orders the states of several offices.
+struct PublicationRecord {
+  // The mirror's `from`, and the node that published `identity` there.
+  std::string source;
+  std::string node;
+  SourceIdentity identity;
+  uint64_t time_ns = 0;
+
+  static Result<PublicationRecord> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  // Returns a record without a node if `mirror` has none for its `from`.
+  static Result<PublicationRecord> Load(const MirrorConfig& mirror,
+                                        const std::filesystem::path& state_directory);
+  Result<> Store(const MirrorConfig& mirror, const std::filesystem::path& state_directory) const;
+
+  // Returns the record after `next_node` has offered `next`, or nothing if that is not known to be
+  // at least as recent. Each change at `node` is, which includes a rollback.
+  std::optional<PublicationRecord> ComputeSuccessor(const std::string& next_node,
+                                                    const Publication& next) const;
+
+  bool operator==(const PublicationRecord&) const = default;
+};
+
+}  // namespace vantage::transfer

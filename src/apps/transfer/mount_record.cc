@@ -1,0 +1,57 @@
+#include "transfer/mount_record.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/durable_file.h"
+#include "io/mount_table.h"
+#include "transfer/file_operations.h"
+#include "transfer/result_macros.h"
+#include "wire/byte_io.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr uint8_t kMountRecordVersion = 1;
+constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
+
+}  // namespace
+
+Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
+                                                    const std::string& key,
+                                                    const std::string& path) {
+  ASSIGN_OR_RETURN(std::set<std::filesystem::path> mount_points, ListMountPoints(path));
+  ASSIGN_OR_RETURN(const Bytes old_record, IsMissingPath(record_path)
+                                               ? Bytes()
+                                               : ReadBoundedFile(record_path, kMaxMountRecordSize));
+  ByteReader reader(old_record);
+  const bool has_same_key = reader.ReadU8() == kMountRecordVersion && reader.ReadText() == key;
+  std::vector<std::string> unmounted_paths;
+  while (has_same_key && !reader.IsEmpty()) {
+    const std::string mount_point(reader.ReadText());
+    if (mount_points.contains(mount_point) ||
+        (IsMissingPath(mount_point) && !GetRelativePath(mount_point, path).value_or("").empty())) {
+      continue;
+    }
+    // A symlink may have moved `path` away from a disk that is still mounted.
+    ASSIGN_OR_RETURN(const auto related_mount_points, ListMountPoints(mount_point));
+    if (!related_mount_points.contains(mount_point)) {
+      unmounted_paths.push_back(mount_point);
+      mount_points.insert(mount_point);
+    }
+  }
+  Bytes record;
+  ByteWriter writer(record);
+  writer.WriteU8(kMountRecordVersion);
+  writer.WriteText(key);
+  for (const std::filesystem::path& mount_point : mount_points) {
+    writer.WriteText(mount_point.native());
+  }
+  // What the record lacks is mounted now, and the next call tries again.
+  if (record != old_record && (!old_record.empty() || !mount_points.empty())) {
+    static_cast<void>(WriteDurableFile(record_path, record, ExistingFile::kReplace)
+                          .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
+  }
+  return unmounted_paths;
+}
+
+}  // namespace vantage::transfer
