@@ -61,6 +61,8 @@ Even without bulk, 27 of 700 generated meshes missed P4's limit for requests tha
 
 - **Links resend the lost interactive packets of relayed circuits.** On a direct route the link's report is no faster than the acknowledgment, so both would resend.
   Repairing any loss hid a hop that lost 30% from routing, in 6 of 6 placebos, so a link now stops beyond 8%.
+  The first version resent past the relay's `max_rate_mbit` and quota, because the link sends without a `RelayQueue`. Both paths now charge through
+  `RelayResources`. A resend that the cap forbids is dropped, not queued: the endpoints' own recovery is then no slower.
 - **The residual loss is a fifth of a packet's size over the bandwidth-delay product**, within 0.02-0.3%, which replaces the two thresholds above. `wireless` loses 0.01 of goodput ratio. `head_of_line` was recorded as gaining that much, but loses 0.014 (below).
   With the assumed loss of a new link it added packets to a CPU overload (5 of 6 placebos refused late, against 1), so it applies only to measured loss.
 

@@ -434,8 +434,10 @@ void Link::HandleReport(const DelayReport& report) {
 void Link::ResendLostPayloads(const DelayReport& report, uint64_t last_sequence) {
   const size_t max_datagram_size = path_.GetMtu().GetMaxDatagramSize();
   for (const Bytes& lost_payload : hop_repair_.TakeLostPayloads(report, last_sequence)) {
-    if (kOverhead + lost_payload.size() <= max_datagram_size && !path_.IsOverflowing() &&
-        owner_.GetPeerLoad().TryChargeCopy()) {
+    const size_t datagram_size = kOverhead + lost_payload.size();
+    if (datagram_size <= max_datagram_size && !path_.IsOverflowing() &&
+        owner_.GetPeerLoad().TryChargeCopy() &&
+        context_.try_charge_resend(kIpv4Overhead + datagram_size)) {
       OutgoingPayload payload = StartPacket(lost_payload.size());
       payload.writer.WriteBytes(lost_payload);
       context_.sink.EndGsoBatch();

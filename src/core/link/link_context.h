@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/counters.h"
 #include "base/datagram_sink.h"
 #include "base/rate_meter.h"
@@ -38,6 +40,10 @@ struct LinkContext {
   Instant shared_office_expiry = tuning.large_mesh ? kDistantFuture : kDistantPast;
   // See ComputeTurnLength(). The node updates it once per poll.
   int turn_length = 0;
+
+  // Counts a relayed packet of the given IP size that a link is about to resend. Returns false if
+  // the relay's rate cap or quota forbids it.
+  std::function<bool(size_t)> try_charge_resend;
 
   TcpFallback* tcp = sink.GetTcpFallback();
 

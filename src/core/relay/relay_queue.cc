@@ -62,6 +62,23 @@ void RelayResources::ActivateWaitingQueues() {
       [](WaitHook* hook) { static_cast<RelayQueue*>(hook)->Activate(); });
 }
 
+bool RelayResources::TryChargeResend(size_t ip_size) {
+  if (quota_.IsExhausted() || interactive_cap_.GetReleaseTime() > runtime_.GetNow()) {
+    return false;
+  }
+  ChargePacket(Priority::kInteractive, ip_size);
+  return true;
+}
+
+void RelayResources::ChargePacket(Priority priority, size_t ip_size) {
+  counters_.relayed_bytes += ip_size;
+  bulk_cap_.Charge(ip_size);
+  interactive_cap_.Charge(ip_size);
+  if (IsPaced(priority)) {
+    reserved_bulk_cap_.Charge(ip_size);
+  }
+}
+
 RelayQueue::~RelayQueue() {
   while (!packets_.empty()) {
     PopPacket();
@@ -141,12 +158,7 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
   const size_t ip_size =
       packet.size + kIpv4Overhead +
       (IsPacedData(packet.kind, packet.urgency) ? Link::kCompactOverhead : Link::kOverhead);
-  resources_.counters_.relayed_bytes += ip_size;
-  resources_.bulk_cap_.Charge(ip_size);
-  resources_.interactive_cap_.Charge(ip_size);
-  if (IsPaced(GetPriority())) {
-    resources_.reserved_bulk_cap_.Charge(ip_size);
-  }
+  resources_.ChargePacket(GetPriority(), ip_size);
   PopPacket();
 }
 

@@ -25,6 +25,8 @@ class RelayResources {
   void SetMaxRates(const SpareRates& max_rates, bool reserves_bulk);
   Bandwidth GetMaxPacedRate() const { return bulk_cap_.GetRate(); }
   PacketPool& GetPool() { return pool_; }
+  // See LinkContext::try_charge_resend.
+  bool TryChargeResend(size_t ip_size);
 
  private:
   friend class RelayQueue;
@@ -32,6 +34,7 @@ class RelayResources {
   // Returns false, and activates `queue` later, if the rate cap holds it back.
   bool CheckRateCap(RelayQueue& queue);
   void ActivateWaitingQueues();
+  void ChargePacket(Priority priority, size_t ip_size);
 
   Runtime& runtime_;
   NodeCounters& counters_;

@@ -104,7 +104,9 @@ RelayTable::RelayTable(LinkContext& context, LinkTable& links, StateStore& state
       willingness_callback_(std::move(willingness_callback)),
       quota_(context.runtime, state_store, context.counters),
       resources_(context.runtime, context.counters, quota_),
-      maintenance_timer_(context.runtime, [this] { HandleMaintenanceTimer(); }) {}
+      maintenance_timer_(context.runtime, [this] { HandleMaintenanceTimer(); }) {
+  context.try_charge_resend = [this](size_t size) { return resources_.TryChargeResend(size); };
+}
 
 RelayTable::~RelayTable() = default;
 

@@ -318,6 +318,54 @@ TEST_F(RelayTableTest, LightInteractiveTrafficPassesBackloggedBulk) {
   }
 }
 
+class RelayResendTest : public RelayTableTest {
+ protected:
+  static constexpr size_t kBodySize = 960;
+
+  RelayResendTest() { OpenCircuit(1); }
+
+  // Sends two requests, of which the hop behind the relay loses the first.
+  void SendRequestsWithLoss() {
+    filter = [this](const TestDatagram& datagram) {
+      if (datagram.source != relay.address || datagram.bytes.size() < kBodySize) {
+        return true;
+      }
+      sent_bytes += GetIpSize(datagram.destination, datagram.bytes.size());
+      return ++sent_count != 1;
+    };
+    for (int count = 0; count < 2; ++count) {
+      SendPacket(opener, {.circuit_id = 1, .priority = Priority::kInteractive}, kBodySize);
+    }
+    RunFor(500ms);
+  }
+
+  int sent_count = 0;
+  size_t sent_bytes = 0;
+};
+
+TEST_F(RelayResendTest, ResentPacketCountsAsRelayed) {
+  const uint64_t previous_bytes = table.GetMonthlyBytes();
+  SendRequestsWithLoss();
+
+  EXPECT_EQ(sent_count, 3);
+  // A datagram can also carry the link's own report.
+  EXPECT_NEAR(table.GetMonthlyBytes() - previous_bytes, sent_bytes, 50);
+}
+
+TEST_F(RelayResendTest, ExhaustedQuotaForbidsAResend) {
+  table.Reconfigure({.monthly_quota = table.GetMonthlyBytes() + (2 * kBodySize)});
+  SendRequestsWithLoss();
+
+  EXPECT_EQ(sent_count, 2);
+}
+
+TEST_F(RelayResendTest, OverdrawnRateCapForbidsAResend) {
+  table.Reconfigure({.max_rate = Bandwidth::FromMbps(0.05)});
+  SendRequestsWithLoss();
+
+  EXPECT_EQ(sent_count, 2);
+}
+
 class RelayQuotaTest : public testing::Test {
  protected:
   static constexpr uint64_t kLimit = 1000;
