@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "transfer/case_folding.h"
+#include "file_system/case_folding.h"
 #include "transfer/file_operations.h"
 #include "transfer/marker.h"
 #include "transfer/result_macros.h"

@@ -1,33 +1,54 @@
 #include "transfer/exclude_list.h"
 
 #include <fmt/format.h>
-#include <fnmatch.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
+#include <optional>
+#include <regex>
+#include <utility>
 
-#include "transfer/case_folding.h"
+#include "file_system/case_folding.h"
 
 namespace vantage::transfer {
 namespace {
 
-// Returns the size of the bracket expression at the front of `pattern`, or 0 if there is none.
-size_t GetBracketExpressionSize(std::string_view pattern) {
+// Removes the bracket expression from the front of `pattern`, if there is one, and returns its
+// bytes.
+std::optional<std::bitset<256>> ParseBracketExpression(std::string_view& pattern) {
   if (!pattern.starts_with('[')) {
-    return 0;
+    return std::nullopt;
   }
-  const size_t first_index = pattern.starts_with("[!") || pattern.starts_with("[^") ? 2 : 1;
-  for (size_t index = first_index; index < pattern.size(); ++index) {
-    if (pattern.substr(index).starts_with("[:")) {
-      index = std::min(pattern.find(":]", index), pattern.size()) + 1;
-    } else if (pattern[index] == '\\') {
-      ++index;
-    } else if (pattern[index] == ']' && index != first_index) {
-      return index + 1;
+  const bool is_negated = pattern.starts_with("[!") || pattern.starts_with("[^");
+  std::string_view rest = pattern.substr(is_negated ? 2 : 1);
+  const auto take_byte = [&]() -> size_t {
+    const size_t size = rest.size() > 1 && rest[0] == '\\' ? 2 : 1;
+    return static_cast<uint8_t>(std::exchange(rest, rest.substr(size))[size - 1]);
+  };
+  std::bitset<256> bytes;
+  for (bool is_first = true; !rest.empty() && (is_first || rest[0] != ']'); is_first = false) {
+    if (const size_t end = rest.find(":]", 2);
+        rest.starts_with("[:") && end != std::string_view::npos) {
+      const std::regex_traits<char> traits;
+      const auto character_class = traits.lookup_classname(&rest[2], &rest[end]);
+      for (size_t byte = 0; byte < bytes.size(); ++byte) {
+        bytes[byte] = bytes[byte] || traits.isctype(static_cast<char>(byte), character_class);
+      }
+      rest.remove_prefix(end + 2);
+      continue;
+    }
+    size_t byte = take_byte();
+    const bool is_range = rest.size() > 1 && rest[0] == '-' && rest[1] != ']';
+    rest.remove_prefix(is_range ? 1 : 0);
+    for (const size_t last_byte = is_range ? take_byte() : byte; byte <= last_byte; ++byte) {
+      bytes.set(byte);
     }
   }
-  return 0;
+  if (rest.empty()) {
+    return std::nullopt;
+  }
+  pattern = rest.substr(1);
+  return (is_negated ? ~bytes : bytes).reset('/');
 }
 
 }  // namespace
@@ -85,15 +106,12 @@ ExcludeList::Rule ExcludeList::ParseRule(std::string_view pattern) {
 }
 
 ExcludeList::Token ExcludeList::ParseToken(std::string_view& pattern, bool has_escapes) {
+  if (const auto bytes = ParseBracketExpression(pattern)) {
+    return {*bytes};
+  }
   Token token{.is_repeated = pattern.starts_with('*')};
-  size_t size = GetBracketExpressionSize(pattern);
-  if (size != 0) {
-    const std::string expression(pattern.substr(0, size));
-    for (size_t byte = 1; byte < token.bytes.size(); ++byte) {
-      const std::array text = {static_cast<char>(byte), '\0'};
-      token.bytes[byte] = fnmatch(expression.c_str(), text.data(), FNM_PATHNAME) == 0;
-    }
-  } else if (token.is_repeated || pattern.starts_with('?')) {
+  size_t size = 0;
+  if (token.is_repeated || pattern.starts_with('?')) {
     size = token.is_repeated ? std::min(pattern.find_first_not_of('*'), pattern.size()) : 1;
     token.bytes.set().set('/', size > 1);
   } else {

@@ -1,7 +1,7 @@
 #include "transfer/file_operations.h"
 
 #include "base/text.h"
-#include "transfer/manifest.h"
+#include "io/mount_table.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -46,17 +46,6 @@ Result<> CopyContent(const File& input, const File& output, uint64_t size) {
 }
 
 }  // namespace
-
-std::optional<std::string> GetRelativePath(std::string_view path, std::string_view ancestor) {
-  if (!path.starts_with(ancestor)) {
-    return std::nullopt;
-  }
-  path.remove_prefix(ancestor.size());
-  if (path.empty() || ancestor.empty() || ancestor.ends_with('/')) {
-    return std::string(path);
-  }
-  return path.starts_with('/') ? std::optional(std::string(path.substr(1))) : std::nullopt;
-}
 
 Result<DirectoryPointer> CreateDirectory(const Directory& parent, const std::string& name,
                                          uint16_t mode) {
@@ -215,6 +204,25 @@ Result<std::vector<DirectoryPointer>> ListAncestors(const Directory& directory,
     child_status = status;
   }
   return ancestors;
+}
+
+bool ContainsPath(FileSystem& file_system, const FileStatus& status,
+                  const std::filesystem::path& path) {
+  for (const std::filesystem::path& alias : ListPathAliases(path)) {
+    std::filesystem::path ancestor;
+    for (const std::filesystem::path& component : alias) {
+      if (const auto other = InspectDirectory(file_system, ancestor /= component);
+          other && other->IsSameInode(status)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+Result<FileStatus> InspectDirectory(FileSystem& file_system, const std::filesystem::path& path) {
+  return file_system.OpenRoot(path.generic_string(), path.string(), Confinement::kNone)
+      .and_then(&Directory::GetStatus);
 }
 
 FileTime ToFileTime(FileSystem::Time time) {

@@ -2,12 +2,14 @@
 
 // Operations of several file system calls.
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "file_system/file_system.h"
+#include "transfer/path_text.h"
 
 namespace vantage::transfer {
 
@@ -16,9 +18,6 @@ inline constexpr uint16_t kPermissionBits = 0777;
 inline constexpr uint16_t kAllModeBits = 07777;
 // Every user can read it.
 inline constexpr uint16_t kPublicDirectoryMode = 0755;
-
-// Returns the part of `path` below `ancestor`, if it is at or below that.
-std::optional<std::string> GetRelativePath(std::string_view path, std::string_view ancestor);
 
 // These four give the owner of a read-only directory write access for the one call.
 Result<DirectoryPointer> CreateDirectory(const Directory& parent, const std::string& name,
@@ -50,6 +49,13 @@ Result<> WriteFile(const Directory& parent, const std::string& name, ByteView co
 // Returns `directory` and then its accessible ancestors, up to `last` if that is not null.
 Result<std::vector<DirectoryPointer>> ListAncestors(const Directory& directory,
                                                     const Directory* last);
+
+// True if the directory with `status` is at or above the native `path`, in any mount. That need not
+// exist.
+bool ContainsPath(FileSystem& file_system, const FileStatus& status,
+                  const std::filesystem::path& path);
+// Follows symlinks, and needs no permission to read the directory.
+Result<FileStatus> InspectDirectory(FileSystem& file_system, const std::filesystem::path& path);
 
 FileTime ToFileTime(FileSystem::Time time);
 

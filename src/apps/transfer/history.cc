@@ -116,18 +116,20 @@ uint64_t ComputeSize(const Directory& parent, const std::string& name) {
 
 }  // namespace
 
-Result<std::string> ResolveSharePath(const Directory& share, const std::string& path) {
+Result<std::string> GetSharePath(const Directory& share, const std::string& absolute_path,
+                                 const std::string& requested_path) {
   ASSIGN_OR_RETURN(const std::string share_path, share.ResolvePath());
-  ASSIGN_OR_RETURN(const std::string absolute_path, ResolvePath(share, path));
-  std::optional<std::string> resolved_path = GetRelativePath(absolute_path, share_path);
-  for (std::string rest = resolved_path.value_or(""); !rest.empty(); rest = GetParentPath(rest)) {
-    resolved_path = IsReservedName(GetFileName(rest)) ? std::nullopt : resolved_path;
-  }
-  if (!resolved_path) {
-    return MakeError(ErrorCode::kDenied, "path {} leaves {}", QuoteText(path),
+  const std::optional<std::string> path = GetRelativePath(absolute_path, share_path);
+  if (!path || std::ranges::any_of(SplitPath(*path), IsReservedName)) {
+    return MakeError(ErrorCode::kDenied, "path {} leaves {}", QuoteText(requested_path),
                      QuoteText(share.GetDisplayPath()));
   }
-  return *resolved_path;
+  return *path;
+}
+
+Result<std::string> ResolveSharePath(const Directory& share, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string absolute_path, ResolvePath(share, path));
+  return GetSharePath(share, absolute_path, path);
 }
 
 Result<std::vector<HistoryEntry>> ListHistory(FileSystem& file_system, const Directory& share,

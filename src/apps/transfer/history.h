@@ -55,6 +55,10 @@ Result<bool> EvictPartialData(FileSystem& file_system, const Directory& share,
 Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,
                                const Directory& home, uint64_t needed_size);
 
+// Returns the path in `share` of `absolute_path`, to which `requested_path` has led. Fails if that
+// is outside, or is staged or retained data.
+Result<std::string> GetSharePath(const Directory& share, const std::string& absolute_path,
+                                 const std::string& requested_path);
 // Returns `path` without the symlinks that lead to directories. It need not exist.
 Result<std::string> ResolveSharePath(const Directory& share, const std::string& path);
 

@@ -1,11 +1,10 @@
 #include "transfer/manifest.h"
 
 #include <algorithm>
-#include <filesystem>
 #include <vector>
 
 #include "base/text.h"
-#include "transfer/case_folding.h"
+#include "file_system/case_folding.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
@@ -181,34 +180,15 @@ Result<> CheckSymlinkTarget(std::string_view path, std::string_view target) {
   auto remaining_depth = std::ranges::count(path, '/');
   bool is_contained = !target.empty() && target.size() <= kMaxPathSize && !ContainsNul(target) &&
                       !target.starts_with('/');
-  for (const std::filesystem::path& component : std::filesystem::path(target)) {
-    if (component == "..") {
-      is_contained &= --remaining_depth >= 0;
-    } else if (component != ".") {
-      is_contained &= !IsReservedName(component.native());
-      remaining_depth = 0;
-    }
+  for (const std::string_view name : SplitPath(target)) {
+    is_contained &= name == ".." ? remaining_depth > 0 : !IsReservedName(name);
+    remaining_depth = name == ".." ? remaining_depth - 1 : 0;
   }
   if (!is_contained) {
     return MakeError(ErrorCode::kDenied, "symlink {} can leave the transferred tree: target={}",
                      QuoteText(path), QuoteText(target));
   }
   return {};
-}
-
-std::string JoinPath(std::string_view directory, std::string_view name) {
-  const bool needs_separator = !directory.empty() && !name.empty() && !directory.ends_with('/');
-  return std::string(directory).append(needs_separator ? "/" : "").append(name);
-}
-
-std::string GetParentPath(std::string_view path) {
-  const size_t separator = path.rfind('/');
-  return std::string(
-      path.substr(0, separator == std::string_view::npos ? 0 : std::max<size_t>(separator, 1)));
-}
-
-std::string GetFileName(std::string_view path) {
-  return std::string(path.substr(path.rfind('/') + 1));
 }
 
 tl::unexpected<Error> MakeProtocolError(std::string_view problem) {

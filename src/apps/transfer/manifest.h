@@ -12,6 +12,7 @@
 #include "config/transfer_arguments.h"
 #include "crypto/hash.h"
 #include "transfer/database.h"
+#include "transfer/path_text.h"
 
 namespace vantage::transfer {
 
@@ -96,12 +97,6 @@ bool IsReservedName(std::string_view name);
 bool IsValidName(std::string_view name);
 // Fails unless a symlink at `path` in a tree stays in that tree, whatever its other symlinks are.
 Result<> CheckSymlinkTarget(std::string_view path, std::string_view target);
-
-// Appends `name` to `directory`. Either may be empty.
-std::string JoinPath(std::string_view directory, std::string_view name);
-// The parts of `path` before and after its last separator.
-std::string GetParentPath(std::string_view path);
-std::string GetFileName(std::string_view path);
 
 tl::unexpected<Error> MakeProtocolError(std::string_view problem);
 

@@ -43,6 +43,7 @@ Result<> ManifestReader::HandleEntry(ListedEntry listed) {
   }
   node_ = {};
   unlisted_size_ = IsSmallFile(entry_.size) ? 0 : entry_.size;
+  RETURN_IF_ERROR(visit_(entry_));
   return snapshot_.manifest.PutEntry(entry_);
 }
 

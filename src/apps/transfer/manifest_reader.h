@@ -12,8 +12,11 @@ namespace vantage::transfer {
 class ManifestReader {
  public:
   // `snapshot` must have its header, and nothing else.
-  ManifestReader(SourceSnapshot& snapshot, bool is_tree, const ExcludeList& excludes)
-      : snapshot_(snapshot), is_tree_(is_tree), excludes_(excludes) {}
+  // `visit` gets each valid entry as it arrives.
+  ManifestReader(
+      SourceSnapshot& snapshot, bool is_tree, const ExcludeList& excludes,
+      Manifest::Visitor visit = [](const Entry&) { return Result<>(); })
+      : snapshot_(snapshot), is_tree_(is_tree), excludes_(excludes), visit_(std::move(visit)) {}
 
   // Returns true after kEnd, once the snapshot is complete and has the header's version.
   Result<bool> HandleMessage(MessageType type, ByteView payload);
@@ -32,6 +35,7 @@ class ManifestReader {
   SourceSnapshot& snapshot_;
   const bool is_tree_;
   const ExcludeList& excludes_;
+  const Manifest::Visitor visit_;
   bool has_root_ = false;
   std::vector<OpenDirectory> directories_;
   // The last entry, and the part of it that its segments have yet to cover.

@@ -4,7 +4,9 @@
 #include <condition_variable>
 
 #include "config/config.h"
+#include "file_system/native_file_system.h"
 #include "io/system.h"
+#include "transfer/file_operations.h"
 
 namespace vantage::transfer {
 
@@ -14,10 +16,10 @@ struct PathInspector::PathState {
   // Present while a call is running.
   std::optional<std::chrono::steady_clock::time_point> deadline;
   uint64_t answer_count = 0;
-  std::optional<struct stat> answer;
+  std::optional<FileStatus> answer;
 };
 
-Result<std::optional<struct stat>> PathInspector::InspectPath(const std::filesystem::path& path) {
+Result<std::optional<FileStatus>> PathInspector::InspectPath(const std::filesystem::path& path) {
   std::unique_lock table_lock(mutex_);
   const std::shared_ptr<PathState> state =
       states_.try_emplace(path, std::make_shared<PathState>()).first->second;
@@ -25,10 +27,9 @@ Result<std::optional<struct stat>> PathInspector::InspectPath(const std::filesys
   std::unique_lock lock(state->mutex);
   if (!state->deadline) {
     std::jthread thread = TryStartThread([state, path](const std::stop_token&) {
-      struct stat status;
-      const bool exists = stat(path.c_str(), &status) == 0;
+      const Result<FileStatus> status = InspectDirectory(GetNativeFileSystem(), path);
       const std::lock_guard answer_lock(state->mutex);
-      state->answer = exists ? std::optional(status) : std::nullopt;
+      state->answer = status ? std::optional(*status) : std::nullopt;
       state->deadline.reset();
       ++state->answer_count;
       state->answered.notify_all();

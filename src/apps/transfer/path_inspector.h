@@ -1,24 +1,22 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include <filesystem>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 
-#include "base/error.h"
+#include "file_system/file_system.h"
 
 namespace vantage::transfer {
 
-// Calls stat() for paths that may be on a stalled file system, with at most one blocked thread per
+// Inspects directories that may be on a stalled file system, with at most one blocked thread per
 // path. Thread-safe.
 class PathInspector {
  public:
-  // Returns nothing if stat() fails. While it has not answered for kShareTimeout, returns its
+  // Returns nothing if that fails. While it has not answered for kShareTimeout, returns its
   // previous result.
-  Result<std::optional<struct stat>> InspectPath(const std::filesystem::path& path);
+  Result<std::optional<FileStatus>> InspectPath(const std::filesystem::path& path);
 
  private:
   struct PathState;

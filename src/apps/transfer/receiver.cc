@@ -22,6 +22,20 @@ constexpr Duration kMinProgressInterval = 2s;
 // A commit needs a further plan if a staged or kept file has changed.
 constexpr int kMaxPlanCount = 8;
 
+Result<> CheckEntry(const FileSystem& file_system, const Entry& entry) {
+  constexpr std::array kTypes = {FileType::kFile, FileType::kDirectory, FileType::kSymlink};
+  // An entry that is not transferred still has its name looked up.
+  const FileType type =
+      entry.IsTransferred() ? kTypes[static_cast<size_t>(entry.type)] : FileType::kFile;
+  if (const Result<> status =
+          entry.path.empty() ? Result<>() : file_system.CheckEntry(GetFileName(entry.path), type);
+      !status) {
+    return MakeError(ErrorCode::kIo, "cannot store {}: {}; exclude or rename it",
+                     QuoteText(entry.path), status.error().message);
+  }
+  return {};
+}
+
 Result<> ReadManifestFile(const File& file, ManifestReader& reader, Progress& progress) {
   MessageDecoder decoder;
   Bytes buffer(kMaxChunkSize);
@@ -175,7 +189,9 @@ std::string Receiver::GetDisplayPath() const {
 }
 
 Result<> Receiver::ReceiveManifest(MessageStream& messages) {
-  ManifestReader reader(snapshot_, options_.transaction.is_tree, options_.transaction.excludes);
+  const TransactionOptions& options = options_.transaction;
+  ManifestReader reader(snapshot_, options.is_tree, options.excludes,
+                        std::bind_front(CheckEntry, std::cref(options.file_system)));
   bool is_complete = false;
   if (const std::vector<Chunk>& chunks = snapshot_.header.manifest_chunks; !chunks.empty()) {
     const FilePointer file = options_.peers != nullptr && !options_.peers->IsSuspended()

@@ -14,26 +14,17 @@ namespace {
 constexpr Duration kWaitingReportInterval = 1s;
 constexpr int kMaxOpenAttemptCount = 3;
 
-Result<> CheckNoReservedName(const std::filesystem::path& path, std::string_view display_path) {
-  if (std::ranges::any_of(path, [](const auto& name) { return IsReservedName(name.native()); })) {
+Result<> CheckNoReservedName(std::string_view path, std::string_view display_path) {
+  if (std::ranges::any_of(SplitPath(path), IsReservedName)) {
     return MakeError(ErrorCode::kDenied, "path {} names partial data", QuoteText(display_path));
   }
   return {};
-}
-
-// Returns the path of `entry` in the share. Fails if a symlink has led to staged or retained data.
-Result<std::string> ResolveInShare(const OpenShare& share, const FileHandle& entry) {
-  ASSIGN_OR_RETURN(const std::filesystem::path root_path, share.root->ResolvePath());
-  ASSIGN_OR_RETURN(const std::filesystem::path entry_path, entry.ResolvePath());
-  const std::filesystem::path path = entry_path.lexically_relative(root_path);
-  return CheckNoReservedName(path, entry.GetDisplayPath()).map([&] { return path.string(); });
 }
 
 // Fails if `path`, which has no symlink, or with `is_tree` an entry below it that `request` does
 // not exclude, belongs to a file system that is not mounted.
 Result<> CheckIsMounted(const OpenShare& share, const Request& request, std::string_view path,
                         bool is_tree) {
-  path = path == "." ? "" : path;
   for (const std::string& mount_point : share.unmounted_paths) {
     const std::optional<std::string> inner_path = GetRelativePath(mount_point, path);
     if (GetRelativePath(path, mount_point) ||
@@ -51,7 +42,10 @@ Result<std::pair<Source, std::string>> OpenInShare(const OpenShare& share,
                                                    const std::string& path) {
   for (int attempt_count = 1;; ++attempt_count) {
     ASSIGN_OR_RETURN(Source source, Source::Open(share.file_system, share.root, path));
-    Result<std::string> resolved_path = ResolveInShare(share, source.GetRoot());
+    Result<std::string> resolved_path =
+        source.GetRoot().ResolvePath().and_then([&](const std::string& absolute_path) {
+          return GetSharePath(*share.root, absolute_path, path);
+        });
     // A commit may have displaced the entry between the two calls.
     if (resolved_path || attempt_count == kMaxOpenAttemptCount) {
       RETURN_IF_ERROR(resolved_path);
@@ -73,10 +67,9 @@ Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept
   const std::string& resolved_path = opened.second;
   RETURN_IF_ERROR(CheckIsMounted(share, request, resolved_path, opened.first.IsTree()));
   if (resolved_path.size() <= kMaxPathSize) {
-    accept.resolved_path = resolved_path;
+    accept.resolved_path = resolved_path.empty() ? "." : resolved_path;
   }
-  if (const std::string lexical_path = std::filesystem::path(request.path).lexically_normal();
-      lexical_path != request.path) {
+  if (const std::string lexical_path = NormalizePath(request.path); lexical_path != request.path) {
     const auto other = OpenInShare(share, lexical_path);
     accept.matches_lexical_path = other && other->second == resolved_path;
   }

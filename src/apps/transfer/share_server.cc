@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "file_system/posix_file_system.h"
+#include "file_system/native_file_system.h"
 #include "io/system.h"
 #include "transfer/result_macros.h"
 #include "transfer/share_root.h"
@@ -123,7 +123,7 @@ void ShareServer::StartMaintenance() {
           const Result<ShareRoot> root = OpenShareRoot(share, *config, state->path_inspector);
           if (root && !share.allow_write.empty()) {
             if (const Result<> status =
-                    SweepShare(GetPosixFileSystem(), *root->directory, GetRetention(share));
+                    SweepShare(GetNativeFileSystem(), *root->directory, GetRetention(share));
                 !status) {
               spdlog::warn("share {}: {}", QuoteText(share.name), status.error().message);
             }
@@ -283,7 +283,7 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
   ASSIGN_OR_RETURN(const ShareRoot root,
                    OpenShareRoot(share, config, shared_state_->path_inspector));
-  const OpenShare open_share{GetPosixFileSystem(), root.directory, root.unmounted_paths,
+  const OpenShare open_share{GetNativeFileSystem(), root.directory, root.unmounted_paths,
                              GetRetention(share), cache_};
   if (request.operation != Operation::kGet) {
     return HandleRequest(worker.messages, *worker.request, open_share, worker.progress);

@@ -8,7 +8,7 @@
 #include <fstream>
 #include <random>
 
-#include "file_system/posix_file_system.h"
+#include "file_system/native_file_system.h"
 #include "transfer/chunk_reader.h"
 
 namespace vantage::transfer {
@@ -28,7 +28,7 @@ class SourceTest : public testing::Test {
   }
 
   Result<SourceSnapshot> TakeSnapshot(const std::function<Result<>()>& check_cancellation) {
-    FileSystem& file_system = GetPosixFileSystem();
+    FileSystem& file_system = GetNativeFileSystem();
     const auto root = file_system.OpenRoot(directory_, "", Confinement::kBeneath).value();
     return Source::Open(file_system, root, "tree")->TakeSnapshot({}, cache_, check_cancellation);
   }
@@ -46,7 +46,7 @@ TEST_F(SourceTest, ThreadsAndCacheGiveTheDigestsOfOnePass) {
     const std::string name = std::to_string(expected_digests.size());
     expected_digests[name] = WriteRandomFile(name, size);
   }
-  GetPosixFileSystem().Sleep(ChunkReader::kMinChangeAge);
+  GetNativeFileSystem().Sleep(ChunkReader::kMinChangeAge);
   for (int scan_count = 0; scan_count < 2; ++scan_count) {
     const SourceSnapshot snapshot = TakeSnapshot([] { return Result<>(); }).value();
     std::map<std::string, Sha256Digest> digests;

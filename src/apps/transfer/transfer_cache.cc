@@ -83,7 +83,7 @@ Database& TransferCache::GetDatabase() {
   for (const char* name : {"v1.sqlite", "v1.sqlite-wal", "v1.sqlite-shm"}) {
     std::filesystem::remove(path_.parent_path() / name, error);
   }
-  return database_.emplace(path_, kSetupSql);
+  return database_.emplace(path_.string(), kSetupSql);
 }
 
 }  // namespace vantage::transfer

@@ -5,8 +5,9 @@
 
 #include "base/text.h"
 #include "file_system/activity.h"
-#include "file_system/posix_file_system.h"
+#include "file_system/native_file_system.h"
 #include "io/system.h"
+#include "transfer/file_operations.h"
 #include "transfer/interruptible_sleep.h"
 #include "transfer/office_selection.h"
 #include "transfer/receiver.h"
@@ -22,48 +23,39 @@ constexpr Duration kMaxRetryDelay = 4s;
 constexpr Duration kSourceTypeTimeout = 300ms;
 
 // True if the last component of `path` other than "." is "..".
-bool EndsWithParent(const std::filesystem::path& path) {
-  bool is_parent = false;
-  for (const std::filesystem::path& name : path) {
-    is_parent = name == ".." || (is_parent && (name.empty() || name == "."));
-  }
-  return is_parent;
+bool EndsWithParent(std::string_view path) {
+  const std::vector<std::string_view> names = SplitPath(path);
+  return !names.empty() && names.back() == "..";
 }
 
-// Returns the source's path without "." and "..", and without a final "/". That of a download
-// starts with its share, and that of an upload is absolute.
+// Returns the source of a download, which starts with its share.
 std::string DescribeSourcePath(const TransferOptions& options) {
-  std::error_code error;
-  const std::filesystem::path path =
-      (options.operation == Operation::kGet
-           ? std::filesystem::path(JoinPath(options.remote.share, options.remote.path))
-           : std::filesystem::absolute(options.local_path, error))
-          .lexically_normal();
-  // After a symlink, ".." is the parent of its target.
-  if (options.operation == Operation::kPut && EndsWithParent(options.local_path) &&
-      !std::filesystem::equivalent(path, options.local_path, error)) {
-    if (std::string resolved_path = std::filesystem::canonical(options.local_path, error); !error) {
-      return resolved_path;
-    }
+  return NormalizePath(JoinPath(options.remote.share, options.remote.path));
+}
+
+// After a symlink, ".." is the parent of its target, which then gives the name.
+Result<std::string> GetUploadName(const Directory& base, const std::string& local_path) {
+  const std::string lexical_path = NormalizePath(local_path);
+  const std::string name = GetFileName(lexical_path);
+  if (!name.empty() && !EndsWithParent(local_path)) {
+    return name;
   }
-  return path.has_filename() ? path : path.parent_path();
+  ASSIGN_OR_RETURN(const std::string resolved_path, ResolvePath(base, local_path));
+  const bool keeps_name = IsValidName(name) && ResolvePath(base, lexical_path) == resolved_path;
+  return keeps_name ? name : GetFileName(resolved_path);
 }
 
 // Returns an empty path if the cache is inside the local tree, which using it would change.
-std::filesystem::path SelectCacheDirectory(const TransferOptions& options) {
-  std::error_code error;
-  std::filesystem::path tree = options.local_path;
-  if (options.operation == Operation::kGet && !IsValidName(GetFileName(options.local_path))) {
-    tree /= GetFileName(DescribeSourcePath(options));
-  }
-  std::filesystem::path ancestor;
-  for (const auto& name : std::filesystem::weakly_canonical(options.cache_directory, error)) {
-    ancestor /= name;
-    if (std::filesystem::equivalent(ancestor, tree, error)) {
-      return {};
-    }
-  }
-  return options.cache_directory;
+std::filesystem::path SelectCacheDirectory(const TransferOptions& options, const Directory& base,
+                                           const std::string& source_name) {
+  const bool goes_inside =
+      options.operation == Operation::kGet && !IsValidName(GetFileName(options.local_path));
+  const Result<FileStatus> tree =
+      base.OpenDirectory(JoinPath(options.local_path, goes_inside ? source_name : ""))
+          .and_then(&Directory::GetStatus);
+  return tree && ContainsPath(GetNativeFileSystem(), *tree, options.cache_directory)
+             ? ""
+             : options.cache_directory;
 }
 
 // A transfer that was held up for long before it observed its destination may have missed a later
@@ -91,7 +83,7 @@ struct Command {
   DirectoryPointer working_directory;
   std::string source_name;
   Progress& progress;
-  TransferCache cache{SelectCacheDirectory(options)};
+  TransferCache cache{SelectCacheDirectory(options, *working_directory, source_name)};
   // That of the next attempt.
   Request request{options.operation, options.remote.share, options.remote.path,
                   options.exclude_patterns, options.commit_id};
@@ -490,9 +482,10 @@ Result<> CheckOptions(const TransferOptions& options) {
 
 Result<DirectoryPointer> OpenLocalBase(const std::string& local_path,
                                        const std::filesystem::path& confinement_directory) {
-  FileSystem& file_system = GetPosixFileSystem();
+  FileSystem& file_system = GetNativeFileSystem();
   if (!confinement_directory.empty()) {
-    return file_system.OpenRoot(confinement_directory, confinement_directory,
+    return file_system.OpenRoot(confinement_directory.generic_string(),
+                                confinement_directory.string(),
                                 Confinement::kBeneathWithoutSymlinks);
   }
   // Under `sudo -u`, the working directory may be inaccessible.
@@ -501,13 +494,17 @@ Result<DirectoryPointer> OpenLocalBase(const std::string& local_path,
 
 Result<TransferResult> RunTransfer(const TransferOptions& options, Progress& progress) {
   RETURN_IF_ERROR(CheckOptions(options));
-  const std::string source_name = GetFileName(DescribeSourcePath(options));
+
+  FileSystem& file_system = GetNativeFileSystem();
+  ASSIGN_OR_RETURN(const DirectoryPointer directory,
+                   OpenLocalBase(options.local_path, options.confinement_directory));
+  ASSIGN_OR_RETURN(const std::string source_name,
+                   options.operation == Operation::kGet
+                       ? GetFileName(DescribeSourcePath(options))
+                       : GetUploadName(*directory, options.local_path));
   if (!IsValidName(source_name)) {
     return MakeError(ErrorCode::kDenied, "the source path leaves the share or has no name");
   }
-  FileSystem& file_system = GetPosixFileSystem();
-  ASSIGN_OR_RETURN(const DirectoryPointer directory,
-                   OpenLocalBase(options.local_path, options.confinement_directory));
   Command command{options, file_system, directory, source_name, progress};
   if (options.remote.IsAnycast()) {
     command.rotation.emplace(options.remote);

@@ -197,6 +197,8 @@ class FileSystem {
   // The directory need not be readable.
   virtual Result<DirectoryPointer> OpenRoot(const std::string& path, std::string display_path,
                                             Confinement confinement) = 0;
+  // Fails if this platform would misread `name`, or cannot store an entry of that type.
+  virtual Result<> CheckEntry(std::string_view /*name*/, FileType /*type*/) const { return {}; }
   virtual uint32_t GetUserId() const = 0;
   // Cached state is valid for one boot. Empty if it is unknown.
   virtual std::string GetBootId() const = 0;

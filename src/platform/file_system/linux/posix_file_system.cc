@@ -289,13 +289,13 @@ class PosixFile final : public PosixHandle<File> {
     return CheckCall(errno == 0, "evict the cached pages of", *this);
   }
 
-  // The kernel grants a read lease only without writers, and only to the file's owner or to root. A
-  // writer that arrives during the lease raises a signal. SIGURG, unlike SIGIO, is ignored.
   bool CloneFrom(const File& source) const override {
     return ioctl(GetDescriptor(), FICLONE,
                  dynamic_cast<const PosixFile&>(source).GetDescriptor()) == 0;
   }
 
+  // The kernel grants a read lease only without writers, and only to the file's owner or to root. A
+  // writer that arrives during the lease raises a signal. SIGURG, unlike SIGIO, is ignored.
   WriterPresence DetectWriters() const override {
     if (fcntl(GetDescriptor(), F_SETSIG, SIGURG) == 0 &&
         fcntl(GetDescriptor(), F_SETLEASE, F_RDLCK) == 0 &&
@@ -305,6 +305,9 @@ class PosixFile final : public PosixHandle<File> {
     return errno == EAGAIN ? WriterPresence::kPresent : WriterPresence::kUnknown;
   }
 };
+
+DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
+                                Confinement confinement);
 
 class PosixDirectory final : public PosixHandle<Directory> {
  public:
@@ -502,6 +505,12 @@ class PosixDirectory final : public PosixHandle<Directory> {
   const Confinement confinement_;
 };
 
+DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
+                                Confinement confinement) {
+  return std::make_shared<PosixDirectory>(std::move(descriptor), std::move(display_path),
+                                          confinement);
+}
+
 class PosixFileSystem final : public FileSystem {
  public:
   Result<DirectoryPointer> OpenRoot(const std::string& path, std::string display_path,
@@ -535,7 +544,7 @@ class PosixFileSystem final : public FileSystem {
 
 }  // namespace
 
-FileSystem& GetPosixFileSystem() {
+FileSystem& GetNativeFileSystem() {
   static PosixFileSystem file_system;
   return file_system;
 }
@@ -556,10 +565,30 @@ int GetFileDescriptor(const File& file) {
   return dynamic_cast<const PosixFile&>(file).GetDescriptor();
 }
 
-DirectoryPointer AdoptDirectory(Descriptor descriptor, std::string display_path,
-                                Confinement confinement) {
-  return std::make_shared<PosixDirectory>(std::move(descriptor), std::move(display_path),
-                                          confinement);
+Result<PathComponent> OpenPathComponent(const Directory& parent, const std::string& name,
+                                        const std::string& display_path) {
+  const int parent_descriptor = static_cast<const PosixDirectory&>(parent).GetDescriptor();
+  // O_PATH, because the directory need not be readable. O_DIRECTORY triggers an automount.
+  constexpr int kFlags = O_PATH | O_NOFOLLOW | O_CLOEXEC;
+  Descriptor descriptor(openat(parent_descriptor, name.c_str(), kFlags | O_DIRECTORY));
+  if (!descriptor.IsOpen() && errno == ENOTDIR) {
+    descriptor = Descriptor(openat(parent_descriptor, name.c_str(), kFlags));
+  }
+  if (!descriptor.IsOpen()) {
+    return MakeSystemError("cannot open " + QuoteText(display_path), errno);
+  }
+  const DirectoryPointer handle =
+      AdoptDirectory(std::move(descriptor), display_path, Confinement::kBeneath);
+  return handle->GetStatus().and_then([&](const FileStatus& status) -> Result<PathComponent> {
+    if (status.type == FileType::kSymlink) {
+      return handle->ReadSymlink("").map(
+          [&](std::string target) { return PathComponent{nullptr, status, std::move(target)}; });
+    }
+    if (status.type != FileType::kDirectory) {
+      return MakeSystemError("cannot open " + QuoteText(display_path), ENOTDIR);
+    }
+    return PathComponent{handle, status};
+  });
 }
 
 }  // namespace vantage::transfer

@@ -1,4 +1,4 @@
-#include "transfer/case_folding.h"
+#include "file_system/case_folding.h"
 
 #include <array>
 #include <climits>
