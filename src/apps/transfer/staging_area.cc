@@ -289,9 +289,8 @@ Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {
       file.SetAttributes(kAllModeBits, entry.mode, FileTime{entry.time_s, entry.time_ns}));
   const VolumeTraits traits = transaction_.GetDirectory().GetVolumeTraits();
   // The commit syncs the files of a tree together if it can.
-  if (const Result<> result =
-          destination_.options.is_tree && traits.is_native ? Result<>() : file.Sync();
-      !result) {
+  const bool is_sync_deferred = destination_.options.is_tree && traits.is_native;
+  if (const Result<> result = is_sync_deferred ? Result<>() : file.Sync(); !result) {
     // The kernel reports a write error once, and keeps the unwritten pages readable.
     static_cast<void>(RemoveEntry(transaction_.GetDirectory(), GetName(entry), false));
     return result;
@@ -299,8 +298,21 @@ Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {
   ASSIGN_OR_RETURN(const FileStatus status, file.GetStatus());
   Snapshot snapshot = Snapshot::FromStatus(status, traits);
   snapshot.digest = ComputeSha256(entry.Encode());
+  last_file_name_ = entry.size != 0 && is_sync_deferred ? GetName(entry) : last_file_name_;
   StartWriteback(entry.size);
   return finished_.PutSnapshot(destination_.ToPath(entry.path), snapshot);
+}
+
+Result<> StagingArea::FlushLastFile() {
+  const std::string name = std::exchange(last_file_name_, "");
+  const Result<FilePointer> file = transaction_.GetDirectory().OpenFile(name, OpenMode::kRead);
+  if (name.empty() || !file) {
+    return {};
+  }
+  // Any other file may have missed the disk too.
+  return (*file)->FlushWrites(/*evicts_cache=*/false).or_else([this](const Error&) {
+    static_cast<void>(transaction_.DeleteStagedFiles());
+  });
 }
 
 // The commit's own sync reports any error, because its handle is older.

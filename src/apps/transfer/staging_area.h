@@ -56,6 +56,9 @@ class StagingArea {
   }
   Result<FilePointer> OpenFile(const Entry& entry);
   Result<> FinishFile(const Entry& entry, const File& file);
+  // Fails if the disk does not take the data of the last finished file. Call it before a sync of
+  // the whole file system, which writes metadata in place: if that fails, ext4 becomes read-only.
+  Result<> FlushLastFile();
   // True if the file is as FinishFile() left it for an equal entry.
   Result<bool> IsStaged(const Entry& entry);
   Result<bool> HasFiles() const;
@@ -77,6 +80,8 @@ class StagingArea {
   // As of RecoverTransactions().
   bool had_files_ = false;
   SnapshotTable finished_;
+  // Empty unless its data may be unwritten.
+  std::string last_file_name_;
   uint64_t unsynced_size_ = 0;
   std::atomic<bool> is_syncing_ = false;
   std::jthread sync_thread_;

@@ -323,6 +323,7 @@ class FileTransaction final : public Transaction {
 
   // Returns false if a file is missing.
   Result<bool> TryCommit(bool is_first_attempt) {
+    RETURN_IF_ERROR(staging_->FlushLastFile());
     RETURN_IF_ERROR(
         directory_->CollectStages(*destination_.home, /*keeps_markers=*/IsRecovering()));
     // A plan without changes builds no stage, so the validation under the locks suffices.
