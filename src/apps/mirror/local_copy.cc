@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "base/text.h"
-#include "file_system/posix_file_system.h"
+#include "file_system/native_file_system.h"
 #include "io/durable_file.h"
 #include "mirror/publication_record.h"
 #include "transfer/chunk_reader.h"
@@ -36,7 +36,7 @@ Result<DirectoryPointer> LocalCopy::PinVolume() const {
     ancestor = ancestor.parent_path();
   }
   ASSIGN_OR_RETURN(DirectoryPointer directory,
-                   GetPosixFileSystem().OpenRoot(ancestor, ancestor, Confinement::kNone));
+                   GetNativeFileSystem().OpenRoot(ancestor, ancestor, Confinement::kNone));
   ASSIGN_OR_RETURN(const std::filesystem::path resolved_ancestor, directory->ResolvePath());
   const std::string path = ancestor == mirror_.path
                                ? resolved_ancestor
@@ -103,7 +103,7 @@ Result<> LocalCopy::MarkIfUnfilled() const {
   // The root of a disk has lost+found.
   const bool is_empty = std::ranges::all_of(
       children, [](const DirectoryEntry& child) { return child.name == "lost+found"; });
-  return is_empty ? MarkFailures(GetPosixFileSystem(), **directory, {}) : Result<>();
+  return is_empty ? MarkFailures(GetNativeFileSystem(), **directory, {}) : Result<>();
 }
 
 Result<DirectoryPointer> LocalCopy::OpenBase() const {
@@ -112,7 +112,7 @@ Result<DirectoryPointer> LocalCopy::OpenBase() const {
 
 Result<Source> LocalCopy::OpenCopy() const {
   ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
-  return Source::Open(GetPosixFileSystem(), base, GetTransferPath());
+  return Source::Open(GetNativeFileSystem(), base, GetTransferPath());
 }
 
 Result<LocalCopy::Record> LocalCopy::InspectCopy(const SourceIdentity& identity) const {
@@ -140,7 +140,7 @@ Result<LocalCopy::Record> LocalCopy::InspectCopy(const SourceIdentity& identity)
 }
 
 Result<Manifest> LocalCopy::HashCopy(Record& record) {
-  GetPosixFileSystem().Sleep(ChunkReader::kMinChangeAge);
+  GetNativeFileSystem().Sleep(ChunkReader::kMinChangeAge);
   ASSIGN_OR_RETURN(const Source copy, OpenCopy());
   ASSIGN_OR_RETURN(SourceSnapshot snapshot, copy.TakeSnapshot(excludes_, cache_, [this] {
     return stop_.stop_requested() ? MakeError(ErrorCode::kReset, "the mirror has stopped")

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "file_system/posix_file_system.h"
+#include "file_system/native_file_system.h"
 #include "io/system.h"
 #include "mirror/publication_record.h"
 #include "transfer/chunk_reader.h"
@@ -135,7 +135,7 @@ Result<Publication> SourceScanner::DescribePublication(const Source& source,
       time_ns = record.time_ns;
     }
   }
-  const uint64_t now_ns = GetPosixFileSystem().GetTime().time_since_epoch().count();
+  const uint64_t now_ns = GetNativeFileSystem().GetTime().time_since_epoch().count();
   return Publication{identity, time_ns,
                      identity == publication_.identity ? publication_.scan_time_ns : now_ns};
 }
@@ -152,7 +152,7 @@ Result<Source> SourceScanner::OpenWatchedSource() {
       symlink_time_ns_ = std::max(symlink_time_ns_, GetModificationTimeNs(*status));
     }
   }
-  return OpenCurrentSource(request_, {GetPosixFileSystem(), root.directory, root.unmounted_paths,
+  return OpenCurrentSource(request_, {GetNativeFileSystem(), root.directory, root.unmounted_paths,
                                       /*retention=*/{}, context_->cache});
 }
 

@@ -44,7 +44,7 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
   writer.WriteU8(kMountRecordVersion);
   writer.WriteText(key);
   for (const std::filesystem::path& mount_point : mount_points) {
-    writer.WriteText(mount_point.native());
+    writer.WriteText(mount_point.generic_string());
   }
   // What the record lacks is mounted now, and the next call tries again.
   if (record != old_record && (!old_record.empty() || !mount_points.empty())) {

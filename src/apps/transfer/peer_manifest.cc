@@ -1,6 +1,6 @@
 #include "transfer/peer_manifest.h"
 
-#include "file_system/posix_file_system.h"
+#include "file_system/native_file_system.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 

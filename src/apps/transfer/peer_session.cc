@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "file_system/posix_file_system.h"
+#include "file_system/native_file_system.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
 
@@ -22,7 +22,7 @@ bool IsSystemVolume(const FileStatus& file) {
   constexpr std::array kDirectories = {"/", "/home", "/opt", "/srv", "/tmp", "/var", "/dev/shm"};
   return std::ranges::any_of(kDirectories, [&](const char* path) {
     const Result<FileStatus> status =
-        GetPosixFileSystem()
+        GetNativeFileSystem()
             .OpenRoot(path, path, Confinement::kNone)
             .and_then([](const DirectoryPointer& directory) { return directory->GetStatus(); });
     return status && status->mount_id == file.mount_id;

@@ -7,8 +7,6 @@
 
 namespace vantage::transfer {
 
-inline FileSystem& GetPosixFileSystem() { return GetNativeFileSystem(); }
-
 FilePointer AdoptFile(Descriptor descriptor, std::string display_path);
 // `file` must be of the native file system, and keeps the descriptor.
 int GetFileDescriptor(const File& file);
