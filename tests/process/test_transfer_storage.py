@@ -46,6 +46,16 @@ def test_partial_data_that_missed_the_disk_is_sent_again(volume, start_transfer_
     transfer.assert_copied()
 
 
+def test_write_error_leaves_the_volume_writable(volume, start_transfer_to):
+    transfer = start_transfer_to(volume.directory)
+    write_random_file(transfer.source / "asset", 3_000_000)
+    with transfer.start_staging() as command, volume.fail_writes():
+        # ext4 aborts its journal if a sync of the file system cannot write this directory's block.
+        (volume.directory / "other").mkdir()
+        assert "cannot sync" in command.finish(expected_code=1)[1]
+        (volume.directory / "other").rmdir()
+
+
 def test_equal_file_that_missed_the_disk_is_sent_again(volume, start_transfer_to, office):
     transfer = start_transfer_to(volume.directory)
     transfer.destination.mkdir()

@@ -309,9 +309,12 @@ Result<> StagingArea::FlushLastFile() {
   if (name.empty() || !file) {
     return {};
   }
-  // Any other file may have missed the disk too.
-  return (*file)->FlushWrites(/*evicts_cache=*/false).or_else([this](const Error&) {
+  return (*file)->FlushWrites(/*evicts_cache=*/false).map_error([this](Error error) {
+    // Any other file may have missed the disk too. Deleting retained data would not help a thin
+    // volume.
     static_cast<void>(transaction_.DeleteStagedFiles());
+    error.file_error = FileError::kOther;
+    return error;
   });
 }
 
