@@ -17,10 +17,12 @@ function(vantage_add_tests name)
 endfunction()
 
 # Builds the current directory into the static library vantage_<name>, and its tests.
+# Of the subdirectories linux and windows, it takes that of the target system.
 # main.cc and *_fuzzer.cc are left for the caller.
 function(vantage_add_library name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc comparison/*.cc)
+  string(TOLOWER ${CMAKE_SYSTEM_NAME} platform)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc comparison/*.cc ${platform}/*.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzzer|_benchmark|/main)\\.cc$")
   add_library(vantage_${name} STATIC ${sources})
   # Headers are included by their directory's name alone: "base/units.h", "network/scenario.h".

@@ -1,17 +1,15 @@
 #include "cli/command_line.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <CLI/CLI.hpp>
 #include <charconv>
-#include <csignal>
 #include <cstdio>
 #include <map>
 #include <utility>
 
 #include "base/text.h"
 #include "io/descriptor.h"
+#include "io/host_info.h"
+#include "io/standard_streams.h"
 
 namespace vantage {
 namespace {
@@ -37,30 +35,6 @@ Result<> FlushStandardOutput() {
     return MakeSystemError("cannot write to stdout", errno);
   }
   return {};
-}
-
-// Otherwise the next socket or file would take the number of a closed standard descriptor, and
-// receive its output. Writes to the placeholder still fail.
-Result<> ReserveStandardDescriptors() {
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", O_RDONLY) < 0) {
-      return MakeSystemError("cannot open /dev/null", errno);
-    }
-  }
-  return {};
-}
-
-// Makes a failed write an error rather than a signal, and makes `stderr` discard what it cannot
-// write. fmt::print() would throw, and a lost diagnostic must not end a command.
-void ConfigureWriteErrors() {
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
-  const auto write_or_discard = [](void* /*cookie*/, const char* data, size_t size) {
-    std::ignore = write(STDERR_FILENO, data, size);
-    return static_cast<ssize_t>(size);
-  };
-  stderr = fopencookie(nullptr, "w", {.write = write_or_discard});
-  std::setvbuf(stderr, nullptr, _IONBF, 0);
 }
 
 // CLI11 would take the next argument as the value of "--option=".
@@ -95,14 +69,13 @@ Result<std::chrono::seconds> ParseDurationOption(std::string_view option, std::s
 }
 
 struct Command::Invocation {
-  std::string config_path{kDefaultConfigPath};
+  std::string config_path = GetInstallation().config_path;
   Action action;
 };
 
 int Command::RunProgram(int argument_count, const char* const* arguments,
                         const std::function<void(Command root)>& add_commands) {
-  ConfigureWriteErrors();
-  if (const Result<> status = ReserveStandardDescriptors().and_then(
+  if (const Result<> status = PrepareStandardStreams().and_then(
           [&] { return CheckEmptyOptionValues(argument_count, arguments); });
       !status) {
     return ReportResult(status);

@@ -14,8 +14,6 @@ class App;
 
 namespace vantage {
 
-inline constexpr std::string_view kDefaultConfigPath = "/etc/vantage/vantage.toml";
-
 // Parses the value of `option`: a positive integer and one of the units s, m, h and d.
 Result<std::chrono::seconds> ParseDurationOption(std::string_view option, std::string_view text);
 

@@ -37,7 +37,7 @@ Result<boost::json::value> CheckReloadedFile(const Config& config, boost::json::
   return MakeError(
       ErrorCode::kIo,
       "the daemon has reloaded its own file {}, whose settings differ from those of {}",
-      daemon_path, config.file_path.native());
+      daemon_path, config.file_path.string());
 }
 
 // The daemon is asked to load even an invalid file, so that its health shows the failure.
@@ -71,7 +71,7 @@ void AddDaemonCommands(Command root) {
       .AddConfigFooter()
       .SetAction([root] {
         // A reload that is requested during the startup runs once the daemon does.
-        BlockSignals({SIGHUP});
+        DeferReloadSignal();
         const std::string& path = root.GetConfigPath();
         return LoadConfig(path, ShareCheck::kPerformed).and_then([&](const Config& config) {
           return AesGcm::CheckSupport().and_then([&] { return RunDaemon(path, config); });

@@ -1,8 +1,6 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <boost/json/serialize.hpp>
-#include <climits>
 #include <memory>
 
 #include "cli/commands.h"
@@ -13,6 +11,7 @@
 #include "enrolment/join_client.h"
 #include "identity/state_directory.h"
 #include "io/durable_file.h"
+#include "io/host_info.h"
 #include "io/mesh_socket.h"
 #include "io/system.h"
 #include "local_api/control.h"
@@ -21,8 +20,6 @@ namespace vantage {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kSystemStateDirectory = "/var/lib/vantage";
 
 struct InviteOptions {
   std::vector<std::string> groups;
@@ -104,9 +101,7 @@ Result<std::string> ChooseName(const JoinOptions& options, const JoinToken& toke
   if (!options.name.empty() || !token.name.empty()) {
     return NormalizeNewMemberName(options.name.empty() ? token.name : options.name);
   }
-  std::array<char, HOST_NAME_MAX + 1> buffer{};
-  gethostname(buffer.data(), buffer.size() - 1);
-  const std::string_view host_name = buffer.data();
+  const std::string host_name = GetHostName();
   return NormalizeNewMemberName(host_name.substr(0, host_name.find('.')))
       .map_error([](Error error) {
         error.message = "the host name is unsuitable; pass --name: " + error.message;
@@ -139,7 +134,7 @@ std::string FormatPolicyTable(const JoinOptions& options) {
   }
   return fmt::format(
       "\n[policy]\nmirror_directory = {}\n",
-      boost::json::serialize(boost::json::string(fs::absolute(options.mirror_directory).native())));
+      boost::json::serialize(boost::json::string(fs::absolute(options.mirror_directory).string())));
 }
 
 std::string FormatConfig(const JoinToken& token, std::string_view state_directory) {
@@ -174,9 +169,10 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} exists; set resolver.domains there instead of --resolve", config_path);
   }
-  const bool is_system_node = config_path == kDefaultConfigPath;
+  const Installation installation = GetInstallation();
+  const bool is_system_node = config_path == installation.config_path;
   const std::string state_directory =
-      is_system_node ? std::string(kSystemStateDirectory) : *name + "-state";
+      is_system_node ? installation.state_directory : *name + "-state";
   // The configuration holds no secret, and the daemon and its users read it under other accounts.
   const Result<> written =
       has_config ? Result<>()
@@ -198,10 +194,9 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
             });
       });
   if (joined) {
-    fmt::print(
-        "Joined as {}. {} {}. Start the node with \"{}\".\n", *name, has_config ? "Kept" : "Wrote",
-        config_path,
-        is_system_node ? "systemctl enable --now vantage" : "vantage run --config " + config_path);
+    fmt::print("Joined as {}. {} {}. Start the node with \"{}\".\n", *name,
+               has_config ? "Kept" : "Wrote", config_path,
+               is_system_node ? installation.start_command : "vantage run --config " + config_path);
   } else if (written && !has_config) {
     fs::remove(config_path);
   }

@@ -1,12 +1,10 @@
 #include "cli/progress_display.h"
 
-#include <sys/ioctl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <cmath>
 
 #include "cli/report_format.h"
+#include "io/standard_streams.h"
 
 namespace vantage {
 namespace {
@@ -27,9 +25,8 @@ std::string FormatRemainingTime(double remaining_byte_count, double bytes_per_se
 }
 
 size_t GetColumnCount() {
-  winsize size{};
-  ioctl(STDERR_FILENO, TIOCGWINSZ, &size);
-  return size.ws_col == 0 ? kDefaultColumnCount : size.ws_col;
+  const size_t count = GetTerminalColumnCount();
+  return count == 0 ? kDefaultColumnCount : count;
 }
 
 }  // namespace
@@ -61,7 +58,7 @@ ProgressDisplay::ProgressDisplay(const transfer::Progress& progress,
                                  std::function<std::string()> describe_route)
     : progress_(progress),
       describe_route_(std::move(describe_route)),
-      is_terminal_(isatty(STDERR_FILENO) != 0),
+      is_terminal_(IsStandardErrorTerminal()),
       thread_([this](const std::stop_token& stop) { RunUpdates(stop); }) {}
 
 ProgressDisplay::~ProgressDisplay() {

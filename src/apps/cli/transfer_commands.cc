@@ -1,7 +1,5 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <pwd.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
@@ -15,6 +13,7 @@
 #include "cli/progress_display.h"
 #include "cli/report_format.h"
 #include "cli/transfer_list.h"
+#include "io/host_info.h"
 #include "local_api/control.h"
 #include "transfer/transfer_client.h"
 
@@ -67,18 +66,6 @@ std::string DescribeBulkRoutes(const std::filesystem::path& socket_path, const s
     }
   }
   return fmt::format("{}", fmt::join(descriptions, " + "));
-}
-
-// Follows the XDG Base Directory Specification.
-std::filesystem::path GetCacheDirectory() {
-  for (const auto& [variable, suffix] :
-       {std::pair("XDG_CACHE_HOME", "vantage"), std::pair("HOME", ".cache/vantage")}) {
-    if (const char* value = std::getenv(variable); value != nullptr && value[0] == '/') {
-      return std::filesystem::path(value) / suffix;
-    }
-  }
-  const passwd* user = getpwuid(geteuid());
-  return std::filesystem::path(user != nullptr ? user->pw_dir : "/") / ".cache/vantage";
 }
 
 // The JSON parser validates the encoding of strings.

@@ -1,10 +1,15 @@
 vantage_add_library(client DEPENDS vantage_io vantage_wire Threads::Threads)
 
+if(WIN32)
+  return()
+endif()
+
 # The installed library repeats the few sources that it uses from other directories, so that it
 # depends only on fmt and tl::expected.
 get_target_property(client_sources vantage_client SOURCES)
-add_library(vantage_client_package STATIC ${client_sources} ../../core/base/error.cc
-            ../../platform/io/descriptor.cc)
+set(io_sources descriptor linux/descriptor linux/fork_handlers linux/local_socket linux/socket_io)
+list(TRANSFORM io_sources REPLACE ".+" "../../platform/io/\\0.cc")
+add_library(vantage_client_package STATIC ${client_sources} ${io_sources} ../../core/base/error.cc)
 set_target_properties(vantage_client_package PROPERTIES OUTPUT_NAME vantage-client
                       EXPORT_NAME client POSITION_INDEPENDENT_CODE ON)
 target_compile_features(vantage_client_package PUBLIC cxx_std_20)

@@ -42,4 +42,8 @@ class ByteQueue {
   size_t start_ = 0;
 };
 
+// Sends and consumes as much of `output` as `socket` takes without blocking. If the peer has
+// closed, discards `output`; the reading side reports that after the peer's last bytes.
+void SendQueuedBytes(int socket, ByteQueue& output);
+
 }  // namespace vantage

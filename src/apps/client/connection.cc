@@ -1,14 +1,9 @@
 #include "client/connection.h"
 
-#include <poll.h>
-#include <pthread.h>
-#include <sys/eventfd.h>
-#include <sys/socket.h>
-
-#include <cerrno>
 #include <unordered_set>
 
-#include "client/unix_socket.h"
+#include "io/fork_handlers.h"
+#include "io/local_socket.h"
 
 namespace vantage::client {
 namespace {
@@ -20,8 +15,8 @@ using local_protocol::FrameType;
 constexpr size_t kSocketBufferSize = size_t{256} << 10;
 // Expires only if the daemon is paused.
 constexpr std::chrono::seconds kDrainTimeout{10};
-// Another thread may send the awaited frames and fill the socket again, which ends no poll().
-constexpr int kDrainPollIntervalMs = 2;
+// Another thread may send the awaited frames and fill the socket again, which ends no wait.
+constexpr std::chrono::milliseconds kDrainPollInterval{2};
 
 struct ConnectionRegistry {
   std::mutex mutex;
@@ -48,12 +43,12 @@ void Channel::Fail(uint8_t failed_operations, const Error& error) {
 }
 
 Result<std::shared_ptr<Connection>> Connection::Open(const std::filesystem::path& socket_path) {
-  Descriptor wakeup(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  Descriptor wakeup = CreateWakeupEvent();
   if (!wakeup.IsOpen()) {
-    return MakeSystemError("eventfd", errno);
+    return MakeSystemError("cannot create an event", errno);
   }
   try {
-    return ConnectUnixSocket(socket_path).map([&](Descriptor socket) {
+    return ConnectLocalSocket(socket_path).map([&](Descriptor socket) {
       return std::make_shared<Connection>(std::move(socket), std::move(wakeup));
     });
   } catch (const std::system_error& error) {
@@ -84,7 +79,7 @@ Connection::~Connection() {
     std::ignore = DrainOutput(lock);
   }
   if (io_thread_.joinable()) {
-    shutdown(socket_.Get(), SHUT_RDWR);
+    ShutdownSocket(socket_.Get());
     io_thread_.join();
   }
   const std::lock_guard registry_lock(GetRegistry().mutex);
@@ -104,7 +99,7 @@ void Connection::RegisterForkHandlers() {
     }
     GetRegistry().mutex.unlock();
   };
-  pthread_atfork(kLockAll, kUnlockAll, [] {
+  AddForkHandlers(kLockAll, kUnlockAll, [] {
     for (Connection* connection : GetRegistry().connections) {
       connection->CloseAfterFork();
     }
@@ -171,7 +166,7 @@ void Connection::Flush() {
   if (!output_.IsEmpty()) {
     is_output_blocked_ = true;
     last_send_time_ = std::chrono::steady_clock::now();
-    eventfd_write(wakeup_.Get(), 1);
+    SignalWakeupEvent(wakeup_);
   }
 }
 
@@ -187,9 +182,8 @@ Result<> Connection::DrainOutput(Lock& lock) {
                 /*peer_may_have_data=*/true});
     }
     // This thread sends, because the I/O thread may be inside an event callback.
-    pollfd wait{socket_.Get(), POLLOUT};
     lock.unlock();
-    poll(&wait, 1, kDrainPollIntervalMs);
+    WaitForSocket(socket_.Get(), {.is_writable = true}, kDrainPollInterval);
     lock.lock();
     SendOutput();
   }
@@ -209,17 +203,13 @@ void Connection::RunIoThread() {
   Bytes buffer(kSocketBufferSize);
   Result<> status;
   while (status) {
-    std::array<pollfd, 2> waits = {pollfd{socket_.Get(), POLLIN}, pollfd{wakeup_.Get(), POLLIN}};
+    SocketEvents awaited{.is_readable = true};
     if (const Lock lock = AcquireLock(); is_output_blocked_) {
       SendOutput();
       is_output_blocked_ = !output_.IsEmpty();
-      waits[0].events |= is_output_blocked_ ? POLLOUT : 0;
+      awaited.is_writable = is_output_blocked_;
     }
-    poll(waits.data(), waits.size(), -1);
-    if (eventfd_t count = 0; waits[1].revents != 0) {
-      eventfd_read(wakeup_.Get(), &count);
-    }
-    if ((waits[0].revents & ~POLLOUT) != 0) {
+    if (WaitForSocket(socket_.Get(), awaited, /*timeout=*/std::nullopt, wakeup_).is_readable) {
       status = ReceiveFrames(buffer);
     }
     if (!status) {
@@ -231,7 +221,7 @@ void Connection::RunIoThread() {
 }
 
 Result<> Connection::ReceiveFrames(MutableByteView buffer) {
-  const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+  const ssize_t size = ReceiveBytes(socket_.Get(), buffer.data(), buffer.size());
   if (size < 0 && errno == EAGAIN) {
     return {};
   }

@@ -57,7 +57,7 @@ class Connection {
   using Lock = std::unique_lock<std::mutex>;
 
   static Result<std::shared_ptr<Connection>> Open(const std::filesystem::path& socket_path);
-  // `wakeup` is an eventfd.
+  // `wakeup` is from CreateWakeupEvent().
   Connection(Descriptor socket, Descriptor wakeup);
   // Waits, for a bounded time, until the socket has taken the queued frames.
   ~Connection();

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
-#include <fstream>
 #include <map>
 #include <set>
 #include <sstream>
@@ -18,6 +17,7 @@
 #include "crypto/hash.h"
 #include "io/durable_file.h"
 #include "io/mount_table.h"
+#include "io/socket.h"
 #include "io/socket_address.h"
 #include "io/system.h"
 #include "io/timed_call.h"
@@ -38,7 +38,7 @@ constexpr std::string_view kDefaultSocketName = "vantage.sock";
 Result<SocketAddress> ParseListenAddress(std::string_view text) {
   return HostPort::Parse(text).and_then([](const HostPort& parsed) -> Result<SocketAddress> {
     if (parsed.host == "localhost") {
-      return SocketAddress::FromIpv4(INADDR_LOOPBACK, parsed.port);
+      return SocketAddress::FromIpv4(kLoopbackIpv4, parsed.port);
     }
     if (const std::optional<SocketAddress> address = parsed.GetAddress()) {
       return *address;
@@ -48,8 +48,6 @@ Result<SocketAddress> ParseListenAddress(std::string_view text) {
   });
 }
 
-bool IsDualStackDefault() { return std::ifstream("/proc/sys/net/ipv6/bindv6only").get() != '1'; }
-
 // True if a socket that is bound to `wildcard` also occupies the IP address of `address`.
 bool CoversAddress(const SocketAddress& wildcard, const SocketAddress& address) {
   return IsUnspecified(wildcard) &&
@@ -58,7 +56,7 @@ bool CoversAddress(const SocketAddress& wildcard, const SocketAddress& address) 
 
 // The wildcard of `listen` and `listen_tcp` always covers both address families.
 std::vector<SocketAddress> ListBoundAddresses(const SocketAddress& address) {
-  return IsUnspecified(address) ? std::vector{SocketAddress::FromIpv4(INADDR_ANY, address.port),
+  return IsUnspecified(address) ? std::vector{SocketAddress::FromIpv4(kAnyIpv4, address.port),
                                               SocketAddress{.port = address.port}}
                                 : std::vector{address};
 }
@@ -166,7 +164,7 @@ class ConfigParser {
     config_.state_directory = ReadPath(root_, "state_dir").value_or("");
     config_.socket_path =
         ReadPath(root_, "socket").value_or(config_.state_directory / kDefaultSocketName);
-    if (const size_t size = config_.socket_path.filename().native().size();
+    if (const size_t size = config_.socket_path.filename().string().size();
         size == 0 || size > kMaxSocketNameSize) {
       root_.AddError("socket", fmt::format("the file name has {} bytes, but must have 1 to {}",
                                            size, kMaxSocketNameSize));
@@ -174,10 +172,10 @@ class ConfigParser {
                path.filename() == "." || path.filename() == ".." ||
                (path / "").lexically_normal() ==
                    (config_.state_directory / "").lexically_normal()) {
-      root_.AddError("socket", fmt::format("{} is a directory", QuoteText(path.native())));
+      root_.AddError("socket", fmt::format("{} is a directory", QuoteText(path.string())));
     }
     config_.listen = root_.ReadString("listen", ParseListenAddress)
-                         .value_or(SocketAddress::FromIpv4(INADDR_ANY, kDefaultMeshPort));
+                         .value_or(SocketAddress::FromIpv4(kAnyIpv4, kDefaultMeshPort));
     listen_addresses_[{Protocol::kUdp, config_.listen.port}] = ListBoundAddresses(config_.listen);
     config_.seeds = root_.ReadStringArray("seeds", HostPort::Parse);
     if (config_.seeds.size() > kMaxSeedCount) {
@@ -231,7 +229,7 @@ class ConfigParser {
   SocketAddress ReadListenAddress(TableReader& table, Protocol protocol, uint16_t default_port) {
     const SocketAddress address =
         table.ReadString("listen", ParseListenAddress)
-            .value_or(SocketAddress::FromIpv4(INADDR_LOOPBACK, default_port));
+            .value_or(SocketAddress::FromIpv4(kLoopbackIpv4, default_port));
     if (address.port == 0) {
       return address;
     }
@@ -365,7 +363,7 @@ class ConfigParser {
             return AreNested(other.path, mirror.path);
           })) {
         table.AddError("path", fmt::format("{} overlaps the path of an earlier mirror",
-                                           QuoteText(mirror.path.native())));
+                                           QuoteText(mirror.path.string())));
       } else if (share_check_ == ShareCheck::kPerformed) {
         checker.CheckMirror(mirror, config_).or_else([&](const Error& error) {
           table.AddError("path", error.message);
@@ -598,7 +596,7 @@ Result<> CheckMirrorPath(const MirrorConfig& mirror, const Config& config) {
     if (IsInsideShare(path, writable)) {
       return MakeError(ErrorCode::kInvalidArgument,
                        "{} contains {}, so the mirror's source could replace it",
-                       QuoteText(mirror.path.native()), path.string());
+                       QuoteText(mirror.path.string()), path.string());
     }
   }
   return {};

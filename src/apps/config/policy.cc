@@ -117,7 +117,7 @@ class RuleMerger {
     }
     for (const MirrorConfig& mirror : rule.tables.mirrors) {
       AddMirror(mirror).or_else([&](const Error& error) {
-        AddProblem(rule, fmt::format("no mirror at {}: {}", QuoteText(mirror.path.native()),
+        AddProblem(rule, fmt::format("no mirror at {}: {}", QuoteText(mirror.path.string()),
                                      error.message));
       });
     }
@@ -162,7 +162,7 @@ class RuleMerger {
       }
       if (AreNested(other.path, mirror.path)) {
         return MakeError(ErrorCode::kDenied, "it overlaps the mirror at {}",
-                         QuoteText(other.path.native()));
+                         QuoteText(other.path.string()));
       }
     }
     if (mirrors.size() >= kMaxMirrorCount) {

@@ -4,10 +4,10 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <thread>
 
+#include "io/standard_streams.h"
 #include "io/system.h"
 
 namespace vantage {
@@ -23,7 +23,7 @@ class StderrSink final : public spdlog::sinks::base_sink<spdlog::details::null_m
   void sink_it_(const spdlog::details::log_msg& message) override {
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
-    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+    WriteStandardError({line.data(), line.size()});
   }
   void flush_() override {}
 };

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <csignal>
 #include <cstdlib>
 #include <memory>
 #include <optional>
@@ -485,8 +484,8 @@ class Daemon {
   std::string reload_error_;
   Identity identity_;
   EventLoop loop_;
-  SignalWatcher signals_{loop_, {SIGHUP, SIGTERM, SIGINT}, [this](int signal_number) {
-                           if (signal_number == SIGHUP) {
+  SignalWatcher signals_{loop_, [this](Signal signal) {
+                           if (signal == Signal::kReload) {
                              reloader_.RequestReload();
                            } else {
                              AdvanceShutdown();
@@ -541,8 +540,6 @@ class Daemon {
 }  // namespace
 
 Result<> RunDaemon(const std::filesystem::path& config_path, const Config& config) {
-  std::signal(SIGPIPE, SIG_IGN);
-
   Result<Identity> identity = LoadIdentity(config.state_directory);
   if (!identity) {
     return MakeError(ErrorCode::kInvalidArgument, "state_dir: {}", identity.error().message);

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
-#include <csignal>
 #include <cstdlib>
 #include <mutex>
 
 #include "daemon/background_log.h"
+#include "io/signal_watcher.h"
 #include "io/system.h"
 
 namespace vantage {
@@ -16,12 +16,6 @@ namespace {
 constexpr Duration kInterval = 1s;
 // Lets the last saves finish on a disk that a download keeps busy.
 constexpr Duration kStallTimeout = 10s;
-
-bool IsStopSignalPending() {
-  sigset_t signals;
-  sigpending(&signals);
-  return sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1;
-}
 
 }  // namespace
 

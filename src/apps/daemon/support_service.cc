@@ -1,7 +1,6 @@
 #include "daemon/support_service.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/utsname.h>
 
 #include <boost/json/parse.hpp>
 #include <thread>
@@ -12,6 +11,7 @@
 #include "daemon/policy_service.h"
 #include "daemon/remote_json.h"
 #include "enrolment/signer_check.h"
+#include "io/host_info.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -26,10 +26,9 @@ constexpr std::string_view kSupportService = "_support";
 constexpr Duration kCallTimeout = 20s;
 
 json::object DescribeSystem() {
-  utsname names{};
-  uname(&names);
-  return {{"kernel", std::data(names.release)},
-          {"machine", std::data(names.machine)},
+  const KernelDescription kernel = DescribeKernel();
+  return {{"kernel", kernel.release},
+          {"machine", kernel.machine},
           {"cpu_count", std::thread::hardware_concurrency()}};
 }
 

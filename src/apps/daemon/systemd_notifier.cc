@@ -6,17 +6,17 @@ namespace vantage {
 
 SystemdNotifier::SystemdNotifier(Runtime& runtime)
     : watchdog_timer_(runtime, [this] { NotifyWatchdog(); }) {
-  NotifyServiceManager("READY=1");
+  NotifyServiceManager(ServiceState::kReady);
   if (const std::optional<Duration> timeout = GetWatchdogTimeout()) {
     watchdog_interval_ = *timeout / 3;
     NotifyWatchdog();
   }
 }
 
-void SystemdNotifier::NotifyStopping() { NotifyServiceManager("STOPPING=1"); }
+void SystemdNotifier::NotifyStopping() { NotifyServiceManager(ServiceState::kStopping); }
 
 void SystemdNotifier::NotifyWatchdog() {
-  NotifyServiceManager("WATCHDOG=1");
+  NotifyServiceManager(ServiceState::kAlive);
   watchdog_timer_.ArmAfter(watchdog_interval_);
 }
 

@@ -1,7 +1,6 @@
 #include "gateway/datagram_bridge.h"
 
 #include <array>
-#include <cerrno>
 #include <list>
 #include <optional>
 #include <utility>
@@ -9,6 +8,7 @@
 #include "gateway/sent_datagrams.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "io/socket_io.h"
 
 namespace vantage {
 namespace {
@@ -70,7 +70,7 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
     socket.descriptor.Wait(Readiness::kReadable);
     std::array<uint8_t, kMaxStreamDatagramSize> buffer;
     for (size_t count = 0; count < kMaxDatagramsPerTurn; ++count) {
-      const ssize_t size = recv(socket.descriptor.Get(), buffer.data(), buffer.size(), 0);
+      const ssize_t size = ReceiveBytes(socket.descriptor.Get(), buffer.data(), buffer.size());
       if (size < 0) {
         Result<> status = CollectRefusals(socket, errno);
         status = SendPending(&socket == socket_.get() ? status : Result<>());
@@ -115,7 +115,7 @@ class DatagramBridge final : public GatewayConnection, private StreamHandler {
     }
     Bytes& datagram = pending_.front();
     const int error_number =
-        send(socket_->descriptor.Get(), datagram.data(), datagram.size(), 0) < 0 ? errno : 0;
+        SendBytes(socket_->descriptor.Get(), datagram.data(), datagram.size()) < 0 ? errno : 0;
     if (error_number == 0 && addresses_.size() > 1) {
       socket_->sent.Add(std::move(datagram));
     }

@@ -1,10 +1,10 @@
 #include "gateway/hosts_file.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <utility>
 
+#include "base/native_socket.h"
 #include "gateway/host_addresses.h"
 #include "membership/host_table.h"
 

@@ -1,9 +1,6 @@
 #include "gateway/http_bridge.h"
 
-#include <sys/socket.h>
-
 #include <array>
-#include <cerrno>
 #include <optional>
 #include <utility>
 
@@ -12,6 +9,7 @@
 #include "gateway/lingering_close.h"
 #include "gateway/socket_bridge.h"
 #include "io/socket.h"
+#include "io/socket_io.h"
 
 namespace vantage {
 namespace {
@@ -88,7 +86,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     WriteRequest();
     if (std::exchange(is_readable_, false) && CanReadSocket()) {
       std::array<char, kReadSize> buffer;
-      const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size(), 0);
+      const ssize_t size = ReceiveBytes(socket_.Get(), buffer.data(), buffer.size());
       if (size < 0 && errno != EAGAIN) {
         return false;
       }
@@ -155,8 +153,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     if (response_output_.empty()) {
       return true;
     }
-    const ssize_t size =
-        send(socket_.Get(), response_output_.data(), response_output_.size(), MSG_NOSIGNAL);
+    const ssize_t size = SendBytes(socket_.Get(), response_output_.data(), response_output_.size());
     if (size < 0 && errno != EAGAIN) {
       return false;
     }
@@ -219,7 +216,7 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
       // A server may respond first, and still read the request.
       if (!std::exchange(has_sent_response_, true) &&
           exchange_.GetNextState() == NextState::kClosed && !exchange_.ShouldContinueUpload()) {
-        shutdown(socket_.Get(), SHUT_WR);
+        ShutdownSend(socket_.Get());
       }
     } else if (exchange_.GetNextState() == NextState::kClosed) {
       GetStreams().Close(stream_);

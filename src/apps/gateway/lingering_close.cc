@@ -1,13 +1,11 @@
 #include "gateway/lingering_close.h"
 
-#include <sys/socket.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <utility>
 
 #include "gateway/drain_timeout.h"
 #include "io/socket.h"
+#include "io/socket_io.h"
 
 namespace vantage {
 namespace {
@@ -33,7 +31,7 @@ class LingeringSocket final : public GatewayConnection {
 
  private:
   void DiscardInput() {
-    const ssize_t size = recv(socket_.Get(), nullptr, kMaxBytesPerTurn, MSG_TRUNC);
+    const ssize_t size = DiscardBytes(socket_.Get(), kMaxBytesPerTurn);
     timeout_.RecordDiscard(GetContext().loop.GetRuntime().GetNow(), std::max<ssize_t>(size, 0));
     if (size > 0 || (size < 0 && errno == EAGAIN)) {
       socket_.Wait(Readiness::kReadable);
@@ -62,7 +60,7 @@ class LingeringSocket final : public GatewayConnection {
 }  // namespace
 
 void CloseAfterDelivery(GatewayContext& context, Descriptor socket) {
-  shutdown(socket.Get(), SHUT_WR);
+  ShutdownSend(socket.Get());
   EnableOrderlyClose(socket.Get());
   context.connections.Emplace<LingeringSocket>(context, std::move(socket), /*is_reset=*/false);
 }

@@ -1,7 +1,6 @@
 #include "gateway/proxy_connection.h"
 
 #include <array>
-#include <cerrno>
 #include <utility>
 
 #include "anycast/host_directory.h"
@@ -11,6 +10,7 @@
 #include "gateway/socket_bridge.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "io/socket_io.h"
 
 namespace vantage {
 namespace {
@@ -60,7 +60,7 @@ class ProxyConnection final : public GatewayConnection {
       return;
     }
     std::array<char, kMaxProxyHandshakeSize> buffer;
-    const ssize_t size = recv(socket_.Get(), buffer.data(), buffer.size() - input_.size(), 0);
+    const ssize_t size = ReceiveBytes(socket_.Get(), buffer.data(), buffer.size() - input_.size());
     if (size > 0) {
       input_.append(buffer.data(), size);
       AdvanceHandshake();
@@ -117,7 +117,7 @@ class ProxyConnection final : public GatewayConnection {
     // A writable socket has room for any reply, up to a PAC file of about 10,000 names.
     const std::string_view reply = std::string_view(step_.reply).substr(sent_size);
     if (!reply.empty() &&
-        send(socket_.Get(), reply.data(), reply.size(), MSG_NOSIGNAL) != std::ssize(reply)) {
+        SendBytes(socket_.Get(), reply.data(), reply.size()) != std::ssize(reply)) {
       Destroy();
     } else if (step_.is_http_request) {
       ForwardHttpRequest();

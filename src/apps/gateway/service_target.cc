@@ -9,6 +9,7 @@
 #include "gateway/recent_ports.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "io/socket_io.h"
 
 namespace vantage {
 namespace {
@@ -208,8 +209,8 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
 
   // A new connection has room for it.
   bool SendPreamble() const {
-    return preamble_.empty() || send(socket_->Get(), preamble_.data(), preamble_.size(),
-                                     MSG_NOSIGNAL) == std::ssize(preamble_);
+    return preamble_.empty() ||
+           SendBytes(socket_->Get(), preamble_.data(), preamble_.size()) == std::ssize(preamble_);
   }
 
   void HandleFailure(const Error& error) {

@@ -49,7 +49,7 @@ class BusyServiceTargetTest : public testing::Test, public StreamListener {
       .max_socket_count = RaiseDescriptorLimit(),
       .readers = WorkerPool(loop, /*max_thread_count=*/2, WorkerPool::ThreadPriority::kNormal,
                             WorkerPool::Wakeup::kChained)};
-  Descriptor listener = ListenTcp(SocketAddress::FromIpv4(INADDR_LOOPBACK, 0)).value();
+  Descriptor listener = ListenTcp(SocketAddress::FromIpv4(kLoopbackIpv4, 0)).value();
   ServiceTarget target{
       context,
       {.name = "echo", .target = HostPort{"127.0.0.1", GetLocalAddress(listener.Get()).port}}};

@@ -1,9 +1,6 @@
 #include "gateway/socket_bridge.h"
 
-#include <sys/socket.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <utility>
 
 #include "gateway/drain_timeout.h"
@@ -11,6 +8,7 @@
 #include "gateway/lingering_close.h"
 #include "io/background_read.h"
 #include "io/socket.h"
+#include "io/socket_io.h"
 
 namespace vantage {
 namespace {
@@ -225,7 +223,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
         return;
       }
       // Reading on after a short read lets the end of file leave in the packet of the last data.
-      const ssize_t size = recv(socket_.Get(), buffer->data(), buffer->size(), 0);
+      const ssize_t size = ReceiveBytes(socket_.Get(), buffer->data(), buffer->size());
       const int error_number = size < 0 ? errno : 0;
       const ByteView input = buffer->first(std::max<ssize_t>(size, 0));
       if (http_exchange_) {
@@ -247,9 +245,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   }
 
   bool HasUnreadInput() {
-    char byte = 0;
-    return input_ == DirectionState::kOpen && !has_socket_failed_ &&
-           recv(socket_.Get(), &byte, 1, MSG_PEEK) > 0;
+    return input_ == DirectionState::kOpen && !has_socket_failed_ && PeekByte(socket_.Get()) > 0;
   }
 
   void MeasureInputRate(size_t size) {
@@ -284,7 +280,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   }
 
   void DiscardInput() {
-    const ssize_t size = recv(socket_.Get(), nullptr, kMaxBytesPerTurn, MSG_TRUNC);
+    const ssize_t size = DiscardBytes(socket_.Get(), kMaxBytesPerTurn);
     drain_->timeout.RecordDiscard(GetContext().loop.GetRuntime().GetNow(),
                                   std::max<ssize_t>(size, 0));
     if (size < 0 && errno != EAGAIN) {
@@ -302,7 +298,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
         output_ = DirectionState::kSourceReset;
       } else if (data->bytes.empty() && data->is_end) {
         output_ = DirectionState::kEnded;
-        shutdown(socket_.Get(), SHUT_WR);
+        ShutdownSend(socket_.Get());
       } else if (data->bytes.empty()) {
         return;
       } else if (total_size >= kMaxBytesPerTurn || !SendOutput(*data)) {
@@ -317,10 +313,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
 
   // Returns false if the socket is full.
   bool SendOutput(const ReadableData& data) {
-    // With MSG_MORE the data shares a segment, and a wake-up of the application, with the data or
+    // The data may share a segment, and a wake-up of the application, with the data or
     // the end of file that follows.
-    const ssize_t size = send(socket_.Get(), data.bytes.data(), data.bytes.size(),
-                              MSG_NOSIGNAL | (data.is_end || data.has_more ? MSG_MORE : 0));
+    const ssize_t size = SendBytes(socket_.Get(), data.bytes.data(), data.bytes.size(),
+                                   data.is_end || data.has_more);
     if (size < 0) {
       if (errno == EAGAIN) {
         return false;

@@ -1,8 +1,5 @@
 #include "local_api/control.h"
 
-#include <sys/socket.h>
-#include <unistd.h>
-
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
@@ -22,14 +19,6 @@ Result<boost::json::object> ParseObject(std::string_view text) {
 }
 
 }  // namespace
-
-Privilege GetPeerPrivilege(int socket) {
-  ucred peer{};
-  socklen_t size = sizeof(peer);
-  const bool is_known = getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0;
-  return is_known && (peer.uid == 0 || peer.uid == geteuid()) ? Privilege::kAdministrator
-                                                              : Privilege::kUser;
-}
 
 void ControlTable::AddCommand(const std::string& name, ControlHandler handler,
                               Privilege required_privilege) {

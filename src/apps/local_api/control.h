@@ -21,9 +21,6 @@ using ControlHandler = std::function<void(const boost::json::object& request, Co
 // kAdministrator is that of root and of the daemon's user.
 enum class Privilege : uint8_t { kUser, kAdministrator };
 
-// Returns the privilege of the process that connected to the Unix socket.
-Privilege GetPeerPrivilege(int socket);
-
 // The control commands of a daemon, by name.
 class ControlTable {
  public:

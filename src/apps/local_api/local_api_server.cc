@@ -1,11 +1,9 @@
 #include "local_api/local_api_server.h"
 
-#include <unistd.h>
-
 #include <utility>
 
 #include "base/text.h"
-#include "client/unix_socket.h"
+#include "io/local_socket.h"
 #include "io/system.h"
 #include "local_api/local_connection.h"
 
@@ -21,15 +19,15 @@ constexpr size_t kMaxConnectionCount = 4096;
 Result<std::unique_ptr<LocalApiServer>> LocalApiServer::Start(EventLoop& loop, StreamHost& streams,
                                                               ServiceRegistry& services,
                                                               const Config& config) {
-  Result<std::optional<Descriptor>> lock = TryLockFile(config.socket_path.native() + ".lock");
+  Result<std::optional<Descriptor>> lock = TryLockFile(config.socket_path.string() + ".lock");
   if (!lock) {
     return tl::unexpected(lock.error());
   }
   if (!*lock) {
     return MakeError(ErrorCode::kIo, "another vantage process is running with socket {}",
-                     config.socket_path.native());
+                     config.socket_path.string());
   }
-  return ListenOnUnixSocket(config.socket_path).map([&](Descriptor listener) {
+  return ListenOnLocalSocket(config.socket_path).map([&](Descriptor listener) {
     std::unique_ptr<LocalApiServer> server(
         new LocalApiServer(loop, streams, services, config.socket_path, std::move(listener)));
     server->socket_lock_ = std::move(**lock);
@@ -48,7 +46,7 @@ LocalApiServer::LocalApiServer(EventLoop& loop, StreamHost& streams, ServiceRegi
       acceptor_(loop, std::move(listener),
                 [this](Descriptor socket) { AddConnection(std::move(socket)); }) {}
 
-LocalApiServer::~LocalApiServer() { unlink(socket_path_.c_str()); }
+LocalApiServer::~LocalApiServer() { RemoveLocalSocket(socket_path_); }
 
 void LocalApiServer::AddCommand(const std::string& name, ControlHandler handler,
                                 Privilege required_privilege) {

@@ -1,12 +1,10 @@
 #include "local_api/local_connection.h"
 
-#include <sys/socket.h>
-
 #include <boost/json/serialize.hpp>
-#include <cerrno>
 
 #include "base/text.h"
-#include "client/unix_socket.h"
+#include "io/local_socket.h"
+#include "io/socket_io.h"
 #include "membership/name.h"
 
 namespace vantage {
@@ -86,7 +84,7 @@ void LocalConnection::RemoveStream(ChannelId channel) {
 
 void LocalConnection::ReceiveFrames() {
   Bytes& buffer = context_.receive_buffer;
-  const ssize_t size = recv(socket_->Get(), buffer.data(), buffer.size(), 0);
+  const ssize_t size = ReceiveBytes(socket_->Get(), buffer.data(), buffer.size());
   if (size < 0 && errno == EAGAIN) {
     return;
   }
@@ -271,7 +269,9 @@ Result<> LocalConnection::StartCall(ChannelId channel, std::string_view command,
       self->SendFailure(channel, status.error());
     }
   };
-  context_.commands.RunCommand(command, request_json, GetPeerPrivilege(socket_->Get()), reply);
+  context_.commands.RunCommand(
+      command, request_json,
+      IsPeerAdministrator(socket_->Get()) ? Privilege::kAdministrator : Privilege::kUser, reply);
   return {};
 }
 

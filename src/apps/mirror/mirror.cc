@@ -252,7 +252,7 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
   entry->Finish(status);
   return status.map([&] {
     spdlog::info("mirror: path={} member={} version={} file_count={} transferred_bytes={}",
-                 QuoteText(mirror_.path.native(), kMaxPathSize), node, EncodeHex(result->version),
+                 QuoteText(mirror_.path.string(), kMaxPathSize), node, EncodeHex(result->version),
                  progress.total_file_count.load(), progress.transferred_byte_count.load());
     RecordSuccess(node, result->version);
   });
@@ -284,7 +284,7 @@ void Mirror::RecordFailure(const std::string& problem, bool is_certain) {
   status_.state = MirrorState::kFailed;
   status_.failure_count = std::min(status_.failure_count + (is_certain ? 2 : 1), kMaxFailureCount);
   if (std::exchange(status_.problem, problem) != problem) {
-    spdlog::warn("mirror {}: {}", QuoteText(mirror_.path.native(), kMaxPathSize), problem);
+    spdlog::warn("mirror {}: {}", QuoteText(mirror_.path.string(), kMaxPathSize), problem);
   }
 }
 

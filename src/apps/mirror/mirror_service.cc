@@ -34,7 +34,7 @@ void MirrorService::Reconfigure(const Config& config) {
       mirrors_.push_back(mirror);
     } else {
       spdlog::error("cannot run mirror {} until a reload: the process is at its thread limit",
-                    QuoteText(table.path.native()));
+                    QuoteText(table.path.string()));
     }
   }
 }
@@ -52,7 +52,7 @@ boost::json::array MirrorService::DescribeMirrors() const {
   for (const std::shared_ptr<Mirror>& mirror : mirrors_) {
     const MirrorStatus status = mirror->GetStatus();
     mirrors.push_back({{"from", MaskUnprintable(mirror->GetConfig().from.ToString())},
-                       {"path", MaskUnprintable(mirror->GetConfig().path.native())},
+                       {"path", MaskUnprintable(mirror->GetConfig().path.string())},
                        {"state", kStateNames.at(static_cast<size_t>(status.state))},
                        {"node", status.node},
                        {"version", status.version ? EncodeHex(*status.version) : ""},
@@ -64,7 +64,7 @@ boost::json::array MirrorService::DescribeMirrors() const {
 std::string MirrorService::DescribeProblem() const {
   for (const std::shared_ptr<Mirror>& mirror : mirrors_) {
     if (const MirrorStatus status = mirror->GetStatus(); !status.IsHealthy()) {
-      return fmt::format("mirror {}: {}", QuoteText(mirror->GetConfig().path.native()),
+      return fmt::format("mirror {}: {}", QuoteText(mirror->GetConfig().path.string()),
                          status.problem);
     }
   }

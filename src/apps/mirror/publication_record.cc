@@ -19,7 +19,7 @@ std::filesystem::path GetMirrorRecordPath(const MirrorConfig& mirror,
                                           const std::filesystem::path& state_directory,
                                           std::string_view suffix) {
   return state_directory /
-         fmt::format("mirror-{:016x}{}", ComputeFingerprint(AsBytes(mirror.path.native())), suffix);
+         fmt::format("mirror-{:016x}{}", ComputeFingerprint(AsBytes(mirror.path.string())), suffix);
 }
 
 Result<PublicationRecord> PublicationRecord::Decode(ByteView payload) {

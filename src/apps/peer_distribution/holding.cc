@@ -1,13 +1,8 @@
 #include "peer_distribution/holding.h"
 
-#include <sys/socket.h>
-
-#include <cerrno>
-#include <cstring>
-
 #include "client/local_protocol.h"
-#include "client/unix_socket.h"
 #include "file_system/posix_file_system.h"
+#include "io/local_socket.h"
 #include "transfer/result_macros.h"
 
 namespace vantage {
@@ -70,25 +65,12 @@ void Holding::HandleReadiness(Readiness readiness) {
 Result<> Holding::ReadInput() {
   std::array<uint8_t, kReadSize> buffer;
   for (int read_count = 0; read_count < kMaxReadCountPerTurn; ++read_count) {
-    // The kernel closes the descriptors that do not fit.
-    alignas(cmsghdr) std::array<uint8_t, CMSG_LEN(sizeof(int))> control{};
-    iovec part{buffer.data(), buffer.size()};
-    msghdr message{.msg_iov = &part,
-                   .msg_iovlen = 1,
-                   .msg_control = control.data(),
-                   .msg_controllen = control.size()};
-    const ssize_t size = recvmsg(socket_->Get(), &message, MSG_CMSG_CLOEXEC);
+    const ssize_t size = ReceiveWithDescriptor(socket_->Get(), buffer, passed_descriptor_);
     if (size < 0 && errno == EAGAIN) {
       break;
     }
     if (size <= 0) {
       return MakeError(ErrorCode::kReset, "the command has ended");
-    }
-    if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
-        header != nullptr && header->cmsg_type == SCM_RIGHTS) {
-      int descriptor = -1;
-      std::memcpy(&descriptor, CMSG_DATA(header), sizeof(descriptor));
-      passed_descriptor_ = Descriptor(descriptor);
     }
     RETURN_IF_ERROR(parser_.Parse(
         ByteView(buffer).first(size),

@@ -1,10 +1,8 @@
 #include "peer_distribution/peer_service.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 
-#include "client/unix_socket.h"
+#include "io/local_socket.h"
 #include "io/system.h"
 #include "transfer/result_macros.h"
 
@@ -38,7 +36,7 @@ void PeerService::Stop() {
   context_.mailbox->Close();
   if (acceptor_) {
     acceptor_.reset();
-    unlink(transfer::GetPeerSocketPath(config_.socket_path).c_str());
+    RemoveLocalSocket(transfer::GetPeerSocketPath(config_.socket_path));
   }
   holdings_.clear();
   host_.WithdrawPublications();
@@ -50,7 +48,7 @@ boost::json::object PeerService::GetStatus() const {
 }
 
 Result<> PeerService::Listen() {
-  return ListenOnUnixSocket(transfer::GetPeerSocketPath(config_.socket_path))
+  return ListenOnLocalSocket(transfer::GetPeerSocketPath(config_.socket_path))
       .map([this](Descriptor listener) {
         acceptor_.emplace(loop_, std::move(listener),
                           std::bind_front(&PeerService::AddHolding, this));

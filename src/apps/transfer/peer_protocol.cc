@@ -7,7 +7,7 @@ namespace vantage::transfer {
 
 std::filesystem::path GetPeerSocketPath(const std::filesystem::path& api_socket_path) {
   return std::filesystem::path(api_socket_path)
-      .replace_extension(".peers" + api_socket_path.extension().native());
+      .replace_extension(".peers" + api_socket_path.extension().string());
 }
 
 Result<JoinRequest> JoinRequest::Decode(ByteView payload) {

@@ -1,14 +1,8 @@
 #include "transfer/peer_socket.h"
 
-#include <poll.h>
-#include <sys/socket.h>
-
-#include <cerrno>
-#include <cstring>
-
 #include "client/local_protocol.h"
-#include "client/unix_socket.h"
 #include "file_system/posix_file_system.h"
+#include "io/local_socket.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -28,7 +22,7 @@ tl::unexpected<Error> MakeSocketError() {
 
 Result<std::unique_ptr<PeerSocket>> PeerSocket::Join(PeerOptions& options, JoinRequest request) {
   ASSIGN_OR_RETURN(Descriptor descriptor,
-                   ConnectUnixSocket(GetPeerSocketPath(options.socket_path)));
+                   ConnectLocalSocket(GetPeerSocketPath(options.socket_path)));
   auto socket = std::make_unique<PeerSocket>(options, std::move(descriptor));
   request.origin = options.origin;
   request.share = options.share;
@@ -44,7 +38,7 @@ Result<std::unique_ptr<PeerSocket>> PeerSocket::Join(PeerOptions& options, JoinR
 PeerSocket::PeerSocket(PeerOptions& options, Descriptor socket)
     : options_(options),
       socket_(std::move(socket)),
-      stop_callback_(options.stop_token, [this] { shutdown(socket_.Get(), SHUT_RDWR); }) {}
+      stop_callback_(options.stop_token, [this] { ShutdownSocket(socket_.Get()); }) {}
 
 Result<> PeerSocket::SendLayout(const PieceLayout& layout) {
   for (std::span<const PieceChunk> chunks = layout.GetChunks(); !chunks.empty();) {
@@ -119,30 +113,15 @@ Result<PeerSocket::Frame> PeerSocket::ReceivePiece() {
 Result<> PeerSocket::Send(PeerFrame type, ByteView payload, const File* file) {
   Bytes frame = swarm::FrameParser::EncodeHeader(static_cast<uint8_t>(type), payload.size());
   frame.insert(frame.end(), payload.begin(), payload.end());
-  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control{};
-  iovec part{};
-  msghdr message{.msg_iov = &part, .msg_iovlen = 1};
-  if (file != nullptr) {
-    message.msg_control = control.data();
-    message.msg_controllen = control.size();
-    cmsghdr* header = CMSG_FIRSTHDR(&message);
-    *header = {
-        .cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-    const int descriptor = GetFileDescriptor(*file);
-    std::memcpy(CMSG_DATA(header), &descriptor, sizeof(descriptor));
-  }
-  for (MutableByteView rest = frame; !rest.empty();) {
-    part = {rest.data(), rest.size()};
-    const ssize_t size = sendmsg(socket_.Get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  for (ByteView rest = frame; !rest.empty();) {
+    const ssize_t size = file != nullptr
+                             ? SendWithDescriptor(socket_.Get(), rest, GetFileDescriptor(*file))
+                             : SendBytes(socket_.Get(), rest.data(), rest.size());
     if (size > 0) {
       rest = rest.subspan(size);
-    }
-    // The user has too many descriptors in transit, so the daemon does without this one.
-    if (size > 0 || errno == ETOOMANYREFS) {
-      message.msg_control = nullptr;
-      message.msg_controllen = 0;
-    } else if (errno != EAGAIN || !WaitUntilReady(POLLOUT, kSendTimeout)) {
-      shutdown(socket_.Get(), SHUT_RDWR);
+      file = nullptr;
+    } else if (errno != EAGAIN || !WaitUntilReady({.is_writable = true}, kSendTimeout)) {
+      ShutdownSocket(socket_.Get());
       return MakeSocketError();
     }
   }
@@ -152,9 +131,9 @@ Result<> PeerSocket::Send(PeerFrame type, ByteView payload, const File* file) {
 Result<std::optional<PeerSocket::Frame>> PeerSocket::Receive(Duration timeout) {
   buffer_.resize(kReadSize);
   while (frames_.empty()) {
-    const ssize_t size = recv(socket_.Get(), buffer_.data(), buffer_.size(), MSG_DONTWAIT);
+    const ssize_t size = ReceiveBytes(socket_.Get(), buffer_.data(), buffer_.size());
     if (size < 0 && errno == EAGAIN) {
-      if (!WaitUntilReady(POLLIN, timeout)) {
+      if (!WaitUntilReady({.is_readable = true}, timeout)) {
         return std::nullopt;
       }
     } else if (size <= 0) {
@@ -172,9 +151,11 @@ Result<std::optional<PeerSocket::Frame>> PeerSocket::Receive(Duration timeout) {
   return frame;
 }
 
-bool PeerSocket::WaitUntilReady(int16_t events, Duration timeout) const {
-  pollfd request{.fd = socket_.Get(), .events = events};
-  return poll(&request, 1, static_cast<int>(std::min<Duration>(timeout, 24h) / 1ms)) != 0;
+bool PeerSocket::WaitUntilReady(SocketEvents awaited, Duration timeout) const {
+  const SocketEvents events = WaitForSocket(
+      socket_.Get(), awaited,
+      std::chrono::floor<std::chrono::milliseconds>(std::min<Duration>(timeout, 24h)));
+  return events.is_readable || events.is_writable;
 }
 
 }  // namespace vantage::transfer

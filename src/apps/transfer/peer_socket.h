@@ -3,7 +3,7 @@
 #include <deque>
 #include <stop_token>
 
-#include "io/descriptor.h"
+#include "io/socket_io.h"
 #include "transfer/peer_protocol.h"
 
 namespace vantage::transfer {
@@ -59,7 +59,7 @@ class PeerSocket {
  private:
   Result<Frame> ReceivePiece();
   // Returns false after `timeout`.
-  bool WaitUntilReady(int16_t events, Duration timeout) const;
+  bool WaitUntilReady(SocketEvents awaited, Duration timeout) const;
 
   PeerOptions& options_;
   Descriptor socket_;

@@ -1,9 +1,10 @@
 #include "base/address.h"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
 
 #include <algorithm>
+
+#include "base/native_socket.h"
 
 namespace vantage {
 namespace {

@@ -1,7 +1,5 @@
 #include "identity/ca_directory.h"
 
-#include <sys/file.h>
-
 #include <algorithm>
 #include <cstdio>
 #include <memory>
@@ -64,7 +62,7 @@ class CaEntry {
       return tl::unexpected(normalized.error());
     }
     CaEntry entry(ca_directory, std::move(*root), std::move(*normalized));
-    if (!entry.lock_ || flock(fileno(entry.lock_.get()), LOCK_EX) != 0) {
+    if (!entry.lock_) {
       return MakeError(ErrorCode::kIo, "cannot lock the CA directory {}", ca_directory.string());
     }
     return entry.LoadCertificate().and_then([&] { return entry.LoadRevocation(); }).map([&] {
@@ -137,7 +135,7 @@ class CaEntry {
       : directory_(ca_directory),
         root_(std::move(root)),
         name_(std::move(name)),
-        lock_(std::fopen(ca_directory.c_str(), "re"), std::fclose) {}
+        lock_(LockDirectory(ca_directory)) {}
 
   std::filesystem::path GetCertificatePath() const { return directory_ / "issued" / name_; }
   std::filesystem::path GetDistributedRetirementPath() const {
@@ -203,7 +201,7 @@ class CaEntry {
   std::filesystem::path directory_;
   Issuer root_;
   std::string name_;
-  std::unique_ptr<FILE, int (*)(FILE*)> lock_;
+  Result<Descriptor> lock_;
   std::optional<Certificate> certificate_;
   WallTime revoked_until_ = WallTime::min();
   WallTime retired_until_ = WallTime::min();

@@ -1,11 +1,6 @@
 #include "identity/state_directory.h"
 
-#include <sys/stat.h>
-
-#include <cerrno>
-
 #include "identity/tagged_file.h"
-#include "io/descriptor.h"
 #include "membership/common_fields.h"
 #include "wire/byte_io.h"
 
@@ -73,26 +68,7 @@ Result<Identity> LoadIdentity(const std::filesystem::path& state_directory) {
 }
 
 Result<> RestrictIdentityAccess(const std::filesystem::path& state_directory) {
-  const std::filesystem::path path = GetIdentityPath(state_directory);
-  struct stat directory_status{};
-  struct stat file_status{};
-  if (stat(state_directory.c_str(), &directory_status) != 0 ||
-      stat(path.c_str(), &file_status) != 0) {
-    return MakeSystemError("cannot read the mode of the identity", errno);
-  }
-  if (file_status.st_uid != directory_status.st_uid) {
-    if ((file_status.st_mode & S_IROTH) != 0) {
-      return MakeError(ErrorCode::kIo, "{} has a mode with which all users can read it",
-                       path.string());
-    }
-    return {};
-  }
-  if ((file_status.st_mode & (S_IRWXG | S_IRWXO)) != 0 &&
-      chmod(path.c_str(), file_status.st_mode & S_IRWXU) != 0) {
-    const int error_number = errno;
-    return MakeSystemError(fmt::format("cannot make {} private", path.string()), error_number);
-  }
-  return {};
+  return RestrictFileAccess(GetIdentityPath(state_directory));
 }
 
 Result<> CheckIdentityAbsent(const std::filesystem::path& state_directory) {

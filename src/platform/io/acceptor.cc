@@ -1,21 +1,14 @@
 #include "io/acceptor.h"
 
-#include <fcntl.h>
-#include <sys/socket.h>
-
 #include <cerrno>
 #include <utility>
+
+#include "io/socket_primitives.h"
 
 namespace vantage {
 namespace {
 
 constexpr int kMaxAcceptsPerTurn = 32;
-
-Descriptor OpenSpareDescriptor() { return Descriptor(open("/dev/null", O_RDONLY | O_CLOEXEC)); }
-
-Descriptor AcceptConnection(int listener) {
-  return Descriptor(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-}
 
 }  // namespace
 

@@ -7,7 +7,7 @@
 
 namespace vantage {
 
-// Accepts connections from a listening TCP or Unix socket, a bounded number per turn. While the
+// Accepts connections from a listening TCP or local socket, a bounded number per turn. While the
 // process is out of descriptors it closes new connections at once instead of queueing them.
 class Acceptor {
  public:

@@ -1,27 +1,20 @@
 #include "io/copy_detection.h"
 
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstdio>
-#include <memory>
 #include <optional>
-#include <ratio>
 #include <system_error>
+#include <utility>
 
+#include "io/file_primitives.h"
 #include "wire/byte_io.h"
 
 namespace vantage {
 namespace {
 
-using File = std::unique_ptr<FILE, int (*)(FILE*)>;
-
-// The trailer is this marker and a result of SumBirthTimes().
+// The trailer is this marker and a result of SumInodeStamps().
 constexpr std::string_view kTrailerMarker = "vtgbirth";
 constexpr size_t kTrailerSize = kTrailerMarker.size() + sizeof(uint64_t);
-// Marks a replaced file without a trailer, whose content release 0.2.0 must still read.
-constexpr mode_t kReplacedModeBit = S_ISVTX;
 
 // The next marker exists from the start of a write until its file is in place.
 struct MarkerPaths {
@@ -33,9 +26,9 @@ struct MarkerPaths {
   std::filesystem::path next;
 };
 
-// The directory's time exposes a file that was linked or moved into another directory.
-uint64_t SumBirthTimes(const std::filesystem::path& path, const std::filesystem::path& marker) {
-  return GetBirthTime(path) + GetBirthTime(path.parent_path()) + GetBirthTime(marker);
+// The directory's stamp exposes a file that was linked or moved into another directory.
+uint64_t SumInodeStamps(const std::filesystem::path& path, const std::filesystem::path& marker) {
+  return GetInodeStamp(path) + GetInodeStamp(path.parent_path()) + GetInodeStamp(marker);
 }
 
 std::optional<uint64_t> ParseTrailer(ByteView content) {
@@ -46,40 +39,15 @@ std::optional<uint64_t> ParseTrailer(ByteView content) {
   return ByteReader(content.last(sizeof(uint64_t))).ReadU64();
 }
 
-File OpenForReading(const std::filesystem::path& path) {
-  return {std::fopen(path.c_str(), "re"), std::fclose};
-}
-
-std::optional<uint64_t> ReadTrailer(const File& file) {
+std::optional<uint64_t> ReadTrailer(const StdioFile& file) {
   Bytes tail(kTrailerSize);
   const bool is_read = file && std::fseek(file.get(), -std::ssize(tail), SEEK_END) == 0 &&
                        std::fread(tail.data(), tail.size(), 1, file.get()) == 1;
   return is_read ? ParseTrailer(tail) : std::nullopt;
 }
 
-// A backup made of hard links shares the inode, and its restore may delete the marker. A file
-// system that lacks the mode bit must not fail the write.
-void MarkReplacedInode(const File& file) {
-  struct stat status = {};
-  if (file && fstat(fileno(file.get()), &status) == 0 && status.st_nlink > 0 &&
-      fchmod(fileno(file.get()), (status.st_mode & ALLPERMS) | kReplacedModeBit) == 0) {
-    fsync(fileno(file.get()));
-  }
-}
-
-bool IsReplacedInode(const std::filesystem::path& path) {
-  struct stat status = {};
-  return stat(path.c_str(), &status) == 0 && (status.st_mode & kReplacedModeBit) != 0;
-}
-
 Result<> AdvanceMarker(const MarkerPaths& markers) {
-  std::error_code error;
-  std::filesystem::rename(markers.next, markers.current, error);
-  if (error) {
-    return MakeError(ErrorCode::kIo, "cannot replace {}: {}", markers.current.string(),
-                     error.message());
-  }
-  return {};
+  return ReplaceEmptyDirectory(markers.next, markers.current);
 }
 
 }  // namespace
@@ -93,8 +61,8 @@ Result<TracedFile> ReadTracedFile(const std::filesystem::path& path, size_t max_
       return TracedFile{std::move(content), is_copy ? FileOrigin::kCopy : FileOrigin::kUnknown};
     }
     // Zero is from a file system without birth times.
-    const bool is_copy = *sum != 0 && *sum != SumBirthTimes(path, markers.current) &&
-                         *sum != SumBirthTimes(path, markers.next);
+    const bool is_copy = *sum != 0 && *sum != SumInodeStamps(path, markers.current) &&
+                         *sum != SumInodeStamps(path, markers.next);
     content.resize(content.size() - kTrailerSize);
     return TracedFile{std::move(content), is_copy ? FileOrigin::kCopy : FileOrigin::kOriginal,
                       /*has_trailer=*/true};
@@ -107,25 +75,20 @@ Result<> WriteTracedFile(const std::filesystem::path& path, ByteView content) {
     Bytes traced = CopyBytes(content);
     ByteWriter writer(traced);
     writer.WriteBytes(AsBytes(kTrailerMarker));
-    writer.WriteU64(SumBirthTimes(temporary_path, markers.next));
+    writer.WriteU64(SumInodeStamps(temporary_path, markers.next));
     return traced;
   };
-  const File previous = OpenForReading(path);
-  const std::optional<uint64_t> previous_sum = ReadTrailer(previous);
+  const auto replace = [&] {
+    return WriteDurableFile(path, create_content, ExistingFile::kReplace,
+                            FileOwner::kDirectoryOwner);
+  };
+  const std::optional<uint64_t> previous_sum = ReadTrailer(OpenForReading(path));
   const bool was_interrupted =
-      IsExistingPath(markers.next) && previous_sum == SumBirthTimes(path, markers.next);
+      IsExistingPath(markers.next) && previous_sum == SumInodeStamps(path, markers.next);
   return (was_interrupted ? AdvanceMarker(markers) : Result<>())
       .and_then([&] { return CreatePrivateDirectory(markers.next, FileOwner::kDirectoryOwner); })
-      .and_then([&] {
-        return WriteDurableFile(path, create_content, ExistingFile::kReplace,
-                                FileOwner::kDirectoryOwner);
-      })
-      .and_then([&] {
-        if (!previous_sum) {
-          MarkReplacedInode(previous);
-        }
-        return AdvanceMarker(markers);
-      });
+      .and_then([&] { return previous_sum ? replace() : ReplaceAndMarkInode(path, replace); })
+      .and_then([&] { return AdvanceMarker(markers); });
 }
 
 Result<> MarkFileAsCopy(const std::filesystem::path& path) {
@@ -133,16 +96,16 @@ Result<> MarkFileAsCopy(const std::filesystem::path& path) {
 }
 
 void ResetFileOrigin(const std::filesystem::path& path) {
-  if (const File file = OpenForReading(path); file && !ReadTrailer(file)) {
-    rmdir(MarkerPaths(path).current.c_str());
+  if (const StdioFile file = OpenForReading(path); file && !ReadTrailer(file)) {
+    std::error_code ignored;
+    std::filesystem::remove(MarkerPaths(path).current, ignored);
   }
 }
 
 bool HasPreservedModificationTime(const std::filesystem::path& path) {
-  struct stat status = {};
-  return stat(path.c_str(), &status) == 0 &&
-         (status.st_mtim.tv_sec * std::nano::den) + status.st_mtim.tv_nsec <
-             static_cast<int64_t>(std::max(GetBirthTime(path), GetBirthTime(path.parent_path())));
+  const std::optional<int64_t> time = GetModificationTime(path);
+  return time &&
+         std::cmp_less(*time, std::max(GetBirthTime(path), GetBirthTime(path.parent_path())));
 }
 
 }  // namespace vantage

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include "io/file_primitives.h"
+
 namespace vantage {
 namespace {
 

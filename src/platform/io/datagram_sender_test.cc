@@ -5,6 +5,7 @@
 #include <list>
 
 #include "io/mesh_socket.h"
+#include "io/native_address.h"
 #include "io/socket_address.h"
 #include "io/test_loop.h"
 

@@ -1,9 +1,6 @@
 #include "io/descriptor.h"
 
-#include <unistd.h>
-
 #include <cerrno>
-#include <system_error>
 
 namespace vantage {
 namespace {
@@ -32,15 +29,9 @@ ErrorCode GetErrorCode(int error_number) {
 
 }  // namespace
 
-Descriptor::~Descriptor() {
-  if (IsOpen()) {
-    close(value_);
-  }
-}
-
 tl::unexpected<Error> MakeSystemError(std::string_view operation, int error_number) {
   return MakeError(GetErrorCode(error_number), "{}: {}", operation,
-                   std::generic_category().message(error_number));
+                   DescribeErrorNumber(error_number));
 }
 
 }  // namespace vantage

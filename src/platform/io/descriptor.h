@@ -7,7 +7,7 @@
 
 namespace vantage {
 
-// Owns a file descriptor.
+// Owns a file descriptor, or on Windows a socket or a handle.
 class Descriptor {
  public:
   Descriptor() = default;
@@ -28,6 +28,7 @@ class Descriptor {
   int value_ = -1;
 };
 
+std::string DescribeErrorNumber(int error_number);
 // Returns "<operation>: <description of error_number>". Exhausted descriptors and kernel
 // memory are kOverloaded, and connection failures have their stream error codes.
 tl::unexpected<Error> MakeSystemError(std::string_view operation, int error_number);

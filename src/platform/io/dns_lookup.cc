@@ -1,13 +1,12 @@
 #include "io/dns_lookup.h"
 
-#include <netdb.h>
-
 #include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <utility>
 
+#include "io/native_address.h"
 #include "io/socket_address.h"
 #include "io/system.h"
 

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "io/descriptor.h"
 
 namespace vantage {
 
@@ -33,8 +34,11 @@ Result<> CreatePrivateDirectory(const std::filesystem::path& path, FileOwner own
 // for the directory's owner. A failure appends nothing.
 Result<uint64_t> AppendToFile(const std::filesystem::path& path, ByteView content);
 
-// Returns the creation time of the file's inode in Unix nanoseconds, or 0 if it is unknown.
-uint64_t GetBirthTime(const std::filesystem::path& path);
+// Makes an existing file private, unless another user than its directory's owner has set it up.
+// Fails if all users can still read it.
+Result<> RestrictFileAccess(const std::filesystem::path& path);
+// Waits for an advisory lock, which lasts until the result is closed.
+Result<Descriptor> LockDirectory(const std::filesystem::path& directory);
 
 // Fails if the file is larger than `max_size` bytes.
 Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size);

@@ -1,40 +1,27 @@
 #include "io/event_loop.h"
 
-#include <sys/epoll.h>
-#include <sys/eventfd.h>
-#include <sys/timerfd.h>
-
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <mutex>
-#include <span>
 #include <utility>
 #include <vector>
 
+#include "io/poller.h"
 #include "io/system.h"
 
 namespace vantage {
 namespace {
-
-// Bounds the time for which local sockets can keep the core from being polled. It covers the
-// events that one turn's datagrams cause.
-constexpr size_t kMaxEventsPerTurn = 1024;
 
 // Reading the CPU time is a system call. Unlike the time spent awake, it does not grow on a machine
 // that has no core to spare.
 constexpr Duration kLoadInterval = 50ms;
 
 // By Readiness.
-constexpr std::array<uint32_t, 3> kEventMasks = {EPOLLIN, EPOLLOUT, EPOLLERR};
+constexpr std::array<uint32_t, 3> kEventMasks = {Poller::kReadable, Poller::kWritable,
+                                                 Poller::kFailed};
 
 constexpr uint32_t GetEventMask(Readiness readiness) {
   return kEventMasks[static_cast<size_t>(readiness)];
-}
-
-timespec ToTimespec(Instant instant) {
-  const Duration time = instant.time_since_epoch();
-  return {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
 }
 
 }  // namespace
@@ -47,7 +34,7 @@ struct WatchedDescriptor::State : std::enable_shared_from_this<State> {
   EventLoop::Implementation& loop;
   Descriptor descriptor;
   Callback callback;
-  // The epoll events of the pending waits, and those that the kernel watches for.
+  // The Poller's events of the pending waits, and those that the kernel watches for.
   uint32_t awaited_events = 0;
   uint32_t registered_events = 0;
 };
@@ -58,14 +45,7 @@ class EventLoop::Implementation {
  public:
   using State = WatchedDescriptor::State;
 
-  explicit Implementation(double min_busy_load) : min_busy_load_(min_busy_load) {
-    // Edge-triggered, so they need not be read.
-    for (const Descriptor* descriptor : {&wakeup_timer_, &task_signal_}) {
-      epoll_event event{.events = EPOLLIN | EPOLLET};
-      CheckInvariant(epoll_ctl(epoll_.Get(), EPOLL_CTL_ADD, descriptor->Get(), &event) == 0,
-                     "the event loop has its descriptors");
-    }
-  }
+  explicit Implementation(double min_busy_load) : min_busy_load_(min_busy_load) {}
 
   void SetAwaitedEvents(State& state, uint32_t events) {
     if (state.awaited_events == state.registered_events && events != state.awaited_events) {
@@ -75,16 +55,11 @@ class EventLoop::Implementation {
   }
 
   void UpdateRegistration(State& state) {
-    if (state.awaited_events == state.registered_events) {
-      return;
+    if (state.awaited_events != state.registered_events) {
+      poller_.SetAwaitedEvents(state.descriptor.Get(), state.registered_events,
+                               state.awaited_events, &state);
+      state.registered_events = state.awaited_events;
     }
-    // A descriptor without waits leaves the set, where it would keep reporting a hang-up.
-    const int operation_if_awaited = state.registered_events == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
-    const int operation = state.awaited_events == 0 ? EPOLL_CTL_DEL : operation_if_awaited;
-    epoll_event event{.events = state.awaited_events, .data = {.ptr = &state}};
-    CheckInvariant(epoll_ctl(epoll_.Get(), operation, state.descriptor.Get(), &event) == 0,
-                   "epoll_ctl() succeeds");
-    state.registered_events = state.awaited_events;
   }
 
   void Post(Task task) {
@@ -92,7 +67,7 @@ class EventLoop::Implementation {
     tasks_.push_back(std::move(task));
     if (tasks_.size() == 1) {
       lock.unlock();
-      eventfd_write(task_signal_.Get(), 1);
+      poller_.Wake();
     }
   }
 
@@ -102,19 +77,14 @@ class EventLoop::Implementation {
     }
     changed_states_.clear();
     const bool should_sleep = !IsBatching() && deadline > ReadMonotonicClock();
-    if (should_sleep) {
-      ArmWakeup(deadline);
-    } else if (IsBatching() && deadline != kDistantPast) {
+    if (IsBatching() && deadline != kDistantPast) {
       WaitForBatch();
     }
-    std::array<epoll_event, kMaxEventsPerTurn> events;
-    const int count = epoll_wait(epoll_.Get(), events.data(), events.size(), should_sleep ? -1 : 0);
-    for (const epoll_event& event : std::span(events).first(std::max(0, count))) {
-      if (auto* state = static_cast<State*>(event.data.ptr)) {
-        const bool has_failed = (event.events & (EPOLLERR | EPOLLHUP)) != 0;
-        ready_states_.emplace_back(state->shared_from_this(),
-                                   has_failed ? state->awaited_events : event.events);
-      }
+    for (const auto& [context, events] :
+         poller_.CollectEvents(should_sleep ? std::optional(deadline) : std::nullopt)) {
+      auto* state = static_cast<State*>(context);
+      ready_states_.emplace_back(state->shared_from_this(),
+                                 (events & Poller::kFailed) != 0 ? state->awaited_events : events);
     }
   }
 
@@ -165,31 +135,18 @@ class EventLoop::Implementation {
   // Does not sleep if the last batch took longer than the interval.
   void WaitForBatch() {
     if (next_batch_time_ > ReadMonotonicClock()) {
-      const timespec time = ToTimespec(next_batch_time_);
-      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr);
+      poller_.SleepUntil(next_batch_time_);
     }
     next_batch_time_ = RoundUpToPeriod(ReadMonotonicClock(), batch_interval_);
   }
 
-  // `deadline` is in the future, so if it is unchanged, the timer has not fired.
-  void ArmWakeup(Instant deadline) {
-    if (std::exchange(wakeup_time_, deadline) != deadline) {
-      const itimerspec setting{.it_value = ToTimespec(deadline)};
-      timerfd_settime(wakeup_timer_.Get(), TFD_TIMER_ABSTIME, &setting, nullptr);
-    }
-  }
-
-  Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
-  // Unlike the timeout of epoll_wait(), it counts suspend and has no timer slack.
-  Descriptor wakeup_timer_{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
-  Instant wakeup_time_ = kDistantPast;
+  Poller poller_;
   Duration batch_interval_{};
   Instant batching_end_time_ = kDistantPast;
   Instant next_batch_time_;
   // Has every state whose awaited and registered events differ.
   std::vector<std::shared_ptr<State>> changed_states_;
   std::vector<std::pair<std::shared_ptr<State>, uint32_t>> ready_states_;
-  Descriptor task_signal_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   std::mutex task_mutex_;
   std::vector<Task> tasks_;
   double min_busy_load_;

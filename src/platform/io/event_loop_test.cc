@@ -97,10 +97,10 @@ TEST_F(EventLoopTest, NoCallbackFollowsCancellationOrDestruction) {
 }
 
 TEST_F(EventLoopTest, SignalWakesTheLoop) {
-  int received_signal = 0;
-  const SignalWatcher watcher(loop, {SIGUSR1}, [&](int number) { received_signal = number; });
-  raise(SIGUSR1);
-  EXPECT_TRUE(RunLoopUntil(loop, [&] { return received_signal == SIGUSR1; }));
+  std::optional<Signal> received_signal;
+  const SignalWatcher watcher(loop, [&](Signal signal) { received_signal = signal; });
+  raise(SIGHUP);
+  EXPECT_TRUE(RunLoopUntil(loop, [&] { return received_signal == Signal::kReload; }));
 }
 
 TEST_F(EventLoopTest, WorkRunsOnAnotherThreadAndCompletesOnTheLoop) {

@@ -1,15 +1,11 @@
 #include "io/mesh_socket.h"
 
-#include <linux/filter.h>
-#include <linux/sock_diag.h>
-#include <netinet/udp.h>
-
 #include <algorithm>
-#include <array>
 #include <cerrno>
 
-#include "io/socket.h"
+#include "io/mesh_port.h"
 #include "io/socket_address.h"
+#include "io/socket_primitives.h"
 #include "wire/link_packet.h"
 
 namespace vantage {
@@ -19,72 +15,9 @@ namespace {
 // so that an overload queues in the socket, where LoadMonitor measures it.
 constexpr int kMaxBatchesPerRead = 2;
 
-void SetMeshOptions(int socket, int family) {
-  // The forced variants exceed net.core.rmem_max and wmem_max, and need CAP_NET_ADMIN.
-  for (const auto& [forced, plain] :
-       {std::pair(SO_RCVBUFFORCE, SO_RCVBUF), std::pair(SO_SNDBUFFORCE, SO_SNDBUF)}) {
-    if (!SetSocketOption(socket, SOL_SOCKET, forced, MeshSocket::kRequestedBufferSize)) {
-      SetSocketOption(socket, SOL_SOCKET, plain, MeshSocket::kRequestedBufferSize);
-    }
-  }
-  SetSocketOption(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  SetSocketOption(socket, IPPROTO_UDP, UDP_GRO, 1);
-  SetSocketOption(socket, IPPROTO_IP, IP_FREEBIND, 1);
-  SetSocketOption(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-  if (family == AF_INET) {
-    SetSocketOption(socket, IPPROTO_IP, IP_PKTINFO, 1);
-    return;
-  }
-  SetSocketOption(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  SetSocketOption(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
-  SetSocketOption(socket, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
-  SetSocketOption(socket, IPPROTO_IPV6, IPV6_DONTFRAG, 1);
-}
-
-Descriptor OpenUdpSocket(int family) {
-  return Descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-}
-
 bool BindMeshSocket(int socket, const SocketAddress& address) {
   SetMeshOptions(socket, GetFamily(address));
-  const NativeAddress native = NativeAddress::From(address, GetFamily(address));
-  return bind(socket, &native.generic, native.GetSize()) == 0;
-}
-
-// Returns a second socket on the port of `main_socket` that receives its bulk packets and reply
-// fragments, or no descriptor if the kernel cannot steer them. `main_socket` was bound without
-// SO_REUSEPORT, so that a second daemon on the same port fails.
-Descriptor OpenBulkSocket(int main_socket) {
-  // Returns the index of the receiving socket, in the order of binding.
-  std::array<sock_filter, 10> instructions = {{
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, kBulkFlagsMask),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kBulkFlags, 5, 0),
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, kFragmentFlagsMask),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kFragmentFlags, 0, 3),
-      // A batch that GRO has coalesced may include the end of the reply.
-      BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
-      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, kMaxDatagramSize, 1, 0),
-      BPF_STMT(BPF_RET | BPF_K, 1),
-      BPF_STMT(BPF_RET | BPF_K, 0),
-  }};
-  const sock_fprog program{.len = instructions.size(), .filter = instructions.data()};
-  const SocketAddress address = GetLocalAddress(main_socket);
-  Descriptor result = OpenUdpSocket(GetFamily(address));
-  const bool is_steering = SetSocketOption(main_socket, SOL_SOCKET, SO_REUSEPORT, 1) &&
-                           SetSocketOption(result.Get(), SOL_SOCKET, SO_REUSEPORT, 1) &&
-                           BindMeshSocket(result.Get(), address) &&
-                           setsockopt(result.Get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
-                                      sizeof(program)) == 0;
-  return is_steering ? std::move(result) : Descriptor();
-}
-
-std::array<uint32_t, SK_MEMINFO_VARS> ReadMemoryInfo(int socket) {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof(memory);
-  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  return memory;
+  return BindSocket(socket, address);
 }
 
 }  // namespace
@@ -92,11 +25,11 @@ std::array<uint32_t, SK_MEMINFO_VARS> ReadMemoryInfo(int socket) {
 Result<Descriptor> MeshSocket::Bind(const SocketAddress& address) {
   SocketAddress bind_address =
       IsUnspecified(address) ? SocketAddress{.port = address.port} : address;
-  Descriptor result = OpenUdpSocket(GetFamily(bind_address));
+  Descriptor result = CreateSocket(GetFamily(bind_address), SOCK_DGRAM);
   if (!result.IsOpen() && address.IsIpv4()) {
     // The kernel has no IPv6.
     bind_address = address;
-    result = OpenUdpSocket(AF_INET);
+    result = CreateSocket(AF_INET, SOCK_DGRAM);
   }
   if (result.IsOpen() && BindMeshSocket(result.Get(), bind_address)) {
     return result;
@@ -144,10 +77,10 @@ void MeshSocket::FinishBurst() {
 SocketAddress MeshSocket::GetAddress() const { return GetLocalAddress(socket_.Get()); }
 
 MeshSocketStatistics MeshSocket::GetStatistics() const {
-  const auto memory = ReadMemoryInfo(socket_.Get());
-  return {.receive_buffer_size = memory[SK_MEMINFO_RCVBUF],
-          .receive_drop_count = uint64_t{memory[SK_MEMINFO_DROPS]} +
-                                ReadMemoryInfo(bulk_socket_.Get())[SK_MEMINFO_DROPS],
+  const ReceiveBufferStatistics buffer = ReadReceiveBufferStatistics(socket_.Get());
+  return {.receive_buffer_size = buffer.size,
+          .receive_drop_count =
+              buffer.drop_count + ReadReceiveBufferStatistics(bulk_socket_.Get()).drop_count,
           .send_drop_count = sender_.GetDropCount()};
 }
 

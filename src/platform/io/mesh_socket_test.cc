@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "io/native_address.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
 #include "io/test_loop.h"

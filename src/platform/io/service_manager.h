@@ -1,17 +1,19 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
-#include <string_view>
 
 #include "base/units.h"
 
-// The protocol of sd_notify(3). libsystemd has no static archive for the portable build.
+// The daemon's reports to systemd, or to the service control manager of Windows.
 
 namespace vantage {
 
-// Sends `state`, such as "READY=1". Does nothing outside systemd.
-void NotifyServiceManager(std::string_view state);
-// The time after which systemd restarts this process unless it has sent "WATCHDOG=1".
+enum class ServiceState : uint8_t { kReady, kAlive, kStopping };
+
+// Does nothing outside a service.
+void NotifyServiceManager(ServiceState state);
+// The time after which the service manager restarts this process unless it has reported kAlive.
 std::optional<Duration> GetWatchdogTimeout();
 
 }  // namespace vantage

@@ -1,14 +1,9 @@
 #include "io/socket.h"
 
-#include <linux/errqueue.h>
-#include <linux/sockios.h>
-#include <netinet/tcp.h>
-#include <sys/ioctl.h>
-
-#include <array>
 #include <cerrno>
 
 #include "io/socket_address.h"
+#include "io/socket_primitives.h"
 
 namespace vantage {
 namespace {
@@ -30,13 +25,14 @@ constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kListenBacklog = 65'535;
 
 void SetAbortOnClose(int socket, bool is_enabled) {
-  const linger setting{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
-  setsockopt(socket, SOL_SOCKET, SO_LINGER, &setting, sizeof(setting));
+  const linger setting{.l_onoff = is_enabled, .l_linger = 0};
+  setsockopt(socket, SOL_SOCKET, SO_LINGER, reinterpret_cast<const char*>(&setting),
+             sizeof(setting));
 }
 
 Descriptor OpenSocket(const SocketAddress& address, int type,
                       int receive_buffer_size = kSocketBufferSize) {
-  Descriptor result(socket(GetFamily(address), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  Descriptor result = CreateSocket(GetFamily(address), type);
   if (result.IsOpen()) {
     SetSocketOption(result.Get(), SOL_SOCKET, SO_SNDBUF, kSocketBufferSize);
     SetSocketOption(result.Get(), SOL_SOCKET, SO_RCVBUF, receive_buffer_size);
@@ -58,31 +54,11 @@ void SetTcpOptions(int socket, const SocketAddress& address) {
 }
 
 Descriptor OpenWideAreaSocket(const SocketAddress& address) {
-  Descriptor result(socket(GetFamily(address), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  Descriptor result = CreateSocket(GetFamily(address), SOCK_STREAM);
   if (result.IsOpen()) {
     SetTcpOptions(result.Get(), address);
   }
   return result;
-}
-
-bool Bind(int socket, const SocketAddress& address) {
-  const NativeAddress native = NativeAddress::From(address, GetFamily(address));
-  return bind(socket, &native.generic, native.GetSize()) == 0;
-}
-
-bool Connect(int socket, const SocketAddress& address) {
-  const NativeAddress native = NativeAddress::From(address, GetFamily(address));
-  return connect(socket, &native.generic, native.GetSize()) == 0;
-}
-
-// If no server has the target's port, the kernel may choose it as the source port, and `socket`
-// would read its own data. Then returns false, and sets errno as for any other closed port.
-bool VerifyDistinctPeer(int socket) {
-  if (GetPeerAddress(socket) == GetLocalAddress(socket)) {
-    errno = ECONNREFUSED;
-    return false;
-  }
-  return true;
 }
 
 // Describes errno.
@@ -93,13 +69,21 @@ tl::unexpected<Error> MakeSocketError(std::string_view operation, const SocketAd
 
 }  // namespace
 
+bool VerifyDistinctPeer(int socket) {
+  if (GetPeerAddress(socket) == GetLocalAddress(socket)) {
+    errno = ECONNREFUSED;
+    return false;
+  }
+  return true;
+}
+
 Result<Descriptor> ListenTcp(const SocketAddress& address) {
   Descriptor listener = OpenSocket(address, SOCK_STREAM);
   if (listener.IsOpen()) {
     SetTcpOptions(listener.Get(), address);
-    SetSocketOption(listener.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
-    SetSocketOption(listener.Get(), IPPROTO_IP, IP_FREEBIND, 1);
-    if (Bind(listener.Get(), address) && listen(listener.Get(), kListenBacklog) == 0) {
+    SetSocketHint(listener.Get(), SocketHint::kReusePort);
+    SetSocketHint(listener.Get(), SocketHint::kAllowUnassignedAddress);
+    if (BindSocket(listener.Get(), address) && ListenOnSocket(listener.Get(), kListenBacklog)) {
       return listener;
     }
   }
@@ -114,21 +98,21 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
   }
   SetTcpOptions(connection.Get(), target);
   if (IsLoopback(target)) {
-    SetSocketOption(connection.Get(), IPPROTO_TCP, TCP_MAXSEG, kLoopbackTargetSegmentSize);
+    SetSocketHint(connection.Get(), SocketHint::kMaxSegmentSize, kLoopbackTargetSegmentSize);
   } else {
     // Lets a later `source` name this port while it is in TIME_WAIT.
-    SetSocketOption(connection.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    SetSocketHint(connection.Get(), SocketHint::kReusePort);
   }
   if (will_send) {
-    SetSocketOption(connection.Get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);
+    SetSocketHint(connection.Get(), SocketHint::kDelayHandshake);
   }
   if (source) {
-    SetSocketOption(connection.Get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-    if (!Bind(connection.Get(), *source)) {
+    SetSocketHint(connection.Get(), SocketHint::kDelayPortChoice);
+    if (!BindSocket(connection.Get(), *source)) {
       return MakeSocketError("bind", *source);
     }
   }
-  if (Connect(connection.Get(), target) || errno == EINPROGRESS) {
+  if (ConnectSocket(connection.Get(), target) || errno == EINPROGRESS) {
     return connection;
   }
   if (errno == EADDRNOTAVAIL) {
@@ -149,9 +133,9 @@ Result<Descriptor> ListenWideAreaTcp(const SocketAddress& address) {
     listener = OpenWideAreaSocket(address);
   }
   SetSocketOption(listener.Get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
-  SetSocketOption(listener.Get(), SOL_SOCKET, SO_REUSEADDR, 1);
-  SetSocketOption(listener.Get(), IPPROTO_IP, IP_FREEBIND, 1);
-  if (Bind(listener.Get(), bind_address) && listen(listener.Get(), kListenBacklog) == 0) {
+  SetSocketHint(listener.Get(), SocketHint::kReusePort);
+  SetSocketHint(listener.Get(), SocketHint::kAllowUnassignedAddress);
+  if (BindSocket(listener.Get(), bind_address) && ListenOnSocket(listener.Get(), kListenBacklog)) {
     return listener;
   }
   return MakeSocketError("listen on TCP", address);
@@ -159,7 +143,7 @@ Result<Descriptor> ListenWideAreaTcp(const SocketAddress& address) {
 
 Result<Descriptor> ConnectWideAreaTcp(const SocketAddress& target) {
   Descriptor connection = OpenWideAreaSocket(target);
-  if (connection.IsOpen() && (Connect(connection.Get(), target) || errno == EINPROGRESS)) {
+  if (connection.IsOpen() && (ConnectSocket(connection.Get(), target) || errno == EINPROGRESS)) {
     return connection;
   }
   return MakeSocketError("connect to", target);
@@ -175,9 +159,7 @@ std::optional<SocketAddress> GetPeerAddress(int socket) {
 }
 
 Result<bool> PollConnection(int socket, const SocketAddress& target) {
-  // The server may have replied and reset already. Peeking at its reply leaves that error pending.
-  char byte = 0;
-  if (GetPeerAddress(socket) ? VerifyDistinctPeer(socket) : recv(socket, &byte, 1, MSG_PEEK) >= 0) {
+  if (VerifyEstablished(socket)) {
     return true;
   }
   if (errno == EAGAIN) {
@@ -188,18 +170,12 @@ Result<bool> PollConnection(int socket, const SocketAddress& target) {
 
 void EnlargeReceiveBuffer(int socket) {
   SetSocketOption(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferSize);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, kSocketBufferSize);
+  SetSocketHint(socket, SocketHint::kMaxWindowSize, kSocketBufferSize);
 }
 
 void EnableOrderlyClose(int socket) { SetAbortOnClose(socket, false); }
 
-void AvoidTimeWait(int socket) { SetSocketOption(socket, IPPROTO_TCP, TCP_LINGER2, -1); }
-
-size_t GetUnacknowledgedSize(int socket) {
-  int size = 0;
-  ioctl(socket, SIOCOUTQ, &size);
-  return size;
-}
+void AvoidTimeWait(int socket) { SetSocketHint(socket, SocketHint::kFinWaitTimeout, -1); }
 
 bool HasPendingOutput(int socket) {
   return GetUnacknowledgedSize(socket) != 0 && GetPeerAddress(socket);
@@ -208,13 +184,13 @@ bool HasPendingOutput(int socket) {
 Result<Descriptor> BindUdp(const SocketAddress& address) {
   Descriptor result = OpenSocket(address, SOCK_DGRAM);
   if (result.IsOpen()) {
-    SetSocketOption(result.Get(), IPPROTO_IP, IP_FREEBIND, 1);
+    SetSocketHint(result.Get(), SocketHint::kAllowUnassignedAddress);
     if (address.IsIpv4()) {
-      SetSocketOption(result.Get(), IPPROTO_IP, IP_PKTINFO, 1);
+      SetSocketHint(result.Get(), SocketHint::kReportIpv4Destination);
     } else {
-      SetSocketOption(result.Get(), IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+      SetSocketHint(result.Get(), SocketHint::kReportIpv6Destination);
     }
-    if (Bind(result.Get(), address)) {
+    if (BindSocket(result.Get(), address)) {
       return result;
     }
   }
@@ -223,47 +199,23 @@ Result<Descriptor> BindUdp(const SocketAddress& address) {
 
 bool IsUnassignedAddress(const SocketAddress& address) {
   const Descriptor probe = OpenSocket(address, SOCK_DGRAM);
-  return !Bind(probe.Get(), {.ip = address.ip}) && errno == EADDRNOTAVAIL;
+  return !BindSocket(probe.Get(), {.ip = address.ip}) && errno == EADDRNOTAVAIL;
 }
 
 Result<Descriptor> ConnectUdp(const SocketAddress& target, bool queues_errors) {
   Descriptor result = OpenSocket(target, SOCK_DGRAM);
-  if (result.IsOpen() && Connect(result.Get(), target) && VerifyDistinctPeer(result.Get())) {
-    SetSocketOption(result.Get(), target.IsIpv4() ? IPPROTO_IP : IPPROTO_IPV6,
-                    target.IsIpv4() ? IP_RECVERR : IPV6_RECVERR, queues_errors ? 1 : 0);
+  if (result.IsOpen() && ConnectSocket(result.Get(), target) && VerifyDistinctPeer(result.Get())) {
+    SetSocketHint(result.Get(),
+                  target.IsIpv4() ? SocketHint::kQueueIpv4Errors : SocketHint::kQueueIpv6Errors,
+                  queues_errors ? 1 : 0);
     return result;
   }
   return MakeSocketError("open a UDP socket to", target);
 }
 
-std::optional<UdpError> ReceiveUdpError(int socket) {
-  // No ICMP error exceeds IPv6's minimum MTU.
-  std::array<uint8_t, 1280> quote;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(sock_extended_err) + sizeof(sockaddr_in6))>
-      control;
-  iovec data{.iov_base = quote.data(), .iov_len = quote.size()};
-  msghdr message{.msg_iov = &data,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  const ssize_t size = recvmsg(socket, &message, MSG_ERRQUEUE);
-  const cmsghdr* header = size < 0 ? nullptr : CMSG_FIRSTHDR(&message);
-  if (header == nullptr) {
-    return std::nullopt;
-  }
-  const auto* error = reinterpret_cast<const sock_extended_err*>(CMSG_DATA(header));
-  return UdpError{static_cast<int>(error->ee_errno), CopyBytes(ByteView(quote).first(size))};
-}
-
-int TakeSocketError(int socket) {
-  int error_number = 0;
-  socklen_t size = sizeof(error_number);
-  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size);
-  return error_number;
-}
-
 bool SetSocketOption(int socket, int level, int option, int value) {
-  return setsockopt(socket, level, option, &value, sizeof(value)) == 0;
+  return setsockopt(socket, level, option, reinterpret_cast<const char*>(&value), sizeof(value)) ==
+         0;
 }
 
 }  // namespace vantage

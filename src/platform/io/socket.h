@@ -38,7 +38,8 @@ void EnableOrderlyClose(int socket);
 // Makes an orderly close() free the port at once, with a reset after the acknowledged end of file.
 // Some systems then discard what their application has not read.
 void AvoidTimeWait(int socket);
-// Bytes, counting an end of file as one, that the other end has not acknowledged.
+// Bytes, counting an end of file as one, that the other end has not acknowledged. Always 0 on
+// Windows.
 size_t GetUnacknowledgedSize(int socket);
 // True if there are such bytes, and the connection has not failed.
 bool HasPendingOutput(int socket);
@@ -54,6 +55,9 @@ struct UdpError {
 std::optional<UdpError> ReceiveUdpError(int socket);
 // True if no interface has `address`. ListenTcp() and BindUdp() accept it, because it may appear.
 bool IsUnassignedAddress(const SocketAddress& address);
+
+// True if a listener on [::] also receives IPv4.
+bool IsDualStackDefault();
 
 // Returns and clears the socket's pending errno value, or returns 0.
 int TakeSocketError(int socket);

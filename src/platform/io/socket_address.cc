@@ -1,10 +1,9 @@
 #include "io/socket_address.h"
 
-#include <arpa/inet.h>
-
 #include <cstring>
 
 #include "base/bytes.h"
+#include "io/native_address.h"
 
 namespace vantage {
 namespace {
@@ -63,7 +62,8 @@ size_t HashAddress(const SocketAddress& address) {
 
 bool IsLoopback(const SocketAddress& address) {
   constexpr IpAddress kIpv6Loopback = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-  return address.IsIpv4() ? address.ip[kIpv4Offset] == IN_LOOPBACKNET : address.ip == kIpv6Loopback;
+  return address.IsIpv4() ? address.ip[kIpv4Offset] == kLoopbackIpv4 >> 24
+                          : address.ip == kIpv6Loopback;
 }
 
 bool IsUnspecified(const SocketAddress& address) {

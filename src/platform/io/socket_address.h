@@ -1,8 +1,5 @@
 #pragma once
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,21 +9,10 @@
 
 namespace vantage {
 
-// A SocketAddress in the form of the socket calls.
-union NativeAddress {
-  sockaddr_in6 ipv6;
-  sockaddr_in ipv4;
-  sockaddr generic;
+// For SocketAddress::FromIpv4().
+inline constexpr uint32_t kAnyIpv4 = 0;
+inline constexpr uint32_t kLoopbackIpv4 = 0x7f00'0001;
 
-  // `family` may be AF_INET only for an IPv4 address.
-  static NativeAddress From(const SocketAddress& address, int family);
-  socklen_t GetSize() const { return generic.sa_family == AF_INET ? sizeof(ipv4) : sizeof(ipv6); }
-};
-
-// Returns AF_INET or AF_INET6.
-int GetFamily(const SocketAddress& address);
-// `address` is of the family AF_INET or AF_INET6.
-SocketAddress ToSocketAddress(const sockaddr& address);
 SocketAddress GetLocalAddress(int socket);
 
 // Returns std::nullopt unless `text` is a numeric IPv4 or IPv6 address.

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "io/native_address.h"
 #include "io/socket_address.h"
 
 namespace vantage {

@@ -6,6 +6,7 @@
 
 #include "io/socket.h"
 #include "io/socket_address.h"
+#include "io/tcp_control.h"
 
 namespace vantage {
 namespace {

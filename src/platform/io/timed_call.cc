@@ -1,9 +1,9 @@
 #include "io/timed_call.h"
 
-#include <csignal>
 #include <future>
 #include <memory>
 
+#include "io/signal_watcher.h"
 #include "io/system.h"
 
 namespace vantage {
@@ -13,9 +13,7 @@ std::optional<Result<>> CallWithTimeout(std::function<Result<>()> function, Dura
   std::future<Result<>> result = task->get_future();
   std::jthread thread = TryStartThread([task](const std::stop_token&) {
     // The process may start to read its signals from a descriptor while this thread still runs.
-    sigset_t signals;
-    sigfillset(&signals);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    BlockAllSignals();
     (*task)();
   });
   if (!thread.joinable()) {

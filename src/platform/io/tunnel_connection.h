@@ -12,11 +12,6 @@
 
 namespace vantage {
 
-// Prepares a socket from ListenWideAreaTcp() or ConnectWideAreaTcp() for a tunnel: short queues in
-// the kernel, failure within seconds, and BBR, which random loss does not slow. Returns false if
-// the kernel refuses BBR.
-bool SetTunnelOptions(int socket);
-
 // One TCP connection that carries the frames of wire/tunnel_framing.h.
 class TunnelConnection {
  public:
@@ -43,7 +38,6 @@ class TunnelConnection {
 
  private:
   bool HasLastingBacklog() const;
-  void LimitRate();
   void PreventRttProbe();
 
   Runtime& runtime_;

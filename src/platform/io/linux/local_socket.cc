@@ -1,4 +1,4 @@
-#include "client/unix_socket.h"
+#include "io/local_socket.h"
 
 #include <fcntl.h>
 #include <grp.h>
@@ -9,6 +9,7 @@
 
 #include <array>
 #include <cerrno>
+#include <cstring>
 #include <system_error>
 
 namespace vantage {
@@ -54,7 +55,7 @@ std::string DescribeRequiredAccess(std::filesystem::path path) {
 
 }  // namespace
 
-Result<Descriptor> ConnectUnixSocket(const std::filesystem::path& path) {
+Result<Descriptor> ConnectLocalSocket(const std::filesystem::path& path) {
   Descriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int error_number = CallWithAddress(connect, connection, path);
   if (error_number == 0) {
@@ -71,7 +72,7 @@ Result<Descriptor> ConnectUnixSocket(const std::filesystem::path& path) {
                    path.native(), std::generic_category().message(error_number));
 }
 
-Result<Descriptor> ListenOnUnixSocket(const std::filesystem::path& path) {
+Result<Descriptor> ListenOnLocalSocket(const std::filesystem::path& path) {
   if (std::error_code error; std::filesystem::is_socket(path, error)) {
     const int error_number = CallWithAddress(
         connect, Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)), path);
@@ -91,17 +92,44 @@ Result<Descriptor> ListenOnUnixSocket(const std::filesystem::path& path) {
   return listener;
 }
 
-void SendQueuedBytes(int socket, ByteQueue& output) {
-  if (output.IsEmpty()) {
-    return;
+bool IsPeerAdministrator(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof(peer);
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         (peer.uid == 0 || peer.uid == geteuid());
+}
+
+ssize_t SendWithDescriptor(int socket, ByteView data, int descriptor) {
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control{};
+  iovec part{const_cast<uint8_t*>(data.data()), data.size()};
+  const msghdr message{.msg_iov = &part,
+                       .msg_iovlen = 1,
+                       .msg_control = control.data(),
+                       .msg_controllen = control.size()};
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  *header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(header), &descriptor, sizeof(descriptor));
+  const ssize_t size = sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  // The user has too many descriptors in transit.
+  return size < 0 && errno == ETOOMANYREFS ? SendBytes(socket, data.data(), data.size()) : size;
+}
+
+ssize_t ReceiveWithDescriptor(int socket, MutableByteView buffer, Descriptor& descriptor) {
+  // The kernel closes the descriptors that do not fit.
+  alignas(cmsghdr) std::array<uint8_t, CMSG_LEN(sizeof(int))> control{};
+  iovec part{buffer.data(), buffer.size()};
+  msghdr message{.msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(socket, &message, MSG_CMSG_CLOEXEC);
+  if (const cmsghdr* header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+      header != nullptr && header->cmsg_type == SCM_RIGHTS) {
+    int value = -1;
+    std::memcpy(&value, CMSG_DATA(header), sizeof(value));
+    descriptor = Descriptor(value);
   }
-  const ssize_t size =
-      send(socket, output.Peek().data(), output.GetSize(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (size >= 0) {
-    output.Consume(size);
-  } else if (errno == EPIPE || errno == ECONNRESET) {
-    output.Clear();
-  }
+  return size;
 }
 
 }  // namespace vantage

@@ -4,6 +4,7 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <string>
 
@@ -19,7 +20,11 @@ std::string GetVariable(const char* name) {
 
 }  // namespace
 
-void NotifyServiceManager(std::string_view state) {
+// The protocol of sd_notify(3). libsystemd has no static archive for the portable build.
+void NotifyServiceManager(ServiceState state) {
+  // By ServiceState.
+  constexpr std::array<std::string_view, 3> kMessages = {"READY=1", "WATCHDOG=1", "STOPPING=1"};
+  const std::string_view message = kMessages[static_cast<size_t>(state)];
   std::string path = GetVariable("NOTIFY_SOCKET");
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.empty() || path.size() > sizeof(address.sun_path)) {
@@ -30,7 +35,7 @@ void NotifyServiceManager(std::string_view state) {
   }
   path.copy(static_cast<char*>(address.sun_path), path.size());
   const Descriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sendto(sender.Get(), state.data(), state.size(), MSG_NOSIGNAL,
+  sendto(sender.Get(), message.data(), message.size(), MSG_NOSIGNAL,
          reinterpret_cast<const sockaddr*>(&address),
          static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path.size()));
 }

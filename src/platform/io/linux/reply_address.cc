@@ -1,11 +1,17 @@
 #include "io/reply_address.h"
 
+#include <bit>
+
+#include "io/native_address.h"
+
 namespace vantage {
+
+static_assert(sizeof(ReplyAddress::Control) == CMSG_SPACE(sizeof(in6_pktinfo)));
 
 std::optional<size_t> ReplyAddress::ReceiveDatagram(int socket, MutableByteView buffer) {
   iovec data{.iov_base = buffer.data(), .iov_len = buffer.size()};
-  msghdr message{.msg_name = &source_,
-                 .msg_namelen = sizeof(source_),
+  msghdr message{.msg_name = native_source_.data(),
+                 .msg_namelen = sizeof(native_source_),
                  .msg_iov = &data,
                  .msg_iovlen = 1,
                  .msg_control = control_.data(),
@@ -14,6 +20,7 @@ std::optional<size_t> ReplyAddress::ReceiveDatagram(int socket, MutableByteView 
   if (size < 0) {
     return std::nullopt;
   }
+  source_ = ToSocketAddress(std::bit_cast<NativeAddress>(native_source_).generic);
   control_size_ = message.msg_controllen;
   // The routing table chooses the reply's interface.
   if (cmsghdr* header = CMSG_FIRSTHDR(&message); header == nullptr) {
@@ -29,8 +36,8 @@ std::optional<size_t> ReplyAddress::ReceiveDatagram(int socket, MutableByteView 
 
 void ReplyAddress::SendReply(int socket, ByteView datagram) {
   iovec data{.iov_base = const_cast<uint8_t*>(datagram.data()), .iov_len = datagram.size()};
-  msghdr message{.msg_name = &source_,
-                 .msg_namelen = source_.GetSize(),
+  msghdr message{.msg_name = native_source_.data(),
+                 .msg_namelen = std::bit_cast<NativeAddress>(native_source_).GetSize(),
                  .msg_iov = &data,
                  .msg_iovlen = 1,
                  .msg_control = control_.data(),

@@ -12,7 +12,7 @@
 #include "gateway/hosts_file.h"
 #include "io/descriptor.h"
 #include "io/durable_file.h"
-#include "io/signal_watcher.h"
+#include "io/linux/signal_mask.h"
 
 namespace vantage {
 namespace {

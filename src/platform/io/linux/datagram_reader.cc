@@ -7,6 +7,7 @@
 #include <bit>
 #include <cstring>
 
+#include "io/native_address.h"
 #include "io/socket_address.h"
 
 namespace vantage {

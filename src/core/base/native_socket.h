@@ -1,0 +1,15 @@
+#pragma once
+
+// The system's socket declarations. Windows defines many common words as macros, so only a .cc file
+// or a header of src/platform's internals may include this.
+
+#ifdef _WIN32
+#include <winsock2.h>
+#include <ws2tcpip.h>
+#else
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#endif

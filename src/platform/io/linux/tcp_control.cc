@@ -1,0 +1,63 @@
+#include "io/tcp_control.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <climits>
+#include <string_view>
+
+#include "io/socket.h"
+
+namespace vantage {
+namespace {
+
+// Unsent bytes wait in the node instead, where the scheduler orders them.
+constexpr int kMaxUnsentSize = 32 << 10;
+
+tcp_info ReadTcpInfo(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+bool SetCongestionControl(int socket, std::string_view name) {
+  return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
+
+}  // namespace
+
+bool SetTunnelOptions(int socket) {
+  SetSocketOption(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kTunnelKeepaliveIdleTime / 1s);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kTunnelKeepaliveInterval / 1s);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kTunnelTimeout / 1ms);
+  return SetCongestionControl(socket, "bbr");
+}
+
+bool RestartCongestionControl(int socket) {
+  if (ReadTcpInfo(socket).tcpi_ca_state != TCP_CA_Open) {
+    return false;
+  }
+  if (SetCongestionControl(socket, "bbr")) {
+    SetCongestionControl(socket, "reno");
+    SetCongestionControl(socket, "bbr");
+  }
+  return true;
+}
+
+void UpdatePacingRate(int socket, TcpRateLimiter& limiter, Instant now) {
+  const tcp_info info = ReadTcpInfo(socket);
+  const Bandwidth cap = limiter.AddSample(
+      now, {.rtt = info.tcpi_rtt * 1us,
+            .min_rtt = info.tcpi_min_rtt * 1us,
+            .delivered_bytes = uint64_t{info.tcpi_delivered} * info.tcpi_snd_mss});
+  // -1 is unlimited.
+  SetSocketOption(socket, SOL_SOCKET, SO_MAX_PACING_RATE,
+                  cap.ToBytesPerSecond() < INT_MAX ? static_cast<int>(cap.ToBytesPerSecond()) : -1);
+}
+
+}  // namespace vantage
