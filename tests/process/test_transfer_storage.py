@@ -52,6 +52,7 @@ def test_write_error_leaves_the_volume_writable(volume, start_transfer_to):
     with transfer.start_staging() as command, volume.fail_writes():
         # ext4 aborts its journal if a sync of the file system cannot write this directory's block.
         (volume.directory / "other").mkdir()
+        subprocess.run(["sync", volume.directory], check=True)
         assert "cannot sync" in command.finish(expected_code=1)[1]
         (volume.directory / "other").rmdir()
 
