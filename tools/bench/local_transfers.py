@@ -8,18 +8,18 @@ import contextlib
 import functools
 import os
 import random
-import shutil
 import socket
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 # The number of directories, the files in each, and the range of their sizes.
 TREES = {"tiny": (200, 200, 1000, 3000), "small": (200, 200, 2000, 48_000),
-         "directories": (5000, 2, 1000, 3000), "huge": (1, 2, 500_000_000, 500_000_001)}
+         "directories": (5000, 2, 1000, 3000), "huge": (1, 2, 500_000_000, 500_000_001),
+         "build": (10, 200, 2000, 58_000)}
 WORKLOADS = ["file", *TREES, "compressible"]
 COMPRESSIBLE_TREE = "/usr/include /usr/lib/python3.11 /usr/lib/gcc/x86_64-linux-gnu"
 
@@ -47,27 +47,52 @@ def evict_pages(root: Path) -> None:
 
 
 @contextlib.contextmanager
-def start_servers(vantage: str) -> Iterator[None]:
-    """Offer the directory "share" through an office and through rsync's unencrypted daemon."""
+def enter_directory(parent: str) -> Iterator[None]:
+    """Work in a temporary directory, and on the loopback interface of a new network namespace."""
+    if [name for _, name in socket.if_nameindex()] != ["lo"]:
+        raise SystemExit("run it under `unshare --net`")
+    run_shell("ip link set lo up mtu 1500")
+    with tempfile.TemporaryDirectory(dir=os.path.abspath(parent)) as directory:
+        os.chdir(directory)
+        os.environ["XDG_CACHE_HOME"] = f"{directory}/cache"
+        yield
+
+
+@contextlib.contextmanager
+def start_servers(vantage: str, home_count: int = 1, office_cores: Sequence[int] = (),
+                  office_config: str = "", home_config: str = "") -> Iterator[dict[str, int]]:
+    """Offer the directory "share" through an office and through rsync's unencrypted daemon.
+
+    Yield the process IDs by name. `home_config` is for the first home.
+    """
     Path("share").mkdir()
     run_shell(f"{vantage} ca init --dir ca 2>&1")
-    Path("office.toml").write_text(
-        'state_dir = "office"\nlisten = "127.0.0.1:7400"\nseeds = ["127.0.0.1:7400"]\n[[share]]\n'
-        f'name = "share"\npath = "{Path.cwd()}/share"\nallow = ["*"]\nallow_write = ["*"]\n')
-    Path("home.toml").write_text(
-        'state_dir = "home"\nlisten = "127.0.0.1:7401"\nseeds = ["127.0.0.1:7400"]\n')
-    Path("rsyncd.conf").write_text(f"uid = 0\ngid = 0\n[share]\npath = {Path.cwd()}/share\n")
-    commands = [["rsync", "--daemon", "--no-detach", "--config=rsyncd.conf", "--address=127.0.0.1"]]
-    for role in ("office", "home"):
-        run_shell(f"{vantage} ca issue --dir ca --name {role} --role {role} --out {role} 2>&1")
-        commands.append([vantage, "run", "--config", f"{role}.toml"])
+    configs = {"office": f'[[share]]\nname = "share"\npath = "{Path.cwd()}/share"\nallow = ["*"]\n'
+                         f'allow_write = ["*"]\n{office_config}'}
+    configs |= {f"home-{index}": "" if index else home_config for index in range(home_count)}
+    Path("rsyncd.conf").write_text("uid = 0\ngid = 0\nreverse lookup = no\nlisten backlog = 512\n"
+                                   f"[share]\npath = {Path.cwd()}/share\n")
+    commands = {"rsync": "rsync --daemon --no-detach --config=rsyncd.conf --address=127.0.0.1"}
+    for index, (name, config) in enumerate(configs.items()):
+        Path(f"{name}.toml").write_text(
+            f'state_dir = "{name}"\nlisten = "127.0.0.1:{7400 + index}"\n'
+            f'seeds = ["127.0.0.1:7400"]\n{config}')
+        role = name.split("-")[0]
+        run_shell(f"{vantage} ca issue --dir ca --name {name} --role {role} --out {name} 2>&1")
+        commands[name] = f"{vantage} run --config {name}.toml"
+    for name in ("office", "rsync") if office_cores else ():
+        commands[name] = f"taskset -c {','.join(map(str, office_cores))} {commands[name]}"
     with contextlib.ExitStack() as stack:
-        for command in commands:
-            stack.callback(stack.enter_context(subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)).kill)
-        run_shell(f"timeout 60 sh -c 'until {vantage} ls office:share --config home.toml 2>&1; "
-                  "do sleep 0.2; done'")
-        yield
+        process_ids = {}
+        for name, command in commands.items():
+            process = stack.enter_context(subprocess.Popen(
+                command.split(), stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+            stack.callback(process.kill)
+            process_ids[name] = process.pid
+        for name in list(configs)[1:]:
+            run_shell(f"timeout 60 sh -c 'until {vantage} ls office:share --config {name}.toml "
+                      "2>&1; do sleep 0.2; done'")
+        yield process_ids
 
 
 def time_shell(command: str) -> float:
@@ -120,34 +145,25 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", help="on the file system to measure")
     parser.add_argument("workloads", nargs="*", default=WORKLOADS, help=" ".join(WORKLOADS))
-    parser.add_argument("--vantage", default="build/release/bin/vantage")
+    parser.add_argument("--vantage", default="build/release/bin/vantage", type=os.path.abspath)
     parser.add_argument("--rate-mbit", type=int, help="for both directions together")
     parser.add_argument("--rsync", action="store_true", help="also time its first copy")
     parser.add_argument("--put", action="store_true", help="also upload each tree")
     parser.add_argument("--replace", action="store_true", help="also update every file")
     parser.add_argument("--wrapper", default="", help="runs each command, as `perf record` does")
     options = parser.parse_intermixed_args()
-    if [name for _, name in socket.if_nameindex()] != ["lo"]:
-        parser.error("run it under `unshare --net`")
-    options.vantage = os.path.abspath(options.vantage)
-    run_shell("ip link set lo up mtu 1500")
-    if options.rate_mbit:
-        run_shell(f"tc qdisc add dev lo root tbf rate {options.rate_mbit}mbit latency 50ms "
-                  f"burst {max(70, options.rate_mbit // 4)}k")
-    os.chdir(directory := tempfile.mkdtemp(dir=os.path.abspath(options.directory)))
-    os.environ["XDG_CACHE_HOME"] = f"{directory}/cache"
 
     def make_command(arguments: str) -> str:
-        return f"{options.wrapper} {options.vantage} {arguments} --quiet --config home.toml"
+        return f"{options.wrapper} {options.vantage} {arguments} --quiet --config home-0.toml"
 
-    try:
-        with start_servers(options.vantage):
-            for name in options.workloads:
-                times = (time_file(make_command) if name == "file"
-                         else time_tree(make_command, name, options))
-                print(name, *(f"{step}={elapsed_s:.3f}" for step, elapsed_s in times), flush=True)
-    finally:
-        shutil.rmtree(directory)
+    with enter_directory(options.directory), start_servers(options.vantage):
+        if options.rate_mbit:
+            run_shell(f"tc qdisc add dev lo root tbf rate {options.rate_mbit}mbit latency 50ms "
+                      f"burst {max(70, options.rate_mbit // 4)}k")
+        for name in options.workloads:
+            times = (time_file(make_command) if name == "file"
+                     else time_tree(make_command, name, options))
+            print(name, *(f"{step}={elapsed_s:.3f}" for step, elapsed_s in times), flush=True)
 
 
 if __name__ == "__main__":

@@ -36,7 +36,7 @@ std::string DescribeSourcePath(const TransferOptions& options) {
 // After a symlink, ".." is the parent of its target, which then gives the name.
 Result<std::string> GetUploadName(const Directory& base, const std::string& local_path) {
   const std::string lexical_path = NormalizePath(local_path);
-  const std::string name = GetFileName(lexical_path);
+  std::string name = GetFileName(lexical_path);
   if (!name.empty() && !EndsWithParent(local_path)) {
     return name;
   }
