@@ -141,6 +141,17 @@ def test_manifest_of_a_crowd_comes_from_a_swarm_or_on_request(cluster, office, h
     assert bool(list_open_files(reader, "memfd:vantage")) == reaches_swarm
 
 
+def test_get_waits_for_an_office_that_is_late_with_its_first_answer(cluster, office, home, build):
+    cluster.start()
+    wait_until(lambda: home.run("ls", "any:builds", expected_code=None).returncode == 0,
+               "the home knows the office's share")
+    office.process.send_signal(signal.SIGSTOP)
+    with start_get(home) as process:
+        assert any("unreachable" in line for line in process.stderr)
+        office.process.send_signal(signal.SIGCONT)
+        finish_get(process, home, build)
+
+
 def test_download_survives_its_origin(cluster, office, home, reader, build):
     cluster.start()
     run_get(home, build)

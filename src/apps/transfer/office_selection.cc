@@ -36,17 +36,20 @@ std::string GetShareServiceName(std::string_view share) {
   return name.erase(name.find_last_not_of('-') + 1);
 }
 
+Result<std::vector<std::string>> ListShareOffices(client::Client& client, std::string_view share) {
+  const json::object request{{"service", GetShareServiceName(share)}};
+  return client.Call("offices", json::serialize(request), kCallTimeout)
+      .map([](const std::string& response) {
+        return json::value_to<std::vector<std::string>>(json::parse(response).at("offices"));
+      });
+}
+
 Result<std::vector<std::string>> ListSourceNodes(client::Client& client, const RemotePath& remote) {
   if (!remote.IsAnycast()) {
     return std::vector{remote.node};
   }
-  const json::object request{{"service", GetShareServiceName(remote.share)}};
   for (Duration elapsed{}; elapsed < kRecordTimeout; elapsed += kRecordPollInterval) {
-    ASSIGN_OR_RETURN(const std::string response,
-                     client.Call("offices", json::serialize(request), kCallTimeout));
-    if (auto offices =
-            json::value_to<std::vector<std::string>>(json::parse(response).at("offices"));
-        !offices.empty()) {
+    if (auto offices = ListShareOffices(client, remote.share); !offices || !offices->empty()) {
       return offices;
     }
     std::this_thread::sleep_for(kRecordPollInterval);

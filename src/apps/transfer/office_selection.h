@@ -24,6 +24,8 @@ bool IsSourceError(const Error& error);
 // which only costs a request to an office that lacks the share.
 std::string GetShareServiceName(std::string_view share);
 
+// Returns the offices whose records may offer `share`, from the best to the worst.
+Result<std::vector<std::string>> ListShareOffices(client::Client& client, std::string_view share);
 // Returns the node of `remote`, or for kAnycastName its offices from the best to the worst. The
 // result is not empty.
 Result<std::vector<std::string>> ListSourceNodes(client::Client& client, const RemotePath& remote);

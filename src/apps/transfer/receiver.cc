@@ -15,9 +15,10 @@ namespace {
 // Hashing less takes no longer than ChunkReader::kMinChangeAge.
 constexpr uint64_t kMinCachedTransferSize = uint64_t{16} << 20;
 
-// All readers of a swarm together report their progress about once in kProgressPeriod.
-constexpr Duration kProgressPeriod = 5ms;
-constexpr Duration kMinProgressInterval = 2s;
+// So many readers of a swarm keep their streams, for the origin's list of transfers and for its
+// log. The keepalives and reports of thousands would take the CPU time that the first copy needs.
+constexpr uint64_t kMaxListedReaderCount = 256;
+constexpr Duration kProgressInterval = 2s;
 
 // A commit needs a further plan if a staged or kept file has changed.
 constexpr int kMaxPlanCount = 8;
@@ -144,12 +145,11 @@ Result<bool> Receiver::FetchFromBestSource(MessageStream& messages) {
   peers_->Join(missing_byte_count_,
                /*is_update=*/options_.reuse_root || 2 * updated_byte_count_ > missing_byte_count_);
   if (peers_->TryActivate(/*has_origin_failed=*/false)) {
-    // The stream stays open for the origin's list of transfers and for its log.
+    if (snapshot_.header.reader_count >= kMaxListedReaderCount) {
+      messages.GetStream().Reset(kSwarmResetReason);
+    }
     messages.ReportWorkAsNeed(
-        std::max<Duration>(
-            kMinProgressInterval,
-            kProgressPeriod * std::min<uint64_t>(snapshot_.header.reader_count, 10'000)),
-        [&progress = options_.progress, reported_count = uint64_t{0}]() mutable {
+        kProgressInterval, [&progress = options_.progress, reported_count = uint64_t{0}]() mutable {
           const uint64_t count = std::max<uint64_t>(progress.finished_byte_count, reported_count);
           return Need{.reused_byte_count = count - std::exchange(reported_count, count)}.Encode();
         });

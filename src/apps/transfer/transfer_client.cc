@@ -19,6 +19,7 @@ namespace {
 
 constexpr Duration kInitialRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 4s;
+constexpr Duration kFirstAnswerTimeout = 60s;
 // A download waits this long to learn that its source is a file, and so need not observe a tree.
 constexpr Duration kSourceTypeTimeout = 300ms;
 
@@ -183,7 +184,7 @@ class RetryLoop {
     Result<> status =
         RunAtNode(client, rotation.HasOtherOffice() ? kFailoverTimeout : kMinStallTimeout);
     if (!status && IsSourceError(status.error()) && !command_.options.stop_token.stop_requested()) {
-      rotation.RecordFailure(status.error(), IsTransient(status.error()));
+      rotation.RecordFailure(status.error(), IsTransient(client, status.error()));
       may_retry_ = has_next_office_ = true;
     }
     return status;
@@ -209,15 +210,27 @@ class RetryLoop {
     };
     Result<> status =
         RunRequest(client, command_.node, command_.request, stall_timeout, exchange_messages);
-    may_retry_ = !status && !is_final && IsTransient(status.error());
+    may_retry_ = !status && !is_final && IsTransient(client, status.error());
     return status;
   }
 
-  bool IsTransient(const Error& error) const {
+  bool IsTransient(client::Client& client, const Error& error) const {
     // Before any answer, the likely cause of other errors is a wrong name or a node that is off.
     return error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kPeerRestarted ||
            error.code == ErrorCode::kOutcomeUnknown ||
-           (has_peer_answered_ && !IsPermanentError(error));
+           (has_peer_answered_ && !IsPermanentError(error)) ||
+           (error.code == ErrorCode::kUnreachable && MayBeCrowded(client));
+  }
+
+  // An office cannot answer at once when thousands of homes begin to get one build.
+  bool MayBeCrowded(client::Client& client) const {
+    return command_.options.operation == Operation::kGet &&
+           command_.GetIdleTime() < kFirstAnswerTimeout &&
+           ListShareOffices(client, command_.options.remote.share)
+               .map([this](const auto& offices) {
+                 return std::ranges::count(offices, command_.node) > 0;
+               })
+               .value_or(false);
   }
 
   Command& command_;
