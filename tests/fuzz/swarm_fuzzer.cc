@@ -1,4 +1,5 @@
 #include "fuzz/fuzz_target.h"
+#include "peer_distribution/holding_record.h"
 #include "swarm/tracker.h"
 #include "transfer/compression.h"
 #include "transfer/peer_protocol.h"
@@ -68,6 +69,7 @@ std::vector<Bytes> ListSeedInputs() {
           piece,
           swarm::TrackerReply{.grant = swarm::Grant(), .candidates = {{NodeId{1}}}}.Encode(),
           swarm::Subscription().Encode(),
+          HoldingRecord{.files = {{1, "/a", 2}}}.Encode(),
           swarm::EncodeIndices(std::array<swarm::PieceIndex, 3>{0, 1, 900}),
           transfer::JoinRequest{"london", "builds"}.Encode(),
           transfer::EncodeChunks(std::array{transfer::PieceChunk{{40'000}, 1, 2}})};
@@ -77,6 +79,7 @@ void RunInput(ByteView input) {
   CheckCodec<swarm::Announcement>(input);
   CheckCodec<swarm::TrackerReply>(input);
   CheckCodec<swarm::Subscription>(input);
+  CheckCodec<HoldingRecord>(input);
   CheckCodec<transfer::JoinRequest>(input);
   static_cast<void>(swarm::PieceMessage::Decode(input));
   if (const auto indices = swarm::DecodeIndices(input)) {

@@ -179,9 +179,42 @@ def test_unchanged_get_restores_serving_after_a_restart(cluster, office, home, r
     cluster.start()
     run_get(home, build)
     home.stop()
+    shutil.rmtree(home.state_directory / "served-versions", ignore_errors=True)
     home.start()
     assert run_get(home, build)["transferred_bytes"] == 0
     fetch_without_origin(office, home, reader, build)
+
+
+def list_records(node):
+    return list(node.state_directory.glob("served-versions/" + 16 * "?"))
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_serving_continues_after_a_restart(cluster, office, home, reader, build, stop_signal):
+    cluster.start()
+    run_get(home, build)
+    wait_until(lambda: list_records(home), "the daemon has recorded the version")
+    home.stop(stop_signal)
+    home.start()
+    fetch_without_origin(office, home, reader, build)
+    shutil.rmtree(get_copy(home))
+    wait_until(lambda: not list_records(home), "the daemon has deleted its record")
+
+
+def test_restarted_daemon_opens_only_the_files_that_it_was_given(cluster, home, build):
+    cluster.start()
+    run_get(home, build)
+    [record] = wait_until(lambda: list_records(home), "the daemon has recorded the version")
+    home.stop()
+    copy = get_copy(home)
+    shutil.copy(copy / "level-1", copy / "other").replace(copy / "level-1")
+    (copy / "small").rename(copy / "moved")
+    (copy / "small").symlink_to("moved")
+    record.with_name(16 * "0").write_bytes(record.read_bytes()[:-1])
+    home.start()
+    wait_until(lambda: get_version_count(home) == 1 and list_records(home) == [record],
+               "the daemon has restored the version, and deleted the truncated record")
+    assert sorted(list_open_files(home)) == [f"{copy}/level-{index}" for index in (0, 2, 3, 4)]
 
 
 @requires_root

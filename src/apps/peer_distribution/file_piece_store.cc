@@ -36,7 +36,8 @@ size_t PassedFiles::GetFileCount() const {
   return files_.size();
 }
 
-void PassedFiles::CloseDeletedFiles() {
+void PassedFiles::VisitFiles(
+    const std::function<void(uint32_t index, const transfer::File& file)>& visit) const {
   for (uint64_t index = 0; index <= UINT32_MAX; ++index) {
     std::unique_lock lock(mutex_);
     const auto entry = files_.lower_bound(static_cast<uint32_t>(index));
@@ -46,11 +47,17 @@ void PassedFiles::CloseDeletedFiles() {
     index = entry->first;
     const transfer::FilePointer file = entry->second;
     lock.unlock();
-    if (const auto status = file->GetStatus(); !status || status->link_count == 0) {
-      const std::lock_guard erase_lock(mutex_);
-      files_.erase(static_cast<uint32_t>(index));
-    }
+    visit(static_cast<uint32_t>(index), *file);
   }
+}
+
+void PassedFiles::CloseDeletedFiles() {
+  VisitFiles([this](uint32_t index, const transfer::File& file) {
+    if (const auto status = file.GetStatus(); !status || status->link_count == 0) {
+      const std::lock_guard lock(mutex_);
+      files_.erase(index);
+    }
+  });
 }
 
 FilePieceStore::FilePieceStore(std::shared_ptr<LoopMailbox> mailbox, transfer::PieceLayout layout,

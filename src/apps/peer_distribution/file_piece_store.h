@@ -32,6 +32,9 @@ class PassedFiles {
   transfer::FilePointer AddFile(uint32_t index, transfer::FilePointer file);
   Result<transfer::FilePointer> FindFile(uint32_t index) const;
   size_t GetFileCount() const;
+  // Holds no lock while `visit` runs.
+  void VisitFiles(
+      const std::function<void(uint32_t index, const transfer::File& file)>& visit) const;
   // Frees their disk space. May block.
   void CloseDeletedFiles();
 

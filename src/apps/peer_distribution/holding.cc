@@ -15,7 +15,6 @@ constexpr size_t kReadSize = size_t{32} << 10;
 constexpr int kMaxReadCountPerTurn = 16;
 // An open descriptor keeps a removable disk from being unmounted.
 constexpr Duration kRemovableIdleTimeout = 30s;
-constexpr Duration kIdleTimeout = std::chrono::days(7);
 
 }  // namespace
 
@@ -25,10 +24,34 @@ Holding::Holding(const Context& context, Descriptor socket) : context_(context) 
   socket_->Wait(Readiness::kReadable);
 }
 
+Holding::Holding(const Context& context, RestoredHolding restored)
+    : context_(context),
+      membership_{restored.swarm, restored.origin},
+      files_(std::move(restored.files)),
+      record_(std::make_shared<HoldingFile>(std::move(restored.record_path))),
+      idle_timeout_(kIdleTimeout),
+      use_time_(context.loop.GetRuntime().GetNow()),
+      participant_(std::in_place, context.host, restored.swarm, restored.origin, nullptr) {
+  StartServing(std::move(restored.layout));
+  for (const swarm::PieceIndex index : restored.pieces) {
+    participant_->AddPiece(index);
+  }
+  participant_->FinishReading();
+}
+
 // The last reference to the files is in the store, which closes them in the background.
 Holding::~Holding() {
   participant_.reset();
   files_.reset();
+  if (record_) {
+    RunDetached([record = std::move(record_)] {});
+  }
+}
+
+void Holding::KeepRecord() {
+  if (record_) {
+    record_->Keep();
+  }
 }
 
 size_t Holding::CountDescriptors() const {
@@ -87,10 +110,7 @@ Result<> Holding::HandleFrame(PeerFrame type, ByteView payload) {
     return transfer::DecodeChunks(payload, *layout_);
   }
   if (type == PeerFrame::kServe && layout_) {
-    store_ =
-        std::make_shared<FilePieceStore>(context_.mailbox, *std::exchange(layout_, std::nullopt),
-                                         std::bind_front(&PassedFiles::FindFile, files_));
-    participant_->StartServing(store_, store_->GetLayout().GetPieceCount());
+    StartServing(*std::exchange(layout_, std::nullopt));
     return {};
   }
   return store_ ? HandleServingFrame(type, payload)
@@ -99,7 +119,8 @@ Result<> Holding::HandleFrame(PeerFrame type, ByteView payload) {
 
 Result<> Holding::Join(const transfer::JoinRequest& request) {
   ASSIGN_OR_RETURN(membership_, context_.admit(request));
-  layout_.emplace(request.total_size);
+  total_size_ = request.total_size;
+  layout_.emplace(total_size_);
   is_manifest_ = request.is_manifest;
   participant_.emplace(
       context_.host, membership_.swarm, membership_.origin, [this](swarm::MemberCounts counts) {
@@ -157,10 +178,29 @@ Result<> Holding::HandleServingFrame(PeerFrame type, ByteView payload) {
     case PeerFrame::kFinish:
       idle_timeout_ = number != 0 ? kIdleTimeout : kRemovableIdleTimeout;
       use_time_ = context_.loop.GetRuntime().GetNow();
+      if (number != 0 && files_->GetFileCount() > 0) {
+        WriteRecord();
+      }
       return MakeError(ErrorCode::kReset, "the command has committed");
     default:
       return transfer::MakeProtocolError("unexpected frame after the layout");
   }
+}
+
+void Holding::StartServing(transfer::PieceLayout layout) {
+  store_ = std::make_shared<FilePieceStore>(context_.mailbox, std::move(layout),
+                                            std::bind_front(&PassedFiles::FindFile, files_));
+  participant_->StartServing(store_, store_->GetLayout().GetPieceCount());
+}
+
+// The name is new, because the record of the swarm's previous holding may still await its deletion.
+void Holding::WriteRecord() {
+  record_ = std::make_shared<HoldingFile>(
+      context_.record_directory / fmt::format("{:016x}", context_.loop.GetRuntime().GetRandom()()));
+  RunDetached([file = record_, store = store_, files = files_,
+               record = HoldingRecord{membership_.swarm, membership_.origin, total_size_}] {
+    file->Write(record, store->GetLayout(), *files);
+  });
 }
 
 void Holding::AddFile(uint32_t index) {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "client/byte_queue.h"
-#include "peer_distribution/file_piece_store.h"
+#include "peer_distribution/holding_record.h"
 #include "swarm/swarm_host.h"
 #include "transfer/peer_protocol.h"
 
@@ -31,9 +31,14 @@ class Holding final : private swarm::DownloadObserver {
     std::function<Result<Membership>(const transfer::JoinRequest& request)> admit;
     // Runs when a command has gone. It must not destroy the holding.
     std::function<void()> change_callback;
+    // For the HoldingFiles.
+    std::filesystem::path record_directory;
   };
 
+  static constexpr Duration kIdleTimeout = std::chrono::days(7);
+
   Holding(const Context& context, Descriptor socket);
+  Holding(const Context& context, RestoredHolding restored);
   Holding(const Holding&) = delete;
   Holding& operator=(const Holding&) = delete;
   ~Holding() override;
@@ -49,6 +54,8 @@ class Holding final : private swarm::DownloadObserver {
   size_t CountChunks() const { return store_ ? store_->GetLayout().GetChunks().size() : 0; }
   // Closes deleted files in the background. Returns false once the holding is of no further use.
   bool RunMaintenance();
+  // Lets the daemon's next process serve the version.
+  void KeepRecord();
 
  private:
   void HandleReadiness(Readiness readiness);
@@ -57,7 +64,9 @@ class Holding final : private swarm::DownloadObserver {
   Result<> Join(const transfer::JoinRequest& request);
   void ConfirmJoin();
   Result<> HandleServingFrame(transfer::PeerFrame type, ByteView payload);
+  void StartServing(transfer::PieceLayout layout);
   void AddFile(uint32_t index);
+  void WriteRecord();
   void CloseSocket();
   void SendFrame(transfer::PeerFrame type, ByteView prefix, ByteView content = {});
   void FlushOutput();
@@ -72,6 +81,7 @@ class Holding final : private swarm::DownloadObserver {
   Descriptor passed_descriptor_;
 
   Membership membership_;
+  uint64_t total_size_ = 0;
   bool is_manifest_ = false;
   bool is_join_confirmed_ = false;
   // Until it is complete.
@@ -79,6 +89,8 @@ class Holding final : private swarm::DownloadObserver {
   std::vector<swarm::PieceNeed> needs_;
   std::shared_ptr<PassedFiles> files_ = std::make_shared<PassedFiles>();
   std::shared_ptr<FilePieceStore> store_;
+  // Set once the command has committed to a file system that stays mounted.
+  std::shared_ptr<HoldingFile> record_;
   // Expired unless a thread is closing deleted files.
   std::weak_ptr<void> sweep_;
   // How long it stays without a read. Zero unless the command has committed.

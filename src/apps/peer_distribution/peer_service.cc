@@ -27,10 +27,48 @@ PeerService::PeerService(EventLoop& loop, Node& node, const Identity& identity,
       own_id_(identity.certificate.GetId()),
       max_descriptor_count_(std::min(RaiseDescriptorLimit() / 2, kMaxDescriptorCount)),
       host_(loop.GetRuntime(), node, identity.signing_key),
-      context_{loop, host_, std::make_shared<LoopMailbox>(loop),
+      context_{loop,
+               host_,
+               std::make_shared<LoopMailbox>(loop),
                std::bind_front(&PeerService::AdmitCommand, this),
-               [this] { maintenance_timer_.ArmAfter(Duration::zero()); }},
-      publisher_(host_, own_id_, config, context_.mailbox) {}
+               [this] { maintenance_timer_.ArmAfter(Duration::zero()); },
+               config.state_directory / "served-versions"},
+      publisher_(host_, own_id_, config, context_.mailbox) {
+  StartRestoring();
+}
+
+void PeerService::StartRestoring() {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(context_.record_directory, error), end;
+       entry != end; entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (paths.empty()) {
+    return;
+  }
+  RunDetached([this, paths, max_file_count = config_.relay.enabled ? max_descriptor_count_ : 0,
+               mailbox = context_.mailbox] {
+    RestoreHoldings(paths, Holding::kIdleTimeout, max_file_count,
+                    [&](std::shared_ptr<RestoredHolding> restored) {
+                      mailbox->Post([this, restored = std::move(restored)] {
+                        AddRestoredHolding(std::move(*restored));
+                      });
+                    });
+  });
+}
+
+void PeerService::AddRestoredHolding(RestoredHolding restored) {
+  if (std::ranges::any_of(
+          holdings_, [&](const Holding& holding) { return holding.IsMemberOf(restored.swarm); })) {
+    RunDetached([file = std::make_shared<HoldingFile>(restored.record_path),
+                 files = std::move(restored.files)] {});
+    return;
+  }
+  holdings_.emplace_front(context_, std::move(restored));
+  EvictHoldings(0);
+  maintenance_timer_.ArmNoLaterThan(loop_.GetRuntime().GetNow() + kMaintenanceInterval);
+}
 
 void PeerService::Stop() {
   context_.mailbox->Close();
@@ -38,6 +76,7 @@ void PeerService::Stop() {
     acceptor_.reset();
     RemoveLocalSocket(transfer::GetPeerSocketPath(config_.socket_path));
   }
+  std::ranges::for_each(holdings_, &Holding::KeepRecord);
   holdings_.clear();
   host_.WithdrawPublications();
 }

@@ -32,6 +32,8 @@ class PeerService {
   transfer::SnapshotPublisher GetPublisher() { return publisher_.GetCallback(); }
 
  private:
+  void StartRestoring();
+  void AddRestoredHolding(RestoredHolding restored);
   void AddHolding(Descriptor socket);
   Result<Holding::Membership> AdmitCommand(const transfer::JoinRequest& request);
   // Returns how many descriptors a new holding of `file_count` files may take.
