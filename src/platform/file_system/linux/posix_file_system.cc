@@ -32,6 +32,7 @@
 #include "base/text.h"
 #include "base/units.h"
 #include "file_system/activity.h"
+#include "file_system/file_errors.h"
 
 namespace vantage::transfer {
 namespace {
@@ -43,52 +44,6 @@ constexpr Duration kOpenRetryDelay = 10ms;
 constexpr int kMaxOpenAttemptCount = 50s / kOpenRetryDelay;
 // STATX_MNT_ID_UNIQUE. Linux before 6.8 returns an ID that a later mount may reuse.
 constexpr unsigned kUniqueMountIdMask = 0x4000;
-
-FileError ToFileError(int error_number) {
-  switch (error_number) {
-    case ENOENT:
-    case ENOTDIR:
-    case ELOOP:
-    case ESTALE:
-      return FileError::kNotFound;
-    case EEXIST:
-    case ENOTEMPTY:
-      return FileError::kExists;
-    case EACCES:
-    case EPERM:
-    case EROFS:
-      return FileError::kNoPermission;
-    case ENOSPC:
-    case EDQUOT:
-      return FileError::kNoSpace;
-    case EXDEV:
-      return FileError::kCrossVolume;
-    case EOPNOTSUPP:
-    case ENOSYS:
-      return FileError::kUnsupported;
-    default:
-      return FileError::kOther;
-  }
-}
-
-// Returns `cannot <operation> "<path>": <description of errno>`.
-tl::unexpected<Error> MakeFileError(std::string_view operation, const FileHandle& handle,
-                                    std::string_view name = {}) {
-  const int error_number = errno;
-  tl::unexpected<Error> error = MakeSystemError(
-      fmt::format("cannot {} {}", operation, QuoteText(handle.GetDisplayPath(name))), error_number);
-  error.value().file_error = ToFileError(error_number);
-  return error;
-}
-
-Result<> CheckCall(bool has_succeeded, std::string_view operation, const FileHandle& handle,
-                   std::string_view name = {}) {
-  if (!has_succeeded) {
-    return MakeFileError(operation, handle, name);
-  }
-  ReportActivity();
-  return {};
-}
 
 Result<FileStatus> ReadStatus(const FileHandle& handle, int descriptor, const std::string& name) {
   struct statx status{};
