@@ -8,13 +8,15 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 
 # Hardening, as in Debian's packages. _FORTIFY_SOURCE needs optimization and conflicts with ASan.
-add_compile_options(-fstack-protector-strong -fstack-clash-protection)
+add_compile_options(-fstack-protector-strong $<$<PLATFORM_ID:Linux>:-fstack-clash-protection>)
 add_compile_definitions(
   $<$<AND:$<CONFIG:Release>,$<NOT:$<BOOL:${VANTAGE_LIBFUZZER}>>>:_FORTIFY_SOURCE=2>)
-add_link_options(LINKER:-z,relro,-z,now)
+add_link_options("$<$<PLATFORM_ID:Linux>:LINKER:-z,relro,-z,now>")
 
 include(CTest)
-if(VANTAGE_PORTABLE_DIRECTORY)
+if(WIN32)
+  include(packaging/windows/dependencies.cmake)
+elseif(VANTAGE_PORTABLE_DIRECTORY)
   include(packaging/portable/dependencies.cmake)
 else()
   include(cmake/dependencies.cmake)
@@ -61,6 +63,11 @@ add_subdirectory(src/apps/peer_distribution)
 add_subdirectory(src/apps/monitoring)
 add_subdirectory(src/apps/daemon)
 add_subdirectory(src/apps/cli)
+
+if(WIN32)
+  add_subdirectory(packaging/windows)
+  return()
+endif()
 
 # The test bed, which is never linked into the product.
 add_subdirectory(tools/network)

@@ -8,11 +8,13 @@ namespace vantage {
 
 // run, config check
 void AddDaemonCommands(Command root);
+// What `run` does.
+Result<> RunNode(const std::string& config_path);
 // status, ping, members
 void AddReportCommands(Command root);
 void AddDoctorCommand(Command root);
-// sync-hosts
-void AddHostsCommand(Command root);
+// sync-hosts on Linux, and service on Windows
+void AddPlatformCommands(Command root);
 // nc
 void AddStreamCommands(Command root);
 // get, put

@@ -66,17 +66,18 @@ Result<> ReloadDaemon(const std::string& path, bool is_json) {
 
 }  // namespace
 
+Result<> RunNode(const std::string& config_path) {
+  // A reload that is requested during the startup runs once the daemon does.
+  DeferReloadSignal();
+  return LoadConfig(config_path, ShareCheck::kPerformed).and_then([&](const Config& config) {
+    return AesGcm::CheckSupport().and_then([&] { return RunDaemon(config_path, config); });
+  });
+}
+
 void AddDaemonCommands(Command root) {
   root.AddSubcommand("run", "Run this node; SIGHUP reloads, SIGTERM drains and exits")
       .AddConfigFooter()
-      .SetAction([root] {
-        // A reload that is requested during the startup runs once the daemon does.
-        DeferReloadSignal();
-        const std::string& path = root.GetConfigPath();
-        return LoadConfig(path, ShareCheck::kPerformed).and_then([&](const Config& config) {
-          return AesGcm::CheckSupport().and_then([&] { return RunDaemon(path, config); });
-        });
-      });
+      .SetAction([root] { return RunNode(root.GetConfigPath()); });
 
   Command reload = root.AddSubcommand("reload", "Apply the configuration to the running node");
   reload.SetAction([root, is_json = AddJsonFlag(reload)] {

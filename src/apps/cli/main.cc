@@ -5,7 +5,7 @@ int main(int argument_count, char** arguments) {
     AddDaemonCommands(root);
     AddReportCommands(root);
     AddDoctorCommand(root);
-    AddHostsCommand(root);
+    AddPlatformCommands(root);
     AddSupportCommands(root);
     AddStreamCommands(root);
     AddTransferCommands(root);

@@ -199,7 +199,8 @@ Result<> ParseTrafficArguments(const TransferArguments& arguments,
     options.max_rate = Bandwidth::FromMbps(rate);
   }
   for (const std::string& directory : arguments.reuse_directories) {
-    if (directory.empty() || !std::exchange(options.reuse_directory, directory).empty()) {
+    if (directory.empty() ||
+        !std::exchange(options.reuse_directory, ConvertUserPath(directory)).empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "--reuse takes one directory");
     }
   }
@@ -216,7 +217,7 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
                                     .cache_directory = GetCacheDirectory(),
                                     .operation = arguments.operation,
                                     .remote = *remote,
-                                    .local_path = arguments.local_path,
+                                    .local_path = ConvertUserPath(arguments.local_path),
                                     .exclude_patterns = arguments.exclude_patterns,
                                     .deletes_extra_entries = arguments.deletes_extra_entries,
                                     .is_dry_run = arguments.is_dry_run,

@@ -204,7 +204,7 @@ class ConfigParser {
         return MakeError(ErrorCode::kInvalidArgument, "{} is not a path", QuoteText(text));
       }
       std::filesystem::path path = path_.parent_path() / text;
-      if (is_rule_ && (path.is_absolute() || std::ranges::count(path, "..") > 0 ||
+      if (is_rule_ && (path.has_root_path() || std::ranges::count(path, "..") > 0 ||
                        path.lexically_normal() == ".")) {
         return MakeError(ErrorCode::kInvalidArgument,
                          "{} must be relative and without \"..\": it is below each node's "

@@ -98,9 +98,12 @@ void AccessLog::FinishWrite() {
 
 Result<> AccessLog::WriteBatch(const Batch& batch, uint64_t max_size) const {
   return AppendToFile(path_, AsBytes(batch.text)).map([&](uint64_t size) {
-    if (max_size > 0 && size >= max_size / 2 &&
-        std::rename(path_.c_str(), (path_.string() + ".1").c_str()) != 0) {
-      spdlog::warn("{}", MakeSystemError("rotate " + path_.string(), errno).value().message);
+    std::error_code error;
+    if (max_size > 0 && size >= max_size / 2) {
+      std::filesystem::rename(path_, path_.string() + ".1", error);
+    }
+    if (error) {
+      spdlog::warn("rotate {}: {}", path_.string(), error.message());
     }
   });
 }

@@ -64,7 +64,7 @@ void BackgroundLog::FlushMessages() {
 std::vector<std::string> BackgroundLog::ListRecentMessages() {
   std::vector<std::string> lines = GetRecentSink()->last_formatted();
   for (std::string& line : lines) {
-    line.resize(std::min(line.find_last_not_of('\n') + 1, kMaxRecentMessageSize));
+    line.resize(std::min(line.find_last_not_of("\r\n") + 1, kMaxRecentMessageSize));
   }
   return lines;
 }

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "io/host_info.h"
 #include "io/socket.h"
 
 namespace vantage {
@@ -65,6 +66,10 @@ void EndRemovedAccess(const Config& previous, const Config& current, StreamHost&
 }
 
 Result<> CheckRole(const Config& config, Role role) {
+  if (!SupportsServerFeatures() &&
+      (role == Role::kOffice || !config.shares.empty() || config.resolver)) {
+    return MakeError(ErrorCode::kInvalidArgument, "an office, [[share]] and [resolver] need Linux");
+  }
   if (role != Role::kOffice && config.listen_tcp) {
     return MakeError(ErrorCode::kInvalidArgument, "only an office may have listen_tcp");
   }

@@ -144,7 +144,7 @@ void FileStateStore::RecordSaveResult(const std::string& file_name, const Result
 }
 
 std::string FileStateStore::GetLocation(std::string_view name) const {
-  return directory_ / fmt::format("{}.state", name);
+  return (directory_ / fmt::format("{}.state", name)).string();
 }
 
 }  // namespace vantage

@@ -26,7 +26,8 @@ LocalCopy::LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_dir
 
 std::string LocalCopy::GetTransferPath() const {
   const std::filesystem::path& base = mirror_.confinement_directory;
-  return base.empty() ? mirror_.path : mirror_.path.lexically_relative(base.lexically_normal());
+  return (base.empty() ? mirror_.path : mirror_.path.lexically_relative(base.lexically_normal()))
+      .generic_string();
 }
 
 Result<DirectoryPointer> LocalCopy::PinVolume() const {
@@ -36,13 +37,15 @@ Result<DirectoryPointer> LocalCopy::PinVolume() const {
     ancestor = ancestor.parent_path();
   }
   ASSIGN_OR_RETURN(DirectoryPointer directory,
-                   GetNativeFileSystem().OpenRoot(ancestor, ancestor, Confinement::kNone));
+                   GetNativeFileSystem().OpenRoot(ancestor.generic_string(), ancestor.string(),
+                                                  Confinement::kNone));
   ASSIGN_OR_RETURN(const std::filesystem::path resolved_ancestor, directory->ResolvePath());
-  const std::string path = ancestor == mirror_.path
-                               ? resolved_ancestor
-                               : resolved_ancestor / mirror_.path.lexically_relative(ancestor);
+  const std::string path =
+      (ancestor == mirror_.path ? resolved_ancestor
+                                : resolved_ancestor / mirror_.path.lexically_relative(ancestor))
+          .generic_string();
   ASSIGN_OR_RETURN(const std::vector<std::string> unmounted_paths,
-                   FindUnmountedPaths(mount_record_path_, mirror_.path, path));
+                   FindUnmountedPaths(mount_record_path_, mirror_.path.string(), path));
   for (const std::string& mount_point : unmounted_paths) {
     if (const std::string inner_path = GetRelativePath(mount_point, path).value_or("");
         inner_path.empty() || !excludes_.IsBelowExcludedPath(inner_path)) {

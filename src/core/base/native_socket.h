@@ -6,6 +6,10 @@
 #ifdef _WIN32
 #include <winsock2.h>
 #include <ws2tcpip.h>
+// MinGW-w64 10 lacks these.
+#define TCP_KEEPIDLE 3
+#define TCP_MAXRT 5
+#define TCP_KEEPINTVL 17
 #else
 #include <arpa/inet.h>
 #include <netdb.h>

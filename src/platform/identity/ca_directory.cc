@@ -436,7 +436,7 @@ bool IsDistributedRevocation(const std::filesystem::path& path) {
   std::error_code ignored;
   const std::filesystem::path directory = std::filesystem::canonical(path, ignored).parent_path();
   return directory.filename() == "revoked" && IsExistingPath(directory.parent_path() / "issued") &&
-         IsMissingPath(GetOfflineMarkerPath(directory.parent_path(), path.filename()));
+         IsMissingPath(GetOfflineMarkerPath(directory.parent_path(), path.filename().string()));
 }
 
 Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation) {

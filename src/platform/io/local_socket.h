@@ -23,6 +23,8 @@ inline void RemoveLocalSocket(const std::filesystem::path& path) {
 // True if root or this process's user made the connection.
 bool IsPeerAdministrator(int socket);
 
+// False where the two functions below pass no descriptor at all.
+bool CanPassDescriptors();
 // As SendBytes(). The first byte takes a copy of the file's `descriptor` along, where possible.
 ssize_t SendWithDescriptor(int socket, ByteView data, int descriptor);
 // As ReceiveBytes(). Sets `descriptor` if one came along.

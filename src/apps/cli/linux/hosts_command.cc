@@ -123,7 +123,7 @@ Result<> SynchronizeHosts(Config config, const std::string& output) {
 
 }  // namespace
 
-void AddHostsCommand(Command root) {
+void AddPlatformCommands(Command root) {
   const auto output = std::make_shared<std::string>("/etc/hosts");
   root.AddSubcommand("sync-hosts", "Keep the resolver's names in /etc/hosts until this is stopped")
       .AddOption("--output", *output, "The system's hosts file")

@@ -1,3 +1,5 @@
+#include "cli/stream_commands.h"
+
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -15,7 +17,6 @@
 #include <optional>
 #include <thread>
 
-#include "cli/commands.h"
 #include "client/client.h"
 #include "gateway/drain_timeout.h"
 #include "io/descriptor.h"
@@ -257,30 +258,23 @@ Result<> BridgeStandardStreams(client::Stream& stream, StandardOutput& output) {
 
 }  // namespace
 
-void AddStreamCommands(Command root) {
-  const auto address = std::make_shared<std::string>();
+std::function<Result<>(const StreamConnector& connect)> PrepareStreamCommand(Command command) {
   const auto resets_on_error = std::make_shared<bool>(IsDuplexSocket());
-  root.AddSubcommand("nc", "Connect stdin and stdout to a service, as ssh's ProxyCommand does")
-      .AddOption("ADDRESS", *address, "SERVICE.NODE, or SERVICE.any for the best office",
-                 Command::Presence::kRequired)
-      .AddFlag(
-          "--reset-on-error,!--no-reset-on-error", *resets_on_error,
-          "Reset a TCP stdout also after a failure before any output (default if it is stdin too)")
-      .SetConfigAction([address, resets_on_error](const Config& config) {
-        StandardOutput output(*resets_on_error);
-        const off_t input_offset = lseek(STDIN_FILENO, 0, SEEK_CUR);
-        return ServiceAddress::Parse(*address)
-            .and_then(
-                [&](const ServiceAddress&) { return client::Client::Open(config.socket_path); })
-            .and_then([&](client::Client client) { return client.Connect(*address); })
-            .and_then([&](client::Stream stream) { return BridgeStandardStreams(stream, output); })
-            .or_else([&](const Error& error) {
-              // A retry needs all of the input. This has no effect on a pipe or a socket.
-              if (!error.peer_may_have_data && error.code != ErrorCode::kIo) {
-                lseek(STDIN_FILENO, input_offset, SEEK_SET);
-              }
-            });
-      });
+  command.AddFlag(
+      "--reset-on-error,!--no-reset-on-error", *resets_on_error,
+      "Reset a TCP stdout also after a failure before any output (default if it is stdin too)");
+  return [resets_on_error](const StreamConnector& connect) {
+    StandardOutput output(*resets_on_error);
+    const off_t input_offset = lseek(STDIN_FILENO, 0, SEEK_CUR);
+    return connect()
+        .and_then([&](client::Stream stream) { return BridgeStandardStreams(stream, output); })
+        .or_else([&](const Error& error) {
+          // A retry needs all of the input. This has no effect on a pipe or a socket.
+          if (!error.peer_may_have_data && error.code != ErrorCode::kIo) {
+            lseek(STDIN_FILENO, input_offset, SEEK_SET);
+          }
+        });
+  };
 }
 
 }  // namespace vantage

@@ -29,6 +29,10 @@ std::filesystem::path GetCacheDirectory() {
   return std::filesystem::path(user != nullptr ? user->pw_dir : "/") / ".cache/vantage";
 }
 
+std::string ConvertUserPath(std::string path) { return path; }
+
+bool SupportsServerFeatures() { return true; }
+
 std::string GetHostName() {
   std::array<char, HOST_NAME_MAX + 1> buffer{};
   gethostname(buffer.data(), buffer.size() - 1);

@@ -99,6 +99,8 @@ bool IsPeerAdministrator(int socket) {
          (peer.uid == 0 || peer.uid == geteuid());
 }
 
+bool CanPassDescriptors() { return true; }
+
 ssize_t SendWithDescriptor(int socket, ByteView data, int descriptor) {
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> control{};
   iovec part{const_cast<uint8_t*>(data.data()), data.size()};

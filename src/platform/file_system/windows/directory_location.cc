@@ -1,0 +1,97 @@
+#include "file_system/windows/directory_location.h"
+
+#include <cerrno>
+#include <memory>
+#include <set>
+
+#include "file_system/windows/handle_operations.h"
+
+namespace vantage::transfer {
+namespace {
+
+using HeldLock = std::unique_ptr<SRWLOCK, decltype(&ReleaseSRWLockShared)>;
+
+SRWLOCK locations_lock = SRWLOCK_INIT;
+
+HeldLock LockShared() {
+  AcquireSRWLockShared(&locations_lock);
+  return {&locations_lock, ReleaseSRWLockShared};
+}
+
+HeldLock LockExclusive() {
+  AcquireSRWLockExclusive(&locations_lock);
+  return {&locations_lock, ReleaseSRWLockExclusive};
+}
+
+// Never destroyed, because the threads of transfers may outlive main().
+std::set<DirectoryLocation*>& GetLocations() {
+  static auto* const kLocations = new std::set<DirectoryLocation*>;
+  return *kLocations;
+}
+
+bool IsAtOrBelow(const std::wstring& path, const std::wstring& ancestor) {
+  return path.size() >= ancestor.size() &&
+         (path.size() == ancestor.size() || path[ancestor.size()] == L'\\') &&
+         CompareStringOrdinal(path.data(), ancestor.size(), ancestor.data(), ancestor.size(),
+                              /*bIgnoreCase=*/TRUE) == CSTR_EQUAL;
+}
+
+}  // namespace
+
+DirectoryLocation::DirectoryLocation(std::wstring path, const FileStatus& status)
+    : path_(std::move(path)), status_(status) {
+  const HeldLock lock = LockExclusive();
+  GetLocations().insert(this);
+}
+
+DirectoryLocation::~DirectoryLocation() {
+  const HeldLock lock = LockExclusive();
+  GetLocations().erase(this);
+}
+
+DirectoryLocation::Opened DirectoryLocation::Open(ACCESS_MASK access) const {
+  const HeldLock lock = LockShared();
+  if (path_.empty()) {
+    errno = ENOENT;
+    return {};
+  }
+  Descriptor handle =
+      AdoptHandle(CreateFileW(path_.c_str(), access | FILE_READ_ATTRIBUTES, kShareAll, nullptr,
+                              OPEN_EXISTING, FILE_FLAG_BACKUP_SEMANTICS, nullptr));
+  const std::optional<FileStatus> status = ReadHandleStatus(handle);
+  if (status && status->IsSameInode(status_)) {
+    return {std::move(handle), path_};
+  }
+  if (status || errno == ENOENT) {
+    SetErrorNumber(ERROR_FILE_INVALID);
+  }
+  return {};
+}
+
+bool DirectoryLocation::RecordMove(const Descriptor& handle, const std::wstring& path,
+                                   const std::wstring& new_path,
+                                   const std::function<bool()>& move) {
+  const HeldLock lock = LockExclusive();
+  if (!move()) {
+    return false;
+  }
+  for (DirectoryLocation* location : GetLocations()) {
+    if (!IsAtOrBelow(location->path_, path)) {
+      continue;
+    }
+    // On FAT, a rename changes the ID.
+    if (location->path_.size() == path.size()) {
+      location->status_ = ReadHandleStatus(handle).value_or(location->status_);
+    }
+    location->path_ = new_path.empty() ? L"" : new_path + location->path_.substr(path.size());
+  }
+  return true;
+}
+
+std::wstring AppendName(const std::wstring& path, std::wstring_view name) {
+  return std::wstring(path)
+      .append(path.ends_with(L'\\') || name.empty() ? L"" : L"\\")
+      .append(name);
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,16 @@
+#include "io/mount_table.h"
+
+namespace vantage {
+
+// The callers compare the identities of directories, which a second drive letter does not change.
+std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& path) {
+  return {path};
+}
+
+// A missing disk leaves no drive, or a mount point that cannot be opened, and never an ordinary
+// directory.
+Result<std::set<std::filesystem::path>> ListMountPoints(const std::filesystem::path& /*path*/) {
+  return std::set<std::filesystem::path>();
+}
+
+}  // namespace vantage
