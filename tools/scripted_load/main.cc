@@ -2,7 +2,6 @@
 // between SIGUSR1 and SIGUSR2, accepts them at all times, and exits at SIGTERM.
 
 #include <CLI/CLI.hpp>
-#include <array>
 #include <atomic>
 #include <csignal>
 #include <fstream>
@@ -79,7 +78,7 @@ int RunMain(int argc, char** argv) {
                  "Exceeds every node's index; keeps the nodes' stream IDs distinct");
   app.add_option("--seed", options.seed);
   app.add_option("--listen-port", options.listen_port)->required();
-  app.add_option("--socket", options.socket_path)->required();
+  app.add_option("--socket", options.socket_path, "Without it, only forwards are used");
   app.add_option("--history", options.history_file)->required();
   app.add_option("--destination", destinations, "Node index, node name and forward port");
   app.add_option("--requests-per-second", options.workload.requests_per_second)
@@ -105,7 +104,11 @@ int RunMain(int argc, char** argv) {
     fmt::print(stderr, "{}\n", tcp.error().ToString());
     return 1;
   }
-  std::array interfaces = {*std::move(tcp), CreateLibraryInterface(options.socket_path)};
+  std::vector<std::unique_ptr<MeshInterface>> interfaces;
+  interfaces.push_back(*std::move(tcp));
+  if (!options.socket_path.empty()) {
+    interfaces.push_back(CreateLibraryInterface(options.socket_path));
+  }
   std::ofstream history;
   history.exceptions(std::ios::failbit | std::ios::badbit);
   history.open(options.history_file);

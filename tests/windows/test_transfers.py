@@ -1,0 +1,165 @@
+"""`get`, `put` and mirrors of a Windows home."""
+
+import json
+import os
+import subprocess
+
+import pytest
+from cluster import wait_until
+from shares import (list_files, list_paths, overwrite_bytes, read_texts, write_build,
+                    write_random_file, write_texts)
+from wine import PROGRAM
+
+TEXTS = {"readme.txt": "line\nline\n\x1a", "empty": "", "Maps/größe 🎨.map": "map",
+         "/".join(["a-long-directory-name"] * 15) + "/beyond-260-characters": "deep"}
+
+
+def transfer(home, *arguments, **options):
+    return json.loads(home.run(*arguments, "--json", **options).stdout)
+
+
+def assert_equal_trees(actual, expected):
+    assert read_texts(actual) == read_texts(expected)
+    assert sorted(str(path.relative_to(actual)) for path in actual.rglob("*")) \
+        == list_paths(expected)
+
+
+def test_get_creates_and_updates_a_tree(home, source, local_directory):
+    write_texts(source, TEXTS)
+    large_file = write_random_file(source / "large", 5_000_000)
+    os.utime(large_file, ns=(0, 1_600_000_000_123_456_700))
+    copy = local_directory / "new/game"
+    arguments = ["get", f"london:builds/{source.name}", home.wine.format_path(copy)]
+
+    transfer(home, *arguments)
+
+    assert_equal_trees(copy, source)
+    assert (copy / "large").stat().st_mtime_ns == large_file.stat().st_mtime_ns
+    assert transfer(home, *arguments)["transferred_bytes"] == 0
+
+    overwrite_bytes(large_file, 1_000_000, b"patch")
+    (source / "readme.txt").rename(source / "README.txt")
+    (source / "empty").unlink()
+    write_texts(source, {"empty/now-a-directory": "new"})
+    write_texts(copy, {"extra/file": "extra"})
+    (copy / "extra/file").chmod(0o444)
+
+    assert transfer(home, *arguments, "--delete")["transferred_bytes"] < 500_000
+    assert_equal_trees(copy, source)
+
+
+def test_put_has_the_version_of_a_get_and_respects_preconditions(home, source, local_directory):
+    write_texts(local_directory / "art", TEXTS)
+    remote = f"london:builds/{source.name}/art"
+
+    version = transfer(home, "put", r".\art", remote, cwd=local_directory)["version"]
+
+    assert_equal_trees(source / "art", local_directory / "art")
+    assert transfer(home, "get", remote, "copy", cwd=local_directory)["version"] == version
+    assert "conflict" in home.run("put", "--if-absent", "art", remote, cwd=local_directory,
+                                  expected_code=1).stderr
+
+
+def test_lone_file_goes_into_a_directory(home, source, local_directory):
+    for text in ("first", "second"):
+        write_texts(source, {"notes": text})
+        transfer(home, "get", f"london:builds/{source.name}/notes",
+                 home.wine.format_path(local_directory) + "\\")
+        assert_equal_trees(local_directory, source)
+
+
+@pytest.mark.parametrize("name", [r"..\escape", "C:escape", "good:stream", "nul.txt", "good.",
+                                  "good ", "PROGRA~1", "\udcff"], ids=ascii)
+def test_misread_name_changes_nothing_until_it_is_excluded(home, source, local_directory, name):
+    write_texts(source, {"good": "new", name: "bad"})
+    copy = write_texts(local_directory / "game", {"good": "old"})
+    arguments = ["get", f"london:builds/{source.name}", home.wine.format_path(copy)]
+
+    assert "exclude or rename" in home.run(*arguments, expected_code=1).stderr
+
+    assert read_texts(local_directory) == {"game/good": "old"}
+    transfer(home, *arguments, "--exclude", "good?*", "--exclude", "[!g]*")
+    assert read_texts(local_directory) == {"game/good": "new"}
+
+
+def test_case_collision_and_symlink_are_refused(home, source, local_directory):
+    write_texts(source, {"collision/maps/Level": "first", "collision/maps/level": "second",
+                         "link/target": "text"})
+    (source / "link/alias").symlink_to("target")
+    texts = {"collision/maps/level": "old"}
+    write_texts(local_directory, texts)
+
+    for name, destination, expected_error in (("collision", "collision", "are one name"),
+                                              ("collision", "new", "are one name"),
+                                              ("link", "new", "symlinks")):
+        assert expected_error in home.run("get", f"london:builds/{source.name}/{name}", destination,
+                                          cwd=local_directory, expected_code=1).stderr
+    assert read_texts(local_directory) == texts
+
+
+@pytest.mark.parametrize("path", [r"..\escape", r"..\escape/file", "good./file", "file:stream",
+                                  "CON"])
+def test_source_with_a_misread_name_is_refused(home, source, local_directory, path):
+    write_texts(source, {path: "bad"})
+    for name in ("escape", "inner/good"):
+        (local_directory / name).mkdir(parents=True)
+
+    home.run("get", f"london:builds/{source.name}/{path.removesuffix('/file')}", ".",
+             cwd=local_directory / "inner", expected_code=1)
+
+    assert list_paths(local_directory) == ["escape", "inner", "inner/good"]
+
+
+def test_get_fetches_from_a_linux_peer(cluster, home, source, local_directory, tmp_path):
+    write_build(source)
+    peer = cluster.add_node("home-18", "home", ["--group", "artists"])
+    peer.start()
+    peer.run("get", f"london:builds/{source.name}", tmp_path / "copy",
+             env={"XDG_CACHE_HOME": str(tmp_path)})
+
+    summary = transfer(home, "get", f"london:builds/{source.name}", "copy", cwd=local_directory)
+
+    assert summary["peer_bytes"] > 0
+    assert_equal_trees(local_directory / "copy", source)
+    peer.stop()
+    cluster.nodes.remove(peer)
+
+
+def test_killed_get_resumes(home, source, local_directory):
+    write_build(source)
+    copy = local_directory / "game"
+    arguments = ["get", f"london:builds/{source.name}", home.wine.format_path(copy)]
+    with home.wine.start(PROGRAM, *arguments, "--max-rate-mbit", 20,
+                         stderr=subprocess.DEVNULL) as process:
+        try:
+            wait_until(lambda: len(list_files(copy)) > 8, "some files are staged")
+        finally:
+            process.kill()
+    assert read_texts(copy) == {}
+
+    summary = transfer(home, *arguments)
+
+    assert summary["transferred_bytes"] < summary["total_bytes"]
+    assert_equal_trees(copy, source)
+
+
+def test_mirror_follows_its_source_and_reports_a_misread_name(home, source, local_directory):
+    def wait_for_state(state):
+        return wait_until(lambda: (mirror := home.get_status()["mirrors"][0])["state"] == state
+                          and mirror, f"the mirror is {state}")
+
+    write_texts(source, TEXTS)
+    copy = local_directory / "latest"
+    home.config["mirror"] = [{"from": f"london:builds/{source.name}", "delete": True,
+                              "path": home.wine.format_path(copy)}]
+    home.reload()
+    wait_for_state("current")
+    assert_equal_trees(copy, source)
+
+    write_texts(source, {"aux.h": "header"})
+    assert "aux.h" in wait_for_state("failed")["problem"]
+
+    (source / "aux.h").rename(source / "auxiliary.h")
+    wait_until((copy / "auxiliary.h").exists, "the mirror has the new file")
+    wait_for_state("current")
+    assert_equal_trees(copy, source)
