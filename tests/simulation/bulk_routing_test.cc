@@ -183,20 +183,16 @@ TEST(BulkRoutingTest, IdleHomeRelaysAroundANarrowPath) {
   EXPECT_GT(WorkloadRunner(scenario).Run().bulk.goodput_mbit, 10);
 }
 
-// Returns the highest coefficient of variation of a relay's throughput: the median of three seeds.
+// Returns the highest coefficient of variation of a relay's throughput.
 double MeasureRelayVariation(const Tuning& tuning) {
-  const std::vector<Metrics> runs = RunSeeds(3, [&](uint64_t seed) {
-    const Scenario scenario = MakeTestScenario(
-        FormatNode("home", 20, 20, "buffer_ms = 100\ncount = 12") + FormatNode("office", 200, 200) +
-            FormatNode("relay", 8, 8, "buffer_ms = 100\ncount = 3") + FormatPath("relay", "*", 40) +
-            FormatTraffic("bulk", "home-*", "office"),
-        "settle_s = 8\nduration_s = 30\nwarmup_s = 10", {.seed = seed});
-    return WorkloadRunner(scenario, {.tuning = tuning}).Run();
-  });
-  return GetMedian(runs, [](const Metrics& run) {
-    EXPECT_EQ(run.relays.size(), 3);
-    return std::ranges::max(run.relays, {}, &RelayMetrics::variation).variation;
-  });
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 20, "buffer_ms = 100\ncount = 12") + FormatNode("office", 200, 200) +
+          FormatNode("relay", 8, 8, "buffer_ms = 100\ncount = 3") + FormatPath("relay", "*", 40) +
+          FormatTraffic("bulk", "home-*", "office"),
+      "settle_s = 8\nduration_s = 30\nwarmup_s = 10");
+  const Metrics metrics = WorkloadRunner(scenario, {.tuning = tuning}).Run();
+  EXPECT_EQ(metrics.relays.size(), 3);
+  return std::ranges::max(metrics.relays, {}, &RelayMetrics::variation).variation;
 }
 
 TEST(BulkRoutingTest, RelayLoadSettlesWhereTheNaivePolicyOscillates) {

@@ -198,8 +198,9 @@ TEST_F(CheckerTest, LackOfAReadyOfficeExcusesOnlyRefusalsBetweenHomes) {
       [&] { history_.back().value = 1; },           // Not safe to retry.
       [&] { history_.back().error = "timeout"; },   // No refusal.
       [&] { history_[fault_index].node = 2; },      // The acceptor is an office.
-      [&] { history_[fault_index].time = 1ms; },    // Opened before the fault.
-      [&] { history_[fault_index].time = -21s; }};  // Opened after it.
+      [&] { history_[fault_index].time = 1ms; },    // Held since before the fault.
+      [&] { history_.back().time = 2s; },           // Refused too early.
+      [&] { history_[fault_index].time = -21s; }};  // Opened after the fault.
   for (const auto& plant_bug : planted_bugs) {
     history_ = refusal;
     plant_bug();

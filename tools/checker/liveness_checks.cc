@@ -7,6 +7,9 @@
 namespace vantage::checker {
 namespace {
 
+// A home without a lease holds a new stream for this long before it refuses it.
+constexpr Duration kLeaseHoldTime = 2500ms;
+
 struct Interval {
   Duration begin{};
   Duration end{};
@@ -67,8 +70,11 @@ class LivenessCheck {
            fault.node == stream_.GetNode(Side::kAcceptor);
   }
 
+  // The time of a refusal shows when its home began to hold the stream.
   void RecordLeaseFault(const Event& fault) {
-    if (fault.time <= lifetime_.begin && lifetime_.begin <= fault.GetEndTime()) {
+    const Event* error = stream_.FindFirst(EventType::kError);
+    if (error != nullptr && fault.time <= error->time - kLeaseHoldTime &&
+        lifetime_.begin <= fault.GetEndTime()) {
       homes_without_office_.insert(fault.node);
     }
   }
@@ -261,7 +267,7 @@ class LivenessCheck {
   // The faults of either endpoint that overlap the lifetime or end just before it, in time order.
   std::vector<const Event*> outages_;
   std::vector<const Event*> overloads_;
-  // As of the stream's opening.
+  // As of the time at which the stream reached them.
   std::set<uint32_t> homes_without_office_;
 };
 

@@ -165,10 +165,8 @@ class OutageRun {
   // If the first of the only two offices to return has restarted, it cannot catch up before the
   // second returns. The homes' leases must last for their whole duration after both have failed.
   void DeclareFailedCatchUp(const Outage& first, const Outage& second) {
-    // An open that is in flight, or is resent once, arrives after the acceptor's lease has ended.
-    constexpr Duration kMaxOpenDelay = 300ms;
     const Duration begin =
-        std::max(first.end, std::max(first.begin, second.begin) + kLeaseDuration - kMaxOpenDelay);
+        std::max(first.end, std::max(first.begin, second.begin) + kLeaseDuration);
     const Duration end = second.end + FaultHarness::kReadyTime;
     if (first.ready_time > first.end && second.begin <= first.end && begin < end) {
       simulator_.Schedule(begin, [=, this] { harness_.DeclareNoReadyOffice(end - begin); });
