@@ -109,6 +109,20 @@ are candidates for removal. A second home as standby takes `mass_failure`'s slow
 - **Refusals start about 0.5 s into an overload, and a comparison takes as long.** *Admission by queueing time* could hand the backlog to the
   standby first. The rule for a first hop with a full buffer also refuses just after a failover (`--continuous --seed 32000079`).
 
+## An endpoint's overload that passed for the route's
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `OverloadOfOwnDownlink…` moved the session in 1 of 60 variants (buffer, rate and seed) | The responder measured the route while its window drained the relay's queue, and set a limit of 3.2 Mbit/s on a downlink of 10. The rate then stayed under 40% of that for 2 s, so the refusals counted against the route | The overload lasts for as long as that limit rises |
+| `OpenerKnowsWhether…` failed 5 of 24 placebos | The peer's capacity was unknown at the first sample, so the opener's own 100 Mbit/s became the peak for minutes. An overload of the peer's 10 Mbit/s then moved the session twice, and each move restarted the responder's measure of demand | One peak per access link: 0 of 24 |
+
+Two guesses failed. Comparing the limit's capacity with the downlink's does not help, because that capacity is the underestimate. Extending every
+endpoint fault, a session's start included, kept requests on a narrow path for over 3 s.
+
+`OpenerKnowsWhether…` keeps its wider links. With 10 Mbit/s everywhere, the opener's own downlink sets the limit in 10 of 24 placebos, and the responder
+rightly raises its own. The test now also requires the route to stay. The outage campaign's allowance of 300 ms before the end of a lease is gone: the
+checker dates a hold from its refusal. `--outages` 48000007 fails with or without it, because [a lease counts from the last packet](bug_office_crash_ended_leases.md).
+
 ## A test that was loosened and restored
 
 `AllSessionsOfAHomeFindTheNextRelayWithinSeconds` requires one of 16 sessions to take its direct 2 Mbit/s path, which is 5 ms faster than the

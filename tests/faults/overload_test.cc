@@ -167,7 +167,8 @@ TEST(OverloadTest, OverloadedRouteToOnePeerCausesNoRefusalForAnother) {
 }
 
 TEST(OverloadTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
-  // Only the peer's uplink is narrow, or the opener's own downlink might refuse the excess first.
+  // Only the peer's uplink is narrow. If the opener's downlink were too, either could set the
+  // limit.
   FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/0, /*other_mbit=*/100));
   Simulator& simulator = harness.GetSimulator();
   const auto get_availability = [&] {
@@ -178,6 +179,7 @@ TEST(OverloadTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
   EXPECT_EQ(get_availability().silence, 0s);
   OpenLookups(harness, 2000, 2ms);
   EXPECT_LT(get_availability().open_fraction, 0.5);
+  EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route{simulator.GetId(kRelays[0])});
 
   OpenLookups(harness, 20, 200ms);
   harness.InjectFault(kServer, Fault::kCut, 10s);

@@ -87,6 +87,10 @@ void CircuitTable::Refresh() {
   last_activity_time_ = metrics.last_activity_time;
   is_endpoint_overloaded_ = metrics.is_endpoint_overloaded;
   is_peer_overloaded_ = metrics.is_peer_overloaded;
+  // An endpoint's overload leaves the responder with too low a limit, which takes seconds to rise.
+  const bool is_limit_recovering =
+      context_.GetNow() < overload_time_ + kSettlingTime &&
+      metrics.route_limits.inbound_capacity > route_limits_.inbound_capacity;
   route_limits_ = metrics.route_limits;
   roles_ = metrics.roles;
   const auto find_metrics = [&](const TrackedCircuit& circuit) {
@@ -114,9 +118,12 @@ void CircuitTable::Refresh() {
   if (IsActive() && context_.GetNow() > capacity_time_ + kSettlingTime) {
     SampleAccessCapacities();
   }
+  if (is_endpoint_overloaded_ || !HasRoomForCopies() || is_limit_recovering) {
+    overload_time_ = context_.GetNow();
+  }
   // The losses and the backlog of an outage say nothing about a route either.
-  if (is_endpoint_overloaded_ || !HasRoomForCopies() || was_stalled || !is_established_) {
-    endpoint_fault_time_ = context_.GetNow();
+  if (was_stalled || !is_established_) {
+    outage_time_ = context_.GetNow();
   }
   for (TrackedCircuit& circuit : circuits_) {
     UpdateCost(circuit);
@@ -146,8 +153,8 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
       get_increase(circuit.interactive_bytes_received, metrics.interactive_bytes_received);
   if (circuit.number != roles_.mirror) {
     ranker_.RecordInteractiveBytes(interactive_sent + interactive_received);
-    send_rate_.Add(context_.GetNow(), static_cast<double>(interactive_sent));
-    receive_rate_.Add(context_.GetNow(), static_cast<double>(interactive_received));
+    sent_.rate.Add(context_.GetNow(), static_cast<double>(interactive_sent));
+    received_.rate.Add(context_.GetNow(), static_cast<double>(interactive_received));
   }
   bulk_bytes_sent_ += sent;
   bulk_bytes_received_ += received;
@@ -187,8 +194,9 @@ void CircuitTable::UpdateCost(TrackedCircuit& circuit) {
                  ranker_.GetSharedCost(circuit.is_collocated);
   circuit.penalty = costs.GetPenalty(circuit.route);
   circuit.unloaded_rtt = costs.GetUnloadedRtt(circuit.route, circuit.base_rtt);
-  circuit.hidden_delay =
-      now < endpoint_fault_time_ + kSettlingTime ? Duration() : ComputeHiddenDelay(circuit);
+  circuit.hidden_delay = now < std::max(overload_time_, outage_time_) + kSettlingTime
+                             ? Duration()
+                             : ComputeHiddenDelay(circuit);
   circuit.excess_delay = circuit.GetRttExcess() + circuit.hidden_delay;
   const std::optional<LinkMetrics> link =
       context_.control.FindLink(ranker_.ListHops(circuit.route).front().to);
@@ -208,32 +216,32 @@ Duration CircuitTable::ComputeHiddenDelay(const TrackedCircuit& circuit) const {
   if (context_.GetNow() > common_loss_time_ + kCommonLossTime) {
     delay += Scale(kHeavyLossFactor * circuit.base_rtt, std::clamp(loss_level, 0.0, 1.0));
   }
-  const bool is_limited = route_limits_.is_inbound_limited || route_limits_.is_outbound_limited;
+  const bool is_limited = route_limits_.inbound_capacity || route_limits_.is_outbound_limited;
   return is_limited && circuit.number == roles_.interactive ? std::max(delay, kRefusalDelay)
                                                             : delay;
 }
 
 // An endpoint whose paths all narrow at once takes that for its own capacity, so the peak counts.
 void CircuitTable::SampleAccessCapacities() {
-  const Instant now = context_.GetNow();
+  capacity_time_ = context_.GetNow();
   const NodeLoad& own = context_.links.GetOwnLoad();
   const LinkMap::Report* report = context_.links.FindReport(session_.GetPeer());
   const NodeLoad peer = report != nullptr ? report->load : NodeLoad();
-  const auto get_lower = [](const AccessLoad& local, const AccessLoad& remote) {
-    return remote.capacity > Bandwidth() ? std::min(local.capacity, remote.capacity)
-                                         : local.capacity;
-  };
-  receive_capacity_.Raise(now, get_lower(own.downlink, peer.uplink));
-  send_capacity_.Raise(now, get_lower(own.uplink, peer.downlink));
-  capacity_time_ = now;
+  sent_.local_capacity.Raise(capacity_time_, own.uplink.capacity);
+  sent_.remote_capacity.Raise(capacity_time_, peer.downlink.capacity);
+  received_.local_capacity.Raise(capacity_time_, own.downlink.capacity);
+  received_.remote_capacity.Raise(capacity_time_, peer.uplink.capacity);
+}
+
+bool CircuitTable::AccessTraffic::HasRoom(Instant now) const {
+  return std::ranges::none_of(std::array{local_capacity, remote_capacity}, [&](PeakRate peak) {
+    const Bandwidth capacity = peak.GetRate(now);
+    return capacity > Bandwidth() && rate.GetRate(now) >= capacity * kMinOverloadShare;
+  });
 }
 
 bool CircuitTable::HasRoomForCopies() const {
-  const auto has_room = [now = context_.GetNow()](const RateMeter& meter, const PeakRate& peak) {
-    const Bandwidth capacity = peak.GetRate(now);
-    return capacity == Bandwidth() || meter.GetRate(now) < capacity * kMinOverloadShare;
-  };
-  return has_room(receive_rate_, receive_capacity_) && has_room(send_rate_, send_capacity_);
+  return sent_.HasRoom(context_.GetNow()) && received_.HasRoom(context_.GetNow());
 }
 
 bool CircuitTable::HasPeerAnnouncedOverload() const {

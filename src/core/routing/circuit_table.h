@@ -150,6 +150,14 @@ class CircuitTable {
   void RemoveIf(const std::function<bool(const TrackedCircuit&)>& predicate);
 
  private:
+  // One direction's interactive packets, and the two access links that they cross.
+  struct AccessTraffic {
+    RateMeter rate{1s};
+    PeakRate local_capacity;
+    PeakRate remote_capacity;
+
+    bool HasRoom(Instant now) const;
+  };
   struct LossyRoute {
     Route route;
     Duration rtt{};
@@ -170,20 +178,17 @@ class CircuitTable {
   Instant refresh_time_ = kDistantPast;
   // When an overdue circuit last ended a stall, which suggests that an endpoint was down.
   Instant outage_end_time_ = kDistantPast;
-  // Of interactive packets.
-  RateMeter send_rate_{1s};
-  RateMeter receive_rate_{1s};
-  // The lower of the two access links that they cross.
-  PeakRate send_capacity_;
-  PeakRate receive_capacity_;
+  AccessTraffic sent_;
+  AccessTraffic received_;
   Instant capacity_time_ = kDistantPast;
   // As of the last Refresh().
   bool is_endpoint_overloaded_ = false;
   bool is_peer_overloaded_ = false;
   RouteLimits route_limits_;
   CircuitRoles roles_;
-  // When an endpoint was last overloaded or down, which explains any hidden delay.
-  Instant endpoint_fault_time_ = kDistantPast;
+  // When an endpoint was last overloaded, and down. Either explains any hidden delay.
+  Instant overload_time_ = kDistantPast;
+  Instant outage_time_ = kDistantPast;
   // The last interactive route whose loss caused a penalty.
   LossyRoute last_lossy_;
   // When loss was last seen that the next route had too.

@@ -70,9 +70,11 @@ SessionMetrics OpenerSession::GetMetrics() const {
   SessionMetrics metrics = GetSessionMetrics();
   metrics.is_peer_overloaded = GetAdmission().IsPeerOverloaded();
   if (!metrics.is_endpoint_overloaded) {
-    metrics.route_limits = {.is_outbound_limited = GetAdmission().IsOverloaded() ||
-                                                   GetAdmission().GetWait() > kMaxBacklogWait,
-                            .is_inbound_limited = GetAdmission().GetOpenFraction({}) < 1};
+    metrics.route_limits.is_outbound_limited =
+        GetAdmission().IsOverloaded() || GetAdmission().GetWait() > kMaxBacklogWait;
+    if (GetAdmission().GetOpenFraction({}) < 1) {
+      metrics.route_limits.inbound_capacity = GetAdmission().GetLimit().capacity;
+    }
   }
   return metrics;
 }

@@ -65,7 +65,8 @@ struct CircuitMetrics {
 // The directions in which a session's route, rather than an endpoint, causes refusals.
 struct RouteLimits {
   bool is_outbound_limited = false;
-  bool is_inbound_limited = false;
+  // The rate at which the responder has found the route full.
+  std::optional<Bandwidth> inbound_capacity;
 };
 
 struct SessionMetrics {

@@ -159,6 +159,8 @@ class SessionAdmission {
     return node_.GetOpenLimit().IsLimiting() || IsPeerOverloaded();
   }
   bool IsPeerOverloaded() const;
+  // At the opener: the limit that the responder has last announced.
+  const OpenLimitFrame& GetLimit() const { return throttle_.GetLimit(); }
   // The longest recent wait of the opener's uploads behind those of others, or zero. Its
   // acknowledgments wait with them.
   Duration GetUploadWait() const;
