@@ -94,8 +94,9 @@ TEST(FailoverTest, StreamOfSmallMessagesSurvivesARoundTripOfSeconds) {
 }
 
 // Replies wait in the relay, but for the client's own downlink, which every route crosses.
-TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
-  std::string scenario = MakeRelayedScenario(/*loss_percent=*/1) +
+void ExpectSameRouteInOverloadOfOwnDownlink(uint64_t seed) {
+  std::string scenario = fmt::format("seed = {}\n", seed) +
+                         MakeRelayedScenario(/*loss_percent=*/1) +
                          "[[path]]\nbetween = [\"s0\", \"s1\"]\nrtt_ms = 240\n";
   const size_t first_office = scenario.find("role = \"office\"");
   scenario =
@@ -104,7 +105,7 @@ TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
   FaultHarness harness(scenario);
   Simulator& simulator = harness.GetSimulator();
   harness.DeclareOverload(kServer);
-  SeededRandom random(1);
+  SeededRandom random(seed);
   while (simulator.GetNow() < 14s) {
     const bool is_overloaded = simulator.GetNow() > 4s && simulator.GetNow() < 10s;
     harness.OpenStream(kClient, kServer, kLookup);
@@ -114,6 +115,28 @@ TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
     }
   }
   ExpectNoViolation(harness);
+}
+
+TEST(FailoverTest, OverloadOfOwnDownlinkDoesNotMoveTheSession) {
+  ExpectSameRouteInOverloadOfOwnDownlink(1);
+  // The overload leaves the responder with a limit of a third of the downlink.
+  ExpectSameRouteInOverloadOfOwnDownlink(5);
+}
+
+TEST(FailoverTest, ReplyArrivesThroughADrainingRelayWhileTheOthersArePaused) {
+  for (const Duration delay : {30ms, 45ms, 55ms}) {
+    FaultHarness harness(MakeRelayedScenario());
+    Simulator& simulator = harness.GetSimulator();
+    harness.OpenStream(kClient, kServer, kLookup);
+    simulator.RunFor(2s);
+    const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+    simulator.RunFor(delay - 25ms);
+    harness.InjectFault(kRelays[1], Fault::kPause, 10s);
+    harness.InjectFault(kRelays[2], Fault::kPause, 10s);
+    simulator.WakeNode(kRelays[0])->StartDrain();
+    simulator.RunFor(200ms);
+    EXPECT_TRUE(FindEvent(harness, stream, checker::Side::kOpener, checker::EventType::kEnd));
+  }
 }
 
 TEST(FailoverTest, SessionLeavesAHomeRelayAsSoonAsTheDirectPathRecovers) {

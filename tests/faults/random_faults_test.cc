@@ -118,6 +118,14 @@ TEST(OutageFaultsTest, KeepsEveryPromise) {
   }
 }
 
+// In the first seed, races took the retry budget from the probes of the only usable route. In the
+// others, a session discarded the circuit on which a draining relay was delivering a reply.
+TEST(OutageFaultsTest, SessionKeepsUsingItsOnlyRoute) {
+  for (const uint64_t seed : {47000068, 47000083, 48000233}) {
+    EXPECT_TRUE(RunOutageFaults(seed).verdict.violations.empty()) << "seed=" << seed;
+  }
+}
+
 // In these seeds one of two offices restarts while the other is down, and the homes' leases end.
 TEST(OutageFaultsTest, RefusalsWithoutAReadyOfficeAreNoViolation) {
   for (const uint64_t seed : {16000021, 16000053, 16000258, 16000304, 16000306}) {

@@ -248,6 +248,28 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundSoonAfterItsOwnOutage) {
   EXPECT_LT(ToSeconds(longest_stall), 3);
 }
 
+// These routes need three races for one turn each.
+TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayOfThirtyIsFoundSoonAfterItsOwnOutage) {
+  for (int run = 0; run < 3; ++run) {
+    const NodeIndex working = kRelay + (11 * run);
+    const Duration outage = 3s + (run * 400ms);
+    FaultHarness harness(MakeHomeRelayScenario(30), GetLargeMeshOptions());
+    const uint64_t stream = harness.OpenStream(kClient, kServer, {.request_size = 16'000'000});
+    harness.GetSimulator().RunFor(2s);
+    CutOtherPathsToServer(harness, working);
+    harness.CutPath(working, kServer, outage);
+    harness.GetSimulator().RunFor(outage);
+    const Duration repair_time = harness.GetSimulator().GetNow();
+    harness.GetSimulator().RunFor(3s);
+    EXPECT_TRUE(std::ranges::any_of(harness.GetHistory(),
+                                    [&](const checker::Event& event) {
+                                      return event.stream == stream && event.type == kRead &&
+                                             event.time > repair_time;
+                                    }))
+        << "run=" << run;
+  }
+}
+
 // A shared office that is silent has a small retry budget.
 TEST(HomeRelayRecoveryTest, FirstRequestFindsTheOnlyWorkingRelayToASharedOffice) {
   constexpr int kRelayCount = 12;

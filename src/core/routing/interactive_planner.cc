@@ -22,7 +22,8 @@ constexpr Duration kFailoverDelay = 500ms;
 constexpr Duration kMaxRecoveryWait = 60s;
 // The first round trips after a recovery may include the outage.
 constexpr Duration kRemeasurementTime = 3s;
-// The responder sends on the former route until it has heard of the change.
+// The responder sends on the former route until it has heard of the change, and a relay that drains
+// still delivers that.
 constexpr Duration kFormerRouteLifetime = 1s;
 constexpr size_t kTrialProbeCount = 2;
 // For this long after a failover, the streams may still be waiting for its first data.
@@ -107,10 +108,12 @@ std::optional<Route> InteractivePlanner::GetMirror() const {
 bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
   const Instant now = context_.GetNow();
   const TrackedCircuit* current = circuits_.Find(route_);
-  if (NeedsProbes(circuit.route) || degradation_.NeedsCircuit(circuit)) {
+  if (NeedsProbes(circuit.route) || degradation_.NeedsCircuit(circuit) ||
+      (circuit.route == former_route_ && now < route_time_ + kFormerRouteLifetime &&
+       circuit.state != CircuitState::kFailing)) {
     return true;
   }
-  if (race_.HasUntriedRoute() && circuit.state == CircuitState::kConnecting) {
+  if (race_.HasWaitingRoute() && circuit.state == CircuitState::kConnecting) {
     return circuit.IsPending(now);
   }
   if (circuit.state != CircuitState::kRefused && !current->IsWorking() &&
@@ -123,8 +126,7 @@ bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {
   if (!circuit.IsWorking()) {
     return !circuit.HasFailed(now);
   }
-  if ((circuit.route == displaced_route_ && now < circuit.state_time + kRemeasurementTime) ||
-      (circuit.route == former_route_ && now < route_time_ + kFormerRouteLifetime)) {
+  if (circuit.route == displaced_route_ && now < circuit.state_time + kRemeasurementTime) {
     return true;
   }
   return circuit.probe_reply_count < kTrialProbeCount || !current->IsWorking() ||

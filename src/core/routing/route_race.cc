@@ -53,7 +53,7 @@ void RouteRace::EndOutage() {
   race_interval_ = kMinRaceInterval;
   last_full_race_time_ = kDistantPast;
   first_race_time_ = kDistantFuture;
-  has_untried_route_ = false;
+  has_waiting_route_ = false;
   ranker_.SetExhaustive(false);
 }
 
@@ -83,10 +83,10 @@ void RouteRace::Update(const TrackedCircuit& current, bool is_in_doubt) {
   }
   const bool is_delayed =
       circuits_.IsPeerOverloaded() && now < current.state_time + kOverloadedPeerRaceDelay;
-  // Silence alone shrinks the retry budget, so a relayed session tries each route once without it.
+  // Silence alone shrinks the retry budget, so a relayed session goes on without it.
   const bool is_second_race = first_race_time_ == last_full_race_time_;
   const bool is_exploring =
-      !current.route.empty() && IsRouteUrgent() && (is_second_race || has_untried_route_);
+      !current.route.empty() && IsRouteUrgent() && (is_second_race || has_waiting_route_);
   if (!(is_overdue || is_exploring || (!is_delayed && circuits_.TryChargeRetry())) ||
       !context_.budgets.races.TryConsume(now)) {
     return;
@@ -98,12 +98,17 @@ void RouteRace::Update(const TrackedCircuit& current, bool is_in_doubt) {
   const double cycle_fraction =
       ToSeconds(now - std::max(last_full_race_time_, now - kRetryCycle)) / ToSeconds(kRetryCycle);
   last_full_race_time_ = is_full ? now : last_full_race_time_;
-  next_race_time_ = now + context_.control.DrawInterval(race_interval_);
-  race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
   const std::vector<RouteCandidate> candidates =
       is_repeated ? SelectRepeatedCandidates(is_full, cycle_fraction)
                   : SelectCandidates(is_full ? kRaceWidth : 1);
+  race_interval_ = has_waiting_route_ ? kMinRaceInterval : race_interval_;
+  next_race_time_ = now + context_.control.DrawInterval(race_interval_);
+  race_interval_ = std::min(Scale(race_interval_, 1.3), kMaxRaceInterval);
   was_race_empty_ = candidates.empty();
+  // The failed route is a candidate too. Its own probes wait for the budget that races consume.
+  if (is_repeated && is_full && current.state == CircuitState::kFailing) {
+    circuits_.Probe(current);
+  }
   for (const RouteCandidate& candidate : candidates) {
     circuits_.OpenWithoutBudget(candidate);
   }
@@ -137,14 +142,11 @@ std::vector<RouteCandidate> RouteRace::SelectRepeatedCandidates(bool is_full,
                            &RouteCandidate::failure_time);
   const size_t room =
       kMaxRaceCircuitCount - std::min(kMaxRaceCircuitCount, circuits_.GetCircuits().size());
-  // No race could go through the many routes of a large mesh in time, so those are spared the load.
   const auto due_count =
-      static_cast<size_t>(candidates.size() <= 2 * kMaxRaceCircuitCount
-                              ? std::ceil(cycle_fraction * static_cast<double>(candidates.size()))
-                              : 0);
+      static_cast<size_t>(std::ceil(cycle_fraction * static_cast<double>(candidates.size())));
   const size_t count =
       std::min(room, is_full ? std::max({kRaceWidth, untried_count, due_count}) : 1);
-  has_untried_route_ = is_full && std::max(untried_count, due_count) > count;
+  has_waiting_route_ = is_full && candidates.size() > count;
   candidates.resize(std::min(candidates.size(), count));
   AppendDisjointRoutes(std::move(fallbacks),
                        std::min(room - candidates.size(), is_full ? kRaceWidth : 1), candidates);

@@ -19,8 +19,8 @@ class RouteRace {
   void HandleLinkUp();
   // Call when the route works again.
   void EndOutage();
-  // True if the last race had no room for a route that is untried, or whose turn had come.
-  bool HasUntriedRoute() const { return has_untried_route_; }
+  // True if the last race has left a route for the next.
+  bool HasWaitingRoute() const { return has_waiting_route_; }
   // True if the session should keep all its circuits, whose probes find the end of an outage sooner
   // than the next race would.
   bool NeedsAllCircuits() const;
@@ -41,7 +41,7 @@ class RouteRace {
   Duration race_interval_;
   bool was_race_empty_ = false;
   Instant first_race_time_ = kDistantFuture;
-  bool has_untried_route_ = false;
+  bool has_waiting_route_ = false;
   // Of the last race of several candidates.
   Instant last_full_race_time_ = kDistantPast;
 };
