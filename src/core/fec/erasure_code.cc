@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "wire/byte_io.h"
@@ -21,30 +22,40 @@ uint8_t GetCoefficient(size_t repair_index, size_t source_index) {
   return gf_inv(static_cast<uint8_t>((kMaxSourceCount + repair_index) ^ source_index));
 }
 
-// Equal-sized symbols in contiguous memory, initially zero.
+// Returns uninitialized memory that is valid until the next call. Unlike a new allocation, it is in
+// the CPU's cache.
+MutableByteView AcquireWorkspace(size_t size) {
+  thread_local Bytes workspace;
+  workspace.resize(std::max(workspace.size(), size));
+  return MutableByteView(workspace).first(size);
+}
+
+// Equal-sized symbols in contiguous memory, initially undefined. A thread has one at a time.
 class SymbolMatrix {
  public:
   SymbolMatrix(size_t row_count, size_t symbol_size)
-      : symbol_size_(symbol_size), data_(row_count * symbol_size) {}
+      : symbol_size_(symbol_size), data_(AcquireWorkspace(row_count * symbol_size)) {}
 
-  MutableByteView GetRow(size_t index) {
-    return MutableByteView(data_).subspan(index * symbol_size_, symbol_size_);
-  }
+  MutableByteView GetRow(size_t index) { return data_.subspan(index * symbol_size_, symbol_size_); }
   void SetSource(size_t index, ByteView packet) {
     ByteWriter writer(GetRow(index));
     writer.WriteU16(static_cast<uint16_t>(packet.size()));
     writer.WriteBytes(packet);
+    std::ranges::fill(writer.GetUnwritten(), 0);
   }
 
   // Returns the product of the row-major matrix `coefficients` and this matrix.
   std::vector<Bytes> MultiplyBy(Bytes coefficients) {
-    std::vector<uint8_t*> inputs(data_.size() / symbol_size_);
+    boost::container::static_vector<uint8_t*, kMaxSourceCount> inputs(data_.size() / symbol_size_);
     for (size_t index = 0; index < inputs.size(); ++index) {
       inputs[index] = GetRow(index).data();
     }
-    std::vector<Bytes> product(coefficients.size() / inputs.size(), Bytes(symbol_size_));
-    std::vector<uint8_t*> outputs(product.size());
-    std::ranges::transform(product, outputs.begin(), [](Bytes& row) { return row.data(); });
+    std::vector<Bytes> product(coefficients.size() / inputs.size());
+    boost::container::static_vector<uint8_t*, kMaxRepairCount> outputs(product.size());
+    std::ranges::transform(product, outputs.begin(), [this](Bytes& row) {
+      row.resize(symbol_size_);
+      return row.data();
+    });
 
     Bytes tables(kTableSize * coefficients.size());
     const int input_count = static_cast<int>(inputs.size());
@@ -57,7 +68,7 @@ class SymbolMatrix {
 
  private:
   size_t symbol_size_;
-  Bytes data_;
+  MutableByteView data_;
 };
 
 // `repairs` is not empty.

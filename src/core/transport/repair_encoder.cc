@@ -1,6 +1,7 @@
 #include "transport/repair_encoder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "fec/repair_count.h"
 
@@ -24,6 +25,13 @@ constexpr double kLargeBlockResidualLoss = 0.0004;
 // A reply within bulk waits only for the blocks of one round trip.
 constexpr double kBulkBlockResidualLoss = 0.02;
 
+// Most blocks close before the next one opens, so they share one buffer, which stays in the CPU's
+// cache.
+Bytes& GetSpareBuffer() {
+  thread_local Bytes buffer;
+  return buffer;
+}
+
 double GetResidualLoss(const LossStatistics& loss, Priority priority, size_t packet_size,
                        double bandwidth_delay_product) {
   if (IsPaced(priority)) {
@@ -41,25 +49,34 @@ double GetResidualLoss(const LossStatistics& loss, Priority priority, size_t pac
 }  // namespace
 
 void RepairEncoder::AddSource(ByteView plaintext, bool ends_message) {
-  sources_.push_back(CopyBytes(plaintext));
+  if (source_sizes_.empty()) {
+    sources_ = std::exchange(GetSpareBuffer(), {});
+  }
+  sources_.insert(sources_.end(), plaintext.begin(), plaintext.end());
+  source_sizes_.push_back(static_cast<uint16_t>(plaintext.size()));
   const size_t max_count = IsPaced(priority_) ? kMaxSourceCount : 2 * kPreferredSourceCount;
-  is_full_ = sources_.size() >= (ends_message ? kPreferredSourceCount : max_count);
+  is_full_ = source_sizes_.size() >= (ends_message ? kPreferredSourceCount : max_count);
 }
 
 void RepairEncoder::CloseBlock(const LossStatistics& loss, double bandwidth_delay_product) {
-  source_count_ = sources_.size();
+  source_count_ = source_sizes_.size();
   const double residual_loss =
-      GetResidualLoss(loss, priority_, std::ranges::max_element(sources_, {}, &Bytes::size)->size(),
-                      bandwidth_delay_product);
+      GetResidualLoss(loss, priority_, std::ranges::max(source_sizes_), bandwidth_delay_product);
   // Beyond doubling the traffic, redundancy would feed the overload that causes such loss. Beyond a
   // sixth, it would delay a large message more than a retransmission does.
   const size_t repair_count =
       std::min(GetRepairCount(source_count_, loss.rate, loss.continuation, residual_loss),
                (source_count_ / (IsPaced(priority_) ? 6 : 1)) + 2);
-  const std::vector<ByteView> views(sources_.begin(), sources_.end());
-  symbols_ = repair_count > 0 ? EncodeRepairSymbols(views, repair_count) : std::vector<Bytes>();
+  boost::container::static_vector<ByteView, kMaxSourceCount> views;
+  ByteReader reader(sources_);
+  for (const size_t size : source_sizes_) {
+    views.push_back(reader.ReadBytes(size));
+  }
+  symbols_ = EncodeRepairSymbols({views.data(), views.size()}, repair_count);
   next_index_ = 0;
+  source_sizes_.clear();
   sources_.clear();
+  GetSpareBuffer() = std::move(sources_);
   is_full_ = false;
 }
 

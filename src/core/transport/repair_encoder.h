@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <vector>
 
@@ -20,7 +21,7 @@ class RepairEncoder {
   // No repair frame may be pending.
   void AddSource(ByteView plaintext, bool ends_message);
   // Zero once the block is closed.
-  size_t GetOpenSourceCount() const { return sources_.size(); }
+  size_t GetOpenSourceCount() const { return source_sizes_.size(); }
   // The block should not take another packet.
   bool IsFull() const { return is_full_; }
   // Sizes the redundancy for `loss`. The larger the route's `bandwidth_delay_product`, in bytes,
@@ -33,7 +34,9 @@ class RepairEncoder {
   size_t WriteRepair(size_t max_size, ByteWriter& writer);
 
  private:
-  std::vector<Bytes> sources_;
+  // The packets of the open block, one after another.
+  Bytes sources_;
+  boost::container::static_vector<uint16_t, kMaxSourceCount> source_sizes_;
   Priority priority_;
   bool is_full_ = false;
 
