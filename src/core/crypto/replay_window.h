@@ -24,8 +24,8 @@ class ReplayWindow {
   // The extra word lets the window advance by clearing whole words.
   static constexpr size_t kWordCount = (kSize / kWordBits) + 1;
 
-  std::array<uint64_t, kWordCount> words_{};
   uint64_t next_expected_ = 0;
+  std::array<uint64_t, kWordCount> words_{};
 };
 
 }  // namespace vantage

@@ -472,7 +472,7 @@ HopMetrics LinkPath::GetOutboundMetrics(double bulk_weight) const {
     }
     available_rate = std::max(available_rate, spare_rate);
   }
-  return {.base_rtt = model_.GetDelays().GetBaseRtt().value_or(Duration()),
+  return {.base_rtt = GetBaseRtt(),
           .queue_delay = controller.GetQueueDelay(),
           .loss = GetOutboundLoss(),
           .allowed_rate = allowed_rate,

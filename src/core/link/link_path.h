@@ -67,6 +67,8 @@ class LinkPath {
   bool IsSendingBulk() const { return pacer_.IsSendingBulk(context_.runtime.GetNow()); }
   MtuDiscovery& GetMtu() { return mtu_; }
   const MtuDiscovery& GetMtu() const { return mtu_; }
+  // Zero until it is measured.
+  Duration GetBaseRtt() const { return model_.GetDelays().GetBaseRtt().value_or(Duration()); }
   // Excludes the time that the peer holds a report.
   const RttEstimator& GetRtt() const { return model_.GetRtt(); }
 

@@ -8,9 +8,6 @@
 namespace vantage {
 namespace {
 
-// The state of fewer links stays in the CPU's caches.
-constexpr size_t kMinPrefetchLinkCount = 256;
-
 constexpr size_t kMaxLinkCount = 200'000;
 constexpr Duration kExpiryInterval = 10s;
 // Visiting a link takes about 0.15 us, so the search for the bottleneck bandwidths uses 0.03% of a
@@ -113,7 +110,9 @@ bool LinkTable::HandleLinkPacket(Instant receive_time, const AddressPair& addres
     return false;
   }
   const auto [neighbor, link] = entry->second;
-  if (links_.size() >= kMinPrefetchLinkCount) {
+  // The copies of a request and the packets of a flight arrive together.
+  if (context_.load.HasManyLinks() &&
+      std::exchange(prefetched_link_id_, header.link_id) != header.link_id) {
     PrefetchObject(*link);
     PrefetchObject(*neighbor);
     if (header.payload_kind == PayloadKind::kCircuit) {

@@ -133,6 +133,7 @@ class LinkTable final : public Neighbors {
   boost::unordered_flat_map<ShortLinkId, boost::container::small_vector<LinkEntry, 1>>
       links_by_short_id_;
   boost::unordered_flat_map<NodeId, std::shared_ptr<Neighbor>> neighbors_;
+  LinkId prefetched_link_id_ = 0;
   mutable BottleneckBandwidths bandwidths_;
   TokenBucket reply_budget_;
   // When a hello last met a backlog of handshakes.

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "link/link_table.h"
 
 namespace vantage {
@@ -25,9 +26,7 @@ constexpr Duration kAddressReturnInterval = 5s;
 bool IsIpv4(const Link& link) { return link.GetAddress().remote.IsIpv4(); }
 bool CarriesData(const Link& link) { return !link.GetPath().GetMtu().GetInsufficientSize(); }
 // Zero until it is measured.
-Duration GetBaseRtt(const Link& link) {
-  return link.GetPath().GetOutboundMetrics(/*bulk_weight=*/0).base_rtt;
-}
+Duration GetBaseRtt(const Link& link) { return link.GetPath().GetBaseRtt(); }
 // The margin exceeds the error of a new link's first samples.
 bool IsMuchFaster(Duration rtt, Duration other_rtt) {
   return rtt > Duration::zero() && Scale(rtt, 1.1) + 5ms < other_rtt;
@@ -143,6 +142,14 @@ Instant Neighbor::GetReleaseTime(Priority priority) {
 }
 
 void Neighbor::FinishBurst() { table_.context_.sink.FinishBurst(); }
+
+void Neighbor::PrefetchTurn(const PacketSource& source) const {
+  if (table_.context_.load.HasManyLinks() && active_link_ != nullptr) {
+    PrefetchObject(*this);
+    PrefetchObject(*active_link_);
+    source.PrefetchState();
+  }
+}
 
 size_t Neighbor::SendPacket(PacketSource& source) {
   if (active_link_ != nullptr) {

@@ -105,6 +105,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
   size_t SendPacket(PacketSource& source) override;
   size_t SendRun(PacketSource& source, size_t max_packet_count) override;
   void FinishBurst() override;
+  void PrefetchTurn(const PacketSource& source) const override;
   void HandleLinkStateChange(Link& link) override;
   void HandleLinkFeedback() override { WakePriorities(); }
   double GetDemandWeight() const override { return GetBulkDemand(); }

@@ -47,7 +47,7 @@ class Node::Components final : public CircuitHandler {
     ApplyConfig();
     // An old disk may lack a revocation, so no stream is accepted until the lists are compared.
     streams.HoldIncomingStreams(true);
-    streams.SetRequesterCheck([this](const Certificate& peer) { return CheckRequester(peer); });
+    streams.SetRequesterCheck(std::bind_front(&Components::CheckRequester, this));
     streams.SetGroupResolver(
         [this](const Certificate& peer) { return members.GetRevocations().GetGroups(peer); });
     streams.SetServiceResolver(std::bind_front(&HostDirectory::ResolveRequest, &GetHosts()));
@@ -60,12 +60,12 @@ class Node::Components final : public CircuitHandler {
   }
 
   // The session's handshake may have preceded a revocation, or this node's learning of it.
-  Result<> CheckRequester(const Certificate& requester) const {
+  Result<> CheckRequester(NodeId peer, const Certificate& requester) const {
     if (!handshakes.IsStillAuthorized(requester)) {
       return MakeError(ErrorCode::kDenied, "the certificate of {} has been revoked or has expired",
                        requester.name);
     }
-    return router.CheckRequester(requester.GetId());
+    return router.CheckRequester(peer);
   }
 
   bool OffersRelay() const { return config.relay_enabled && relay.IsWilling(); }

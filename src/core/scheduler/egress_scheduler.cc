@@ -281,6 +281,9 @@ std::optional<Priority> EgressScheduler::SelectPriority(const PacketCounts& pack
 
 int EgressScheduler::ServePort(EgressPort::PriorityQueue& queue) {
   const Instant now = runtime_.GetNow();
+  if (queue.priority == Priority::kBulk && !queue.sources.IsEmpty()) {
+    queue.port.PrefetchTurn(queue.sources.GetFront());
+  }
   const double weight = std::max(kMinWeight, queue.total_weight);
   const double quantum = queue.priority == Priority::kBulk
                              ? weight * GetBulkQuantum()

@@ -65,6 +65,8 @@ class PacketSource : public FairQueueItem {
   virtual double GetWeightFactor() const { return 1; }
   // At large-message priority: about the IP bytes that wait.
   virtual double GetBacklogBytes() const { return 0; }
+  // See base/prefetch.h.
+  virtual void PrefetchState() const {}
 
  private:
   friend class EgressPort;
@@ -116,6 +118,8 @@ class EgressPort {
   virtual size_t SendRun(PacketSource& /*source*/, size_t /*max_packet_count*/) { return 0; }
   // Follows a turn of this port. May advance the Runtime's time.
   virtual void FinishBurst() {}
+  // Precedes a turn of bulk, which follows a pause and so finds its state in no CPU cache.
+  virtual void PrefetchTurn(const PacketSource& /*source*/) const {}
 
  private:
   friend class EgressScheduler;

@@ -69,7 +69,7 @@ TEST(ClosedStreamTest, OnlyADenialDiscardsAMessageThatWasAdmitted) {
     pair.Open().Send(kMessageSize);
     pair.RunFor(1s);
     pair.server.host.SetRequesterCheck(
-        [code](const Certificate&) -> Result<> { return tl::unexpected(Error{code}); });
+        [code](NodeId, const Certificate&) -> Result<> { return tl::unexpected(Error{code}); });
     AcceptBacklog(pair);
 
     EXPECT_EQ(pair.GetAccepted(0).read, code == ErrorCode::kDenied ? 0 : kMessageSize);

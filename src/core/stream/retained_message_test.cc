@@ -14,7 +14,7 @@ class RetainedMessageTest : public testing::Test {
  protected:
   void SetUp() override {
     server_.SetClosedFailureObserver([this](const StreamInfo&, const Error&) { ++failure_count_; });
-    server_.SetRequesterCheck([this](const Certificate&) { return access_; });
+    server_.SetRequesterCheck([this](NodeId, const Certificate&) { return access_; });
     server_.SetDeferralCondition([this](NodeId) { return !access_; });
   }
 

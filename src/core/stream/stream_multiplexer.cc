@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "stream/stream_dispatcher.h"
 
 namespace vantage {
@@ -107,6 +108,13 @@ void StreamMultiplexer::Detach(Stream& stream) {
 Stream* StreamMultiplexer::FindStream(uint64_t stream_id) const {
   const auto entry = streams_.find(stream_id);
   return entry == streams_.end() ? nullptr : entry->second;
+}
+
+void StreamMultiplexer::PrefetchLatestStream() const {
+  const auto latest = std::ranges::max(recent_streams_, {}, &std::pair<uint64_t, Instant>::second);
+  if (const Stream* stream = FindStream(latest.first)) {
+    PrefetchObject(*stream);
+  }
 }
 
 void StreamMultiplexer::RecordActivity(const Stream& stream) {

@@ -92,6 +92,8 @@ class StreamMultiplexer {
   // Both may be called for one record, in either order and repeatedly.
   void HandleAcked(const SentFrames& record);
   void HandleLost(const SentFrames& record);
+  // The next packet most likely concerns the stream of the last frame.
+  void PrefetchLatestStream() const;
 
   // Counts the streams that still exchange frames, including closed ones that linger.
   size_t GetStreamCount() const { return stream_count_; }

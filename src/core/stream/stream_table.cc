@@ -89,8 +89,9 @@ std::shared_ptr<const Certificate> StreamTable::ApplyGroupChanges(const Certific
 }
 
 Result<> StreamTable::CheckRequester(const Stream& stream) const {
-  return check_requester_ && !stream.IsInternal() ? check_requester_(*requesters_.at(stream.handle))
-                                                  : Result<>();
+  return check_requester_ && !stream.IsInternal()
+             ? check_requester_(stream.peer.id, *requesters_.at(stream.handle))
+             : Result<>();
 }
 
 void StreamTable::Accept(Stream& stream) {

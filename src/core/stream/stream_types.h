@@ -128,7 +128,7 @@ struct StreamAccess {
 };
 
 using AccessObserver = std::function<void(const StreamAccess& access)>;
-using RequesterCheck = std::function<Result<>(const Certificate& requester)>;
+using RequesterCheck = std::function<Result<>(NodeId peer, const Certificate& requester)>;
 // Returns the current groups of a member.
 using GroupResolver = std::function<std::vector<std::string>(const Certificate& member)>;
 // Returns the local service for the name in a stream's open.

@@ -27,6 +27,11 @@ class AckScheduler {
   // The next acknowledgment decides whether the peer gives up the circuit, so it is repeated.
   void MarkCritical() { is_critical_ = true; }
   bool IsCritical() const { return is_critical_; }
+  void PrefetchState() const {
+    for (const ReceivedPackets& received : received_) {
+      received.PrefetchState();
+    }
+  }
 
  private:
   Duration GetBulkDelay(Instant now, Priority priority, ReportUrgency urgency, Duration rtt) const;

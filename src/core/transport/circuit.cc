@@ -44,6 +44,19 @@ Circuit::Circuit(LinkContext& context, CircuitOwner& owner, const SessionKeys& k
   }
 }
 
+void Circuit::PrefetchState() const {
+  PrefetchBetween(*this, acks_);
+  acks_.PrefetchState();
+  PrefetchBetween(last_receive_time_, telemetry_);
+  PrefetchObject(sources_[GetIndex(Priority::kUrgent)]);
+  PrefetchObject(send_timer_);
+  PrefetchObject(recovery_timer_);
+  for (const Priority priority : kPriorities) {
+    recovery_.GetSent(priority).PrefetchState();
+  }
+  PrefetchObject(owner_.GetStreams());
+}
+
 bool Circuit::IsAuthentic(PacketProtector protector, const CircuitHeader& header, ByteView body) {
   std::array<uint8_t, kMaxDatagramSize> plaintext{};
   return protector.Open(header.priority, header.packet_number, {}, body, plaintext).has_value();
@@ -59,12 +72,8 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     received_packet_count_ += priority != Priority::kUrgent ? 1 : 0;
     return true;  // A repetition, or a packet that was recovered before it arrived.
   }
-  if (priority == Priority::kUrgent) {
-    // For its acknowledgments and stream frames. The loads overlap the decryption.
-    for (const Priority acked_priority : kPriorities) {
-      recovery_.GetSent(acked_priority).PrefetchState();
-    }
-    PrefetchObject(owner_.GetStreams());
+  if (context_.load.HasManyLinks()) {
+    owner_.GetStreams().PrefetchLatestStream();
   }
   const std::optional<ByteView> plaintext = protection_.Open(header, number, body);
   if (!plaintext) {

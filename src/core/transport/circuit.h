@@ -79,6 +79,8 @@ class Circuit {
   CircuitNumber GetNumber() const { return identity_.number; }
   Neighbor& GetNextHop() const { return *next_hop_; }
 
+  // Prefetches what most packets need, here and in the session's multiplexer.
+  void PrefetchState() const;
   // Returns false if the packet is not authentic. `body` follows `header` in `payload`.
   bool HandlePacket(const CircuitHeader& header, MutableByteView body,
                     const IncomingPayload& payload);
@@ -189,6 +191,10 @@ class Circuit {
     }
     std::unique_ptr<PacketRun> TakeRun(size_t max_payload_size, size_t max_packet_count) override {
       return circuit_.TakeBulkRun(max_payload_size, max_packet_count);
+    }
+    void PrefetchState() const override {
+      circuit_.PrefetchState();
+      circuit_.owner_.GetStreams().PrefetchLatestStream();
     }
     double GetWeight() const override {
       return GetPriority() == Priority::kBulk ? circuit_.owner_.GetBulkWeight(circuit_) : 1;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/prefetch.h"
 #include "base/range_set.h"
 #include "base/units.h"
 #include "crypto/replay_window.h"
@@ -26,6 +27,10 @@ class ReceivedPackets {
   // GetUnacknowledgedCount() must be positive. Each packet appears in several consecutive
   // acknowledgments, so the loss of a few of them causes no retransmission.
   AckFrame TakeAck(Instant now, Priority priority);
+  // Omits the replay window's bitmap, of which a packet needs one word.
+  void PrefetchState() const {
+    PrefetchBytes(this, sizeof(*this) - sizeof(window_) + sizeof(uint64_t));
+  }
 
  private:
   static constexpr size_t kRepeatCount = 6;
@@ -34,7 +39,6 @@ class ReceivedPackets {
 
   void SelectRanges(AckFrame& ack);
 
-  ReplayWindow window_;
   RangeSet ranges_;
   // The subset of `ranges_` that no acknowledgment has covered.
   RangeSet new_ranges_;
@@ -44,6 +48,8 @@ class ReceivedPackets {
   // The lowest number that was new to each of the last acknowledgments, and to the next.
   std::array<uint64_t, kRepeatCount> lowest_new_numbers_{};
   size_t ack_count_ = 0;
+  // Last, for PrefetchState().
+  ReplayWindow window_;
 };
 
 }  // namespace vantage

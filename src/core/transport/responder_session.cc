@@ -51,7 +51,8 @@ void ResponderSession::CloseIfReplaced(const ResponderSession& other) {
 
 // The record of an earlier process can arrive late, so it ends no session that works.
 void ResponderSession::CheckOpenerIncarnation() {
-  const MemberRecordPtr record = context_.members.FindRecord(GetPeerId());
+  const MemberRecordPtr record =
+      opener_incarnation_ && !IsStalled() ? nullptr : context_.members.FindRecord(GetPeerId());
   if (!record) {
     return;
   }

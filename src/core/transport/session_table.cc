@@ -145,7 +145,7 @@ const SessionContext::CircuitEntry* SessionTable::FindCircuit(const Neighbor& fr
 void SessionTable::PrefetchCircuit(CircuitId id) const {
   if (const auto entry = context_.circuits.find(id); entry != context_.circuits.end()) {
     PrefetchObject(*entry->second.session);
-    PrefetchObject(*entry->second.circuit);
+    entry->second.circuit->PrefetchState();
   }
 }
 
