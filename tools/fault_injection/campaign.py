@@ -36,12 +36,13 @@ def send_signals(applications: list[Daemon], signal_number: int) -> None:
 
 
 def run_campaign(directory: Path, fault_count: int, seed: int, safety_only: bool,
-                 is_anycast: bool = False, blocks_udp: bool = False) -> str:
+                 is_anycast: bool = False, blocks_udp: bool = False,
+                 changes_firewalls: bool = False) -> str:
     """Return the checker's summary, or raise BenchError with the violations."""
     scenario = Scenario(Path(__file__).with_name("topology.toml"))
     with EmulatedNetwork(scenario, directory) as network:
         mesh = Mesh(network)
-        mesh.has_tcp = blocks_udp
+        mesh.has_tcp = blocks_udp or changes_firewalls
         for node in scenario.node_names:
             if blocks_udp and node.startswith("home"):
                 network.limit_udp(node, 0)
@@ -50,6 +51,8 @@ def run_campaign(directory: Path, fault_count: int, seed: int, safety_only: bool
             for node in scenario.node_names if not node.startswith("relay")]
         mesh.start()
         injector = Injector(network, mesh, seed)
+        if changes_firewalls:
+            injector.start_firewall_changes(seed)
         time.sleep(RAMP_UP_S)
         send_signals(applications, signal.SIGUSR1)
         time.sleep(RAMP_UP_S)

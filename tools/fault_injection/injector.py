@@ -16,6 +16,8 @@ MAX_FAULTY_RELAY_COUNT = 2
 ENDPOINT_FAULT_GAP_S = 6
 RELAY_FAULTS = ["kill", "kill_old_disk", "pause", "cut", "cut_inbound", "cut_outbound", "small_mtu"]
 ENDPOINT_FAULTS = RELAY_FAULTS[:-1]
+# The limit of each state of a firewall on UDP, in Mbit/s.
+UDP_LIMITS = {"udp_open": None, "udp_blocked": 0, "udp_policed": 2}
 
 
 class Injector:
@@ -45,6 +47,20 @@ class Injector:
             deadline, _, action = heapq.heappop(self._timers)
             time.sleep(max(0.0, deadline - time.monotonic()))
             action()
+
+    def start_firewall_changes(self, seed: int) -> None:
+        """Make run() also change the firewalls of the homes, which excuses no stall."""
+        generator = random.Random(seed)
+        homes = [name for name in self._endpoints if name.startswith("home")]
+
+        def change_firewall() -> None:
+            home, state = generator.choice(homes), generator.choice(list(UDP_LIMITS))
+            self.faults.count_fault(home, state)
+            self._network.limit_udp(home, UDP_LIMITS[state])
+            if self._remaining_count > 0:
+                self._schedule(generator.uniform(0.5, 3), change_firewall)
+
+        self._schedule(0, change_firewall)
 
     def _schedule(self, delay_s: float, action: Action) -> None:
         heapq.heappush(self._timers, (time.monotonic() + delay_s, next(self._timer_ids), action))
