@@ -35,7 +35,7 @@ been confirmed and has saved. If a majority *knows* that its disk is empty or a 
 proposer cannot remember those that it has used.
 
 **Voters.** Up to five of the offices that have run. A voter that is revoked, retired or down for two minutes is replaced
-if another office is up; otherwise one that is down is dropped, down to two. A revoked voter needs no vote of its own to be removed, so revoking the dead offices repairs a lost majority, and
+if another office is up; otherwise one of five that is down is dropped. A revoked voter needs no vote of its own to be removed, so revoking the dead offices repairs a lost majority, and
 fences them. `force-ready` makes the reachable voters count as confirmed, and still needs a majority.
 
 **Genesis.** The CA's first office founds the log alone. After an upgrade, every office with an intact ledger derives the same genesis from it. A released join was on a majority of
@@ -66,8 +66,8 @@ greatest. Whatever it knew that the winner lacks is then in its outbox, so a for
 
 | Case | Proof | Behaviour |
 |---|---|---|
-| Go on when one of three voters is down and another restarts | A and B commit a join while C is cut off. B fails, and A restarts from a snapshot taken before the join. A and C now hold exactly what they would hold had there been no join and no snapshot | Joins wait for B, its revocation, or `force-ready` |
-| Go on when five voters restart and one stays down, and also commit with two down and survive two rollbacks | A, B and E commit a join while C and D are down. All stop; A and B restart from snapshots, C and D restart, E does not. The four hold what they would hold without the join | Joins wait for E, its revocation, or `force-ready` |
+| Go on when one of three voters is down and another reboots | A and B commit a join while C is cut off. B fails, and A restarts from a snapshot taken before the join. A and C now hold exactly what they would hold had there been no join and no snapshot | Joins wait for B, its revocation, or `force-ready` |
+| Go on when five voters reboot and one stays down, and also commit with two down and survive two rollbacks | A, B and E commit a join while C and D are down. All stop; A and B restart from snapshots, C and D restart, E does not. The four hold what they would hold without the join | Joins wait for E, its revocation, or `force-ready` |
 | Go on when one of two offices loses its disk and the other restarts | A revokes B while B is down, and then loses its disk. Both now hold what they would hold without that revocation | The log could continue, but neither office is ready until `force-ready` at the intact one |
 | Detect a rollback of a majority, or of the only voter | Every copy of the entry is gone. `FindsAConflictIfHalfOfTheVotersAreRolledBack` shows it | A restored *file* is detected by its birth time. Otherwise the log forks, and heals if an office with the entry returns |
 | Keep a token from taking a name that was issued offline | The mesh has received nothing that depends on the issue | The name is reserved once its certificate is published or has run |
@@ -153,6 +153,37 @@ The new voter count redrew the test with slow disks, which then failed. It had p
 | Before | 11 | 866 |
 | An expired request no longer replaces the batch. Each replacement had a new nonce, so an office whose outcomes took over a second never recognized one again | 11 | 981 |
 | A late retransmission of an office's previous batch no longer displaces its new one at the coordinator | 0 | 1,000 |
+
+## One of three down, again
+
+Two cases still stopped joins with two of three offices up. (a) All daemons restart and one stays down; 0.2.1 waited too. (b) C is dropped, B fails, and then C returns; 0.2.1 went on if C had kept running.
+
+**A process can tell a rollback after all, if its machine has not rebooted.** The proofs above assume that a restarted process has only its disk. The daemon now also writes the digests of its log and its
+revocations to a file in `/dev/shm`, after the save and before the save is confirmed to anyone. If both match at a start, the process inherits its predecessor's *incarnation*, the nonce that confirms it, and the
+restart is a pause as far as Paxos is concerned. The model check therefore applies unchanged. Three details:
+
+- A mismatch clears the record and draws a new incarnation, so a second restart cannot launder an old disk.
+- The log's state holds each office's *latest* incarnation. A flag on the disk would be simpler, but an office that has meanwhile run on another machine would return to its first one as confirmed, and a snapshot would hide that.
+- Two of three offices were not even ready, so readiness got the same rule: a majority that includes the office itself suffices if all of it is continuous. It intersects every majority in a disk that has forgotten nothing.
+  A revocation that only the third office has is missed until that returns, as it is if the two had never stopped; `ca revoke` has exited with 1 for it.
+
+**Three and four offices no longer drop a voter**, because the drop and (b) exclude each other. Let C be away, and suppose that both of these work: A and B go on after A reboots, and A and C go on after B is cut off
+and C returns. Run the second, and commit a join. Then C fails, B returns, and A reboots from a snapshot taken before the join. A and B hold what they hold in the first case, and give the name again, after one rollback.
+
+| Three offices, C is down | 0.2.1 | With the drop | Now |
+|---|---|---|---|
+| The daemons of A, B or both restart | Waits | Goes on if C failed 2 minutes earlier | Goes on |
+| B fails, and C returns from a partition | Goes on | Waits, and `force-ready` does not help | Goes on |
+| B fails, and C's daemon starts | Waits | The same | Goes on |
+| B fails, and C boots | Waits | The same | Waits for B, its revocation or `force-ready` |
+| A, B or both reboot | Waits | Goes on if C failed 2 minutes earlier | Waits for C, its revocation or `force-ready` |
+
+The last two rows are the first proof of the table above. A mark of a clean shutdown does not help: stop all three, start A and C, commit a join, roll A back to its stopped state, and start A and B.
+
+Only the voters had timed each other's failures. The redrawn test showed that an office that had just become a voter started those 2 minutes again, so now every office times them.
+
+A planted fault, inheriting the incarnation without the record, fails three unit tests and 3 of 20 fault seeds. The first version drew the incarnation by itself. That
+redrew every simulation and failed six tests by chance, so it is now the nonce of the first batch.
 
 ## Joins that share an entry
 

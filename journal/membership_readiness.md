@@ -46,7 +46,7 @@ An office cannot tell "the others are down" from "I am cut off, and they have re
 | Option | Verdict |
 |---|---|
 | Count the log's voters instead of all offices | Built first. If three of five voters fail together, the log cannot replace them, and the other 37 offices stop after 12 hours and cannot restart together. `MajorityOfTheOfficesServesAndRestartsWithoutTheVoters` fails |
-| Count the restarted office's own intact disk, so that two of three can restart alone | Two snapshots then admit a revoked member (`TwoOldDisksOfThreeDoNotMakeEachOtherReady`). Not built |
+| Count the restarted office's own intact disk, so that two of three can restart alone | Two snapshots then admit a revoked member (`TwoOldDisksOfThreeDoNotMakeEachOtherReady`). It counts only if it is [provably current](membership_log.md#one-of-three-down-again) |
 | Let the intact one of two offices vouch for one with a lost disk | The intact one may be the office whose revocation was on the lost disk. Not built |
 | Let homes renew an office's lease | The revoked home would keep it alive. Homes only forward signed attestations |
 | Renewals through a quorum | With two offices, the homes of a retired office that is down could never move. A renewal gives no name, so it is recorded afterwards |

@@ -11,11 +11,15 @@ from cluster import Address, Cluster, Node
 from servers import Handler, SshServer, TcpServer, run_server_process
 from shares import WITHOUT_CAPABILITIES, Transfer, add_share
 
+from bench.programs import locate_volatile_record
+
 
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with contextlib.closing(Cluster(tmp_path)) as instance:
         yield instance
+    for node in instance.nodes:
+        locate_volatile_record(node.state_directory).unlink(missing_ok=True)
 
 
 @pytest.fixture

@@ -1,6 +1,8 @@
 """Locates the project's programs and talks to child processes."""
 
+import hashlib
 import json
+import os
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -18,6 +20,12 @@ Command = Sequence[str | Path]
 
 class BenchError(Exception):
     """A failure whose message is complete without a traceback."""
+
+
+def locate_volatile_record(state_directory: Path) -> Path:
+    """Return the file in which an office's daemon outlives its process. A reboot removes it."""
+    digest = hashlib.sha256(bytes(state_directory)).hexdigest()
+    return Path(f"/dev/shm/vantage-{os.geteuid()}-{digest[:32]}")
 
 
 def run_checked(command: Command, input_text: str = "") -> str:

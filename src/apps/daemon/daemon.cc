@@ -103,6 +103,9 @@ class Daemon {
     if (Result<> result = ListenForTunnels(); !result) {
       return result;
     }
+    if (identity_.certificate.role == Role::kOffice) {
+      state_store_.TrackContinuity();
+    }
     node_.emplace(loop_.GetRuntime(), sockets_.GetSink(), state_store_, handshake_workers_,
                   identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());
     node_->GetStreams().SetClosedFailureObserver(

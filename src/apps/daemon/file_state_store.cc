@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "crypto/hash.h"
 #include "io/copy_detection.h"
 #include "member_log/log_format.h"
 #include "membership/stored_items.h"
@@ -43,7 +44,7 @@ Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
         std::ranges::count(kTracedNames, name) == 0) {
       return WriteDurableFile(path, value, ExistingFile::kReplace, FileOwner::kDirectoryOwner);
     }
-    return WriteTracedFile(path, value);
+    return WriteTracedFile(path, value).map([&] { RecordDigest(name, value); });
   };
   // The next start would not read a directory that this process created again.
   Result<> result =
@@ -54,6 +55,34 @@ Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
     spdlog::error("{}", result.error().message);
   }
   return result;
+}
+
+void FileStateStore::TrackContinuity() {
+  is_continuous_ = true;
+  for (const std::string_view name : kTracedNames) {
+    const Result<TracedFile> file = ReadTracedFile(GetLocation(name), kMaxValueSize);
+    is_continuous_ = is_continuous_ && file && file->origin == FileOrigin::kOriginal;
+    std::ranges::copy(ComputeSha256(file ? file->content : Bytes()), std::back_inserter(digests_));
+  }
+  const Sha256Digest path_digest = ComputeSha256(AsBytes(directory_.string()));
+  digest_record_.emplace(fmt::format("{:02x}", fmt::join(ByteView(path_digest).first(16), "")));
+  is_continuous_ = is_continuous_ && digest_record_->HasContent(digests_);
+  if (!is_continuous_) {
+    // The next process must find both files saved again, the log with this one's incarnation.
+    std::ranges::fill(digests_, 0);
+    digest_record_->Write(digests_);
+  }
+}
+
+// It precedes the save's receipt, so nothing that the record lacks has been confirmed to a peer.
+void FileStateStore::RecordDigest(std::string_view name, ByteView value) {
+  if (digest_record_) {
+    const Sha256Digest digest = ComputeSha256(value);
+    const auto index = std::ranges::find(kTracedNames, name) - kTracedNames.begin();
+    const std::scoped_lock lock(mutex_);
+    std::ranges::copy(digest, digests_.begin() + (index * std::ssize(digest)));
+    digest_record_->Write(digests_);
+  }
 }
 
 SaveReceipt FileStateStore::WriteValueInBackground(std::string_view name, ByteView value) {

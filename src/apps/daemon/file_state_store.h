@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/state_store.h"
+#include "io/volatile_record.h"
 
 namespace vantage {
 
@@ -26,6 +27,10 @@ class FileStateStore final : public StateStore {
                           CopyDetection copy_detection = CopyDetection::kEnabled);
 
   bool IsCopy(std::string_view name) const override { return copied_names_.contains(name); }
+  bool IsContinuous() const override { return is_continuous_; }
+  // For an office's daemon, before the first load. From now on a VolatileRecord holds the digests
+  // of the last saves of the revocations and the log.
+  void TrackContinuity();
   // Records whose state this is. A new identity's files from `vantage ca issue` are not copies,
   // although the directory may still have the generation markers of an earlier identity.
   void AssignToKey(ByteView public_key);
@@ -51,11 +56,16 @@ class FileStateStore final : public StateStore {
   Result<> WriteValue(std::string_view name, ByteView value) override;
   SaveReceipt WriteValueInBackground(std::string_view name, ByteView value) override;
   std::string GetLocation(std::string_view name) const override;
+  void RecordDigest(std::string_view name, ByteView value);
   void SavePendingValues(const std::stop_token& stop_token);
 
   std::filesystem::path directory_;
   CopyDetection copy_detection_;
   std::set<std::string, std::less<>> copied_names_;
+  bool is_continuous_ = false;
+  std::optional<VolatileRecord> digest_record_;
+  // The content of `digest_record_`.
+  Bytes digests_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::map<std::string, PendingValue> pending_values_;

@@ -41,6 +41,9 @@ class StateStore {
   bool IsAbsent(std::string_view name);
   // True if the value that Load() read is known to be a copy of a saved one, as from a backup.
   virtual bool IsCopy(std::string_view /*name*/) const { return false; }
+  // True if the log and the revocations are provably the last that were saved: memory that has
+  // outlived the previous process says so. A reboot of the machine ends that.
+  virtual bool IsContinuous() const { return false; }
   // Fails with the error of Load(), if any.
   Result<> CheckWritable(std::string_view name) const;
   // Keyed by name.

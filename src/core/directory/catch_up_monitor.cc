@@ -121,7 +121,8 @@ ReplicaHealth CatchUpMonitor::GetHealth() const {
           .is_intact = is_ready_ || IsIntact(),
           .is_new = IsNew(),
           .lease_age_seconds = static_cast<uint32_t>(
-              std::chrono::ceil<std::chrono::seconds>(lease_.GetAge()).count())};
+              std::chrono::ceil<std::chrono::seconds>(lease_.GetAge()).count()),
+          .is_continuous = !is_ready_ && IsContinuous()};
 }
 
 void CatchUpMonitor::HandleComparison(NodeId peer, const ReplicaHealth& peer_health,
@@ -190,6 +191,10 @@ bool CatchUpMonitor::IsIntact() const {
   return office_state_.stage == Stage::kEstablished && HasIntactRevocations();
 }
 
+bool CatchUpMonitor::IsContinuous() const {
+  return IsIntact() && replica_.GetLog().HasIncarnationInLog();
+}
+
 // An office that has lost revocations may have lost that of its witness, so it needs two.
 bool CatchUpMonitor::HasWitnesses() const {
   if (std::ranges::any_of(compared_offices_,
@@ -205,7 +210,11 @@ bool CatchUpMonitor::HasWitnesses() const {
   });
   const size_t required_count =
       std::max<size_t>(lease_.IsOnlyOffice() ? 0 : (offices.size() + 1) / 2, IsIntact() ? 0 : 2);
+  const size_t continuous_count = std::ranges::count_if(compared_offices_, [&](const auto& office) {
+    return office.second.is_continuous && offices.contains(office.first);
+  });
   return ready_homes_.size() > kRequiredHomeCount ||
+         (!offices.empty() && IsContinuous() && 2 * (continuous_count + 1) > offices.size()) ||
          (!offices.empty() && intact_count >= required_count);
 }
 

@@ -21,7 +21,9 @@ namespace vantage {
 // - three homes that are ready, unless it is an office whose disk is not intact;
 // - for an office, half of the offices that the log names, other than itself and with intact disks.
 //   They intersect every majority. With a disk that is not intact it needs at least two, and the
-//   only office none.
+//   only office none;
+// - for an office, a majority of those offices that includes itself, if none of them can have been
+//   rolled back.
 //
 // A new office knows no other. It founds the mesh if no earlier office can exist. All but the first
 // case wait for kCollectionTime. No timer makes a node ready by itself.
@@ -76,6 +78,7 @@ class CatchUpMonitor {
  private:
   bool HasIntactRevocations() const;
   bool IsIntact() const;
+  bool IsContinuous() const;
   bool HasWitnesses() const;
   bool CheckPredecessors(const std::function<bool(const Certificate&)>& predicate) const;
   bool MayStartAlone() const;

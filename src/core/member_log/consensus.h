@@ -28,7 +28,8 @@ enum class DiskTrust : uint8_t {
   kLost,
   // Its disk looks intact, as one that was rolled back does too.
   kRestarted,
-  // The log holds a nonce that this process drew. No earlier one can have voted on a later entry.
+  // The log holds its incarnation, a nonce since whose drawing it has forgotten nothing. It cannot
+  // have voted on a later entry before that.
   kConfirmed,
   // An administrator has declared the disks of the reachable voters current.
   kForced,

@@ -101,6 +101,9 @@ Result<> LocalLog::LoadValue(ByteView value) {
       vote_ = std::move(stored.vote);
       has_import_ = stored.has_import;
       trust_ = stored.is_lost ? DiskTrust::kLost : DiskTrust::kRestarted;
+      if (context_.state_store.IsContinuous()) {
+        incarnation_ = stored.incarnation;
+      }
     });
   });
 }
@@ -133,8 +136,8 @@ Result<bool> LocalLog::LoadReleasedLedger(ByteView value) {
 // A receipt is reused only while the value is unchanged.
 SaveReceipt LocalLog::Save() {
   if (std::exchange(has_unsaved_changes_, false) || !*receipt_) {
-    const StoredLog stored{GetSnapshot(), vote_, ListOutbox(), has_import_,
-                           trust_ == DiskTrust::kLost};
+    const StoredLog stored{
+        GetSnapshot(), vote_, ListOutbox(), has_import_, trust_ == DiskTrust::kLost, incarnation_};
     receipt_ = context_.state_store.SaveInBackground(kLogStateName, stored.Encode());
     next_save_time_ =
         context_.GetNow() + kSaveIntervalPerFact * static_cast<int64_t>(registry_.GetSize());
@@ -182,7 +185,20 @@ std::vector<Fact> LocalLog::ListOutbox() {
 }
 
 DiskTrust LocalLog::GetTrust() const {
-  return context_.GetNow() < force_end_time_ ? DiskTrust::kForced : trust_;
+  if (context_.GetNow() < force_end_time_) {
+    return DiskTrust::kForced;
+  }
+  return trust_ == DiskTrust::kRestarted && HasIncarnationInLog() ? DiskTrust::kConfirmed : trust_;
+}
+
+uint64_t LocalLog::AcquireIncarnation(uint64_t nonce) {
+  incarnation_ = incarnation_ != 0 ? incarnation_ : nonce;
+  return incarnation_;
+}
+
+bool LocalLog::HasIncarnationInLog() const {
+  return incarnation_ != 0 &&
+         state_.HasIncarnation(context_.identity.certificate.name, incarnation_);
 }
 
 void LocalLog::Confirm() {

@@ -42,6 +42,10 @@ class LocalLog {
   bool MayHaveOutbox() const { return may_have_outbox_; }
   std::vector<Fact> ListOutbox();
 
+  // Returns the incarnation, which is `nonce` unless this process has one already.
+  uint64_t AcquireIncarnation(uint64_t nonce);
+  // True if no vote of this office on the next entry can have been forgotten.
+  bool HasIncarnationInLog() const;
   DiskTrust GetTrust() const;
   bool IsConfirmed() const { return trust_ == DiskTrust::kConfirmed; }
   // Call when the log holds a nonce of this process.
@@ -87,6 +91,9 @@ class LocalLog {
   size_t recent_size_ = 0;
   Vote vote_;
   DiskTrust trust_ = DiskTrust::kLost;
+  // Shared by the processes of which each has provably loaded the last save of the one before.
+  // Otherwise zero until the first batch.
+  uint64_t incarnation_ = 0;
   Instant force_end_time_ = kDistantPast;
   bool has_import_ = false;
   bool has_unsaved_changes_ = false;

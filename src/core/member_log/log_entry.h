@@ -53,6 +53,8 @@ struct Batch {
   Certificate office;
   std::vector<Fact> facts;
   std::vector<Operation> operations;
+  // See LogState::incarnations.
+  uint64_t incarnation = 0;
 
   size_t GetSize() const { return facts.size() + operations.size(); }
 };

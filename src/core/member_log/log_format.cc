@@ -130,7 +130,7 @@ template <>
 struct FieldList<Batch> {
   static void Visit(auto& codec, auto& batch) {
     VisitEncoded(codec, batch.office);
-    codec(batch.nonce, batch.facts, batch.operations);
+    codec(batch.nonce, batch.facts, batch.operations, batch.incarnation);
   }
 };
 
@@ -178,7 +178,7 @@ struct FieldList<LogSnapshot> {
   static void Visit(auto& codec, auto& snapshot) {
     auto& state = snapshot.state;
     codec(state.signed_head, state.voters, state.offices, state.importing_founders,
-          state.founder_count, snapshot.facts);
+          state.founder_count, snapshot.facts, state.incarnations);
   }
 };
 
@@ -200,7 +200,7 @@ struct FieldList<Vote> {
 template <>
 struct FieldList<StoredLog> {
   static void Visit(auto& codec, auto& log) {
-    codec(log.snapshot, log.vote, log.outbox, log.has_import, log.is_lost);
+    codec(log.snapshot, log.vote, log.outbox, log.has_import, log.is_lost, log.incarnation);
   }
 };
 
@@ -267,9 +267,10 @@ Bytes EncodeInitialLog(std::vector<Fact> facts, bool is_intact) {
 }
 
 Bytes EncodeSnapshot(const LogState& state) {
-  return EncodeFields(LogSnapshot{{state.signed_head, state.voters, state.offices,
-                                   state.importing_founders, state.founder_count},
-                                  state.registry.ListFacts()});
+  return EncodeFields(
+      LogSnapshot{{state.signed_head, state.voters, state.offices, state.incarnations,
+                   state.importing_founders, state.founder_count},
+                  state.registry.ListFacts()});
 }
 
 Result<LogState> DecodeSnapshot(ByteView encoded) {
@@ -283,6 +284,7 @@ Result<LogState> DecodeSnapshot(ByteView encoded) {
                            "invalid snapshot: voter_count={}, office_count={}", state.voters.size(),
                            state.offices.size());
         }
+        state.incarnations.resize(state.offices.size());
         for (const Fact& fact : snapshot.facts) {
           std::ignore = state.registry.Insert(fact);
         }

@@ -27,6 +27,8 @@ struct StoredLog {
   // This office has all the facts that it had before the genesis.
   bool has_import = false;
   bool is_lost = false;
+  // Zero if there is none.
+  uint64_t incarnation = 0;
 
   static Result<StoredLog> Decode(ByteView encoded);
   Bytes Encode() const;

@@ -18,14 +18,16 @@ class EntryApplier {
     return registry_.Insert(added_facts_.emplace_back(std::move(fact)));
   }
 
-  void AddOffice(const Certificate& certificate) {
+  void AddOffice(const Certificate& certificate, uint64_t incarnation) {
     std::ignore = AddFact(CertificateFact{certificate});
     std::vector<Voter>& offices = state_.offices;
     const auto held = std::ranges::find(offices, certificate.name, &Voter::name);
     if (held == offices.end() && offices.size() < LogState::kMaxOfficeCount) {
       offices.push_back(Voter::FromCertificate(certificate));
+      state_.incarnations.push_back(incarnation);
     } else if (held != offices.end() && held->issued_at <= certificate.issued_at) {
       *held = Voter::FromCertificate(certificate);
+      state_.incarnations[held - offices.begin()] = incarnation;
     }
   }
 
@@ -143,6 +145,11 @@ LogState LogState::CreateGenesis(uint64_t epoch, std::vector<Voter> founders) {
   return state;
 }
 
+bool LogState::HasIncarnation(std::string_view office, uint64_t incarnation) const {
+  const auto held = std::ranges::find(offices, office, &Voter::name);
+  return held != offices.end() && incarnations[held - offices.begin()] == incarnation;
+}
+
 Electorate LogState::GetElectorate(const RevocationSet& revocations, WallTime now) const {
   Electorate electorate{.voter_count = voters.size()};
   for (const Voter& voter : voters) {
@@ -158,7 +165,7 @@ LogState::Outcomes LogState::ApplyEntry(const LogEntry& entry, std::vector<Fact>
   EntryApplier applier(*this, entry.body.time, added_facts);
   Outcomes outcomes;
   for (const Batch& batch : entry.body.batches) {
-    applier.AddOffice(batch.office);
+    applier.AddOffice(batch.office, batch.incarnation);
     for (const Fact& fact : batch.facts) {
       std::ignore = applier.AddFact(fact);
     }

@@ -20,6 +20,9 @@ struct LogState {
   std::vector<Voter> voters;
   // The offices that have submitted a batch, and so may become voters.
   std::vector<Voter> offices;
+  // That of the latest batch of each of `offices`, by index. An office draws a random incarnation
+  // at each start that cannot prove its disk to be current.
+  std::vector<uint64_t> incarnations;
   // Each earlier release stored a join at a majority of the offices, so no name is given until the
   // founders that have not finished their import are a minority or a half. This is then empty.
   std::vector<std::string> importing_founders;
@@ -31,6 +34,7 @@ struct LogState {
 
   const LogHead& GetHead() const { return signed_head.head; }
   bool HasLog() const { return !voters.empty(); }
+  bool HasIncarnation(std::string_view office, uint64_t incarnation) const;
   Electorate GetElectorate(const RevocationSet& revocations, WallTime now) const;
 
   // Keyed by the nonce of a batch: the result of each of its operations.

@@ -207,6 +207,7 @@ void MemberLog::CreateBatch() {
     return;
   }
   batch.nonce = context_.runtime.GetRandom()();
+  batch.incarnation = log_.AcquireIncarnation(batch.nonce);
   batch.facts.resize(std::min(batch.facts.size(), Batch::kMaxSize));
   for (const std::string& founder : GetState().importing_founders) {
     if (batch.GetSize() < Batch::kMaxSize &&
@@ -322,7 +323,8 @@ void MemberLog::HandleCommit(const LogState::Outcomes& outcomes) {
 
 void MemberLog::CheckVoters() {
   voter_timer_.ArmCoarselyAfter(kVoterCheckInterval);
-  needs_voter_change_ = log_.IsVoter() && coordinator_.NeedsVoterChange() &&
+  // Every office notes the failures, because it may be the next coordinator.
+  needs_voter_change_ = coordinator_.NeedsVoterChange() && log_.IsVoter() &&
                         SelectCoordinator() == context_.GetSelf();
   ScheduleBatch();
 }

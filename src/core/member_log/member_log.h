@@ -44,6 +44,7 @@ class MemberLog {
   // Fails if the stored log is unreadable. This office then neither votes nor submits.
   Result<> CheckWritable() const { return log_.CheckWritable(); }
   // True from the loss or restore of the stored log until it is confirmed, also across restarts.
+  bool HasIncarnationInLog() const { return log_.HasIncarnationInLog(); }
   bool HasLostDisk() const { return log_.GetTrust() == DiskTrust::kLost; }
   // The committed facts, and those that this office has yet to commit.
   const Registry& GetRegistry() const { return log_.GetRegistry(); }

@@ -150,12 +150,12 @@ TEST(MemberLogTest, AnyThreeOfFourRecoverFromARestartEvenIfOneIsRolledBack) {
   }
 }
 
-TEST(MemberLogTest, ARestartDoesNotWaitForAVoterThatFailedEarlier) {
-  for (const size_t office_count : {3, 4, 5}) {
+TEST(MemberLogTest, ARebootDoesNotWaitForAVoterThatFailedEarlier) {
+  for (const size_t office_count : {4, 5}) {
     Mesh mesh(office_count);
     mesh.Crash(0);
     mesh.RunFor(VoterSelector::kReplacementDelay + 10s);
-    EXPECT_EQ(ListVoters(mesh.GetLog(1)).size(), office_count - 1);
+    EXPECT_EQ(ListVoters(mesh.GetLog(1)).size(), 4U);
     for (size_t office = 1; office < office_count; ++office) {
       mesh.Crash(office);
     }
@@ -166,6 +166,52 @@ TEST(MemberLogTest, ARestartDoesNotWaitForAVoterThatFailedEarlier) {
     mesh.Start(0);
     mesh.RunFor(10s);
     EXPECT_EQ(ListVoters(mesh.GetLog(0)).size(), office_count);
+  }
+}
+
+TEST(MemberLogTest, AnyMajorityRestartsItsProcessesAlone) {
+  for (const size_t office_count : {3, 5}) {
+    for (size_t first = 0; first < office_count; ++first) {
+      Mesh mesh(office_count);
+      const size_t stale = (first + 1) % office_count;
+      mesh.Crash(stale);
+      EXPECT_EQ(mesh.Join(first, "home-1"), "ok");
+      for (size_t office = 0; office < office_count; ++office) {
+        mesh.Crash(office);
+      }
+      for (size_t offset = 0; 2 * offset < office_count; ++offset) {
+        mesh.RestartProcess((first + offset) % office_count);
+      }
+      EXPECT_THAT(mesh.Join(stale, "home-1"), HasSubstr("is taken"));
+      EXPECT_EQ(mesh.Join(stale, "home-2"), "ok");
+    }
+  }
+}
+
+TEST(MemberLogTest, AnOfficeThatWasAwayReplacesTheNextToFail) {
+  for (const bool has_stopped : {false, true}) {
+    Mesh mesh(3);
+    mesh.SetSide(2, 1);
+    mesh.RunFor(1h);
+    EXPECT_EQ(mesh.Join(0, "home-1"), "ok");
+    mesh.Crash(0);
+    mesh.SetSide(2, 0);
+    if (has_stopped) {
+      mesh.RestartProcess(2);
+    }
+    EXPECT_THAT(mesh.Join(2, "home-1"), HasSubstr("is taken"));
+    EXPECT_EQ(mesh.Join(2, "home-2"), "ok");
+  }
+}
+
+TEST(MemberLogTest, NoNumberOfRestartsConfirmsARolledBackVoter) {
+  Mesh mesh(3);
+  const DiskImage backup = mesh.GetDisk(0);
+  mesh.JoinWithoutLastOffice();
+  mesh.GetDisk(0) = backup;
+  for (int count = 0; count < 3; ++count) {
+    mesh.RestartProcess(0);
+    EXPECT_THAT(mesh.Join(2, "home-1"), HasSubstr("no quorum"));
   }
 }
 
@@ -421,7 +467,7 @@ TEST(MemberLogTest, GivesNoNameUntilHalfOfTheFoundersHaveImported) {
 // Keeps to the fault model: one office at a time has an old or empty disk, until it is current.
 class FaultCampaign {
  public:
-  FaultCampaign(Mesh& mesh, uint64_t seed) : mesh_(mesh), random_(seed) {
+  FaultCampaign(Mesh& mesh, uint64_t seed) : mesh_(mesh), random_(seed), keeps_memory_(seed >= 20) {
     for (size_t office = 0; office < mesh.GetSize(); ++office) {
       backups_.push_back(mesh.GetDisk(office));
     }
@@ -460,6 +506,15 @@ class FaultCampaign {
   void Repair(size_t office) {
     mesh_.SetSide(office, 0);
     if (!mesh_.IsRunning(office)) {
+      StartOffice(office);
+    }
+  }
+
+  // The later seeds also restart processes without a reboot.
+  void StartOffice(size_t office) {
+    if (keeps_memory_ && random_() % 4 != 0) {
+      mesh_.RestartProcess(office);
+    } else {
       mesh_.Start(office);
     }
   }
@@ -474,7 +529,7 @@ class FaultCampaign {
     if (kind == 0) {
       mesh_.Crash(office);
     } else if (kind == 1) {
-      mesh_.Start(office);
+      StartOffice(office);
     } else if (kind <= 3) {
       mesh_.SetSide(office, 1);
     } else if (kind == 4) {
@@ -487,7 +542,7 @@ class FaultCampaign {
       damaged_ = office;
       // It then meets the offices that have missed the most.
       mesh_.SetSide(office, static_cast<int>(random_() % 2));
-      mesh_.Start(office);
+      StartOffice(office);
     } else {
       Repair(office);
     }
@@ -495,6 +550,7 @@ class FaultCampaign {
 
   Mesh& mesh_;
   SeededRandom random_;
+  bool keeps_memory_;
   std::vector<DiskImage> backups_;
   std::optional<size_t> damaged_;
   std::vector<Certificate> granted_;
@@ -519,7 +575,7 @@ TEST_P(MemberLogFaultTest, GivesEachNameAndUseOnceAndLosesNoJoin) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, MemberLogFaultTest, testing::Range<uint64_t>(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, MemberLogFaultTest, testing::Range<uint64_t>(0, 35));
 
 }  // namespace
 }  // namespace vantage

@@ -54,6 +54,9 @@ class TestOffices {
     Office& office = *offices_[index];
     Crash(index);
     office.is_copy = is_copy;
+    if (!std::exchange(office.keeps_memory, false) || office.last_save != office.GetDisk()) {
+      office.last_save.reset();
+    }
     office.ClearLoadErrors();
     office.log = std::make_unique<MemberLog>(runtime_, office.identity, members_, office, office);
     office.log->AddChangeCallback([this, &office] {
@@ -66,6 +69,12 @@ class TestOffices {
     }
     office.log->Activate();
     ExchangeDigests(office);
+  }
+  // Start() follows a reboot. This restarts only the process, whose machine remembers its last
+  // save.
+  void RestartProcess(size_t index) {
+    offices_[index]->keeps_memory = true;
+    Start(index);
   }
   void Crash(size_t index) {
     offices_[index]->log.reset();
@@ -145,6 +154,7 @@ class TestOffices {
           status_timer(owner.runtime_, [this] { network.ExchangeDigests(*this); }) {}
 
     bool IsCopy(std::string_view /*name*/) const override { return is_copy; }
+    bool IsContinuous() const override { return last_save.has_value(); }
     SaveReceipt WriteValueInBackground(std::string_view name, ByteView value) override {
       auto receipt = std::make_shared<std::atomic<bool>>(false);
       save_time =
@@ -152,6 +162,7 @@ class TestOffices {
       network.Schedule(*this, save_time,
                        [this, receipt, name = std::string(name), value = CopyBytes(value)] {
                          *receipt = WriteValue(name, value).has_value();
+                         last_save = *receipt ? GetDisk() : last_save;
                        });
       return receipt;
     }
@@ -168,6 +179,8 @@ class TestOffices {
     uint64_t process_id = 0;
     int side = 0;
     bool is_copy = false;
+    bool keeps_memory = false;
+    std::optional<DiskImage> last_save;
     Instant save_time;
     Timer status_timer;
   };

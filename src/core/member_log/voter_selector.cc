@@ -7,8 +7,9 @@
 namespace vantage {
 namespace {
 
-// Unless the mesh has one office. The second voter exposes a rollback of the first.
-constexpr size_t kMinVoterCount = 2;
+// Unless the mesh has fewer offices. With fewer voters, a majority of the offices that includes a
+// removed one could be no quorum.
+constexpr size_t kMinVoterCount = 4;
 
 struct Candidate {
   Voter voter;

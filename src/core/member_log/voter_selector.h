@@ -11,8 +11,8 @@ namespace vantage {
 // entry is decided by the voters that the entries before it name.
 class VoterSelector {
  public:
-  // A voter that is down for this long is replaced if another office is up, and otherwise removed,
-  // so that a restart of the others does not wait for it.
+  // A voter that is down for this long is replaced if another office is up. Otherwise one of five
+  // is removed, so that a reboot of the others does not wait for it.
   static constexpr Duration kReplacementDelay = 2min;
 
   VoterSelector(const LogContext& context, const LocalLog& log, const LogPeers& peers)

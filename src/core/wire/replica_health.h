@@ -16,6 +16,8 @@ struct ReplicaHealth {
   bool is_new = false;
   // The time since a majority of the offices last confirmed the sender's revocations, rounded up.
   uint32_t lease_age_seconds = 0;
+  // The sender is catching up, and its disk has provably not been rolled back since it was ready.
+  bool is_continuous = false;
 
   bool operator==(const ReplicaHealth&) const = default;
 };
@@ -26,7 +28,8 @@ struct FieldList;
 template <>
 struct FieldList<ReplicaHealth> {
   static void Visit(auto& codec, auto& health) {
-    codec(health.is_ready, health.is_intact, health.is_new, health.lease_age_seconds);
+    codec(health.is_ready, health.is_intact, health.is_new, health.lease_age_seconds,
+          health.is_continuous);
   }
 };
 

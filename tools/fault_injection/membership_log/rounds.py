@@ -7,6 +7,7 @@ import contextlib
 import random
 import time
 
+from bench.programs import locate_volatile_record
 from fault_injection.commands.fault_rounds import OUTAGES
 from fault_injection.commands.membership_workload import MembershipWorkload
 from fault_injection.commands.studio import Studio
@@ -16,7 +17,7 @@ from fault_injection.state_disk import StateDisk
 
 DISK_FAULTS = ["kill_old_disk", "kill_empty_disk", "rollback", "rollback"]
 MAX_VOTER_COUNT = 5
-# The log drops a voter that is down for 120 s, counted from the timeout of its links.
+# The log drops one of five voters that is down for 120 s, counted from the timeout of its links.
 LONG_OUTAGE_S = 150
 
 
@@ -26,6 +27,7 @@ class LogRounds:
         self._membership = membership
         self._workload = workload
         self._disks = disks
+        self._mesh = studio.mesh
         self._random = random.Random(seed)
         self._faults = NodeFaults(studio.network, studio.mesh, self._random)
         # Without one that is in a long outage.
@@ -33,14 +35,14 @@ class LogRounds:
         self._repairs = contextlib.ExitStack()
 
     def run_rounds(self, round_count: int) -> None:
-        """The first four rounds are one of each short kind. The fifth starts a long outage."""
+        """The first four rounds are one of each short kind. The fifth may start a long outage."""
         rounds = [self._hide_entry, self._restart_offices, self._fail_minority, self._fail_offices]
         self._require_joins()
         for office in self._offices:
             self._save_disk(office)
         for index in range(round_count):
             with self._repairs:
-                if index % 20 == 4:
+                if index % 20 == 4 and len(self._offices) >= MAX_VOTER_COUNT:
                     self._drop_voter()
                 else:
                     (rounds[index] if index < len(rounds) else self._random.choice(rounds))()
@@ -73,6 +75,9 @@ class LogRounds:
             self._disks[office].restore_snapshot()
         else:
             repairs.callback(self._faults.apply_fault(office, fault))
+        if fault in ("kill", "rollback") and self._random.random() < 0.5:
+            self._faults.count_fault(office, "reboot")
+            locate_volatile_record(self._mesh.get_state_directory(office)).unlink(missing_ok=True)
 
     def _fail_minority(self) -> None:
         """Joins must continue."""
