@@ -122,6 +122,15 @@ def test_home_starts_without_udp_and_survives_resets_and_a_restart(hotel):
 
 
 @requires_emulator
+def test_streams_pass_a_path_that_silently_drops_large_segments(hotel):
+    hotel.network.limit_udp("home", 0)
+    hotel.mesh.start()
+    hotel.network.inject_event("set_mtu", node="home", mtu=1280)
+    for direction in ("pull", "push"):
+        hotel.start_transfer(direction).wait_for_bytes(1_000_000)
+
+
+@requires_emulator
 @pytest.mark.parametrize("direction", ["pull", "push"])
 def test_bulk_leaves_a_udp_policer(hotel, direction):
     hotel.network.limit_udp("home", 1)

@@ -31,6 +31,10 @@ constexpr double kPeakDecay = 0.9997;
 constexpr double kMinRateFraction = 0.72;
 constexpr int kMaxQueueIntervalCount = 40;
 constexpr Duration kCompetitionDuration = 10s;
+// Beyond jitter. Behind such a queue, the rate never exceeds this multiple of the delivery rate: a
+// BBR that its sender limits stays in startup, sends at 2.9 times that, and fills any buffer.
+constexpr Duration kLongQueueDelay = 50ms;
+constexpr double kMaxCompetingRatio = 1.15;
 
 }  // namespace
 
@@ -49,11 +53,20 @@ Bandwidth TcpRateLimiter::AddSample(Instant now, const Sample& sample) {
   if (now > previous_time + (kMaxGap * interval) || byte_count == 0 ||
       byte_count > sample.delivered_bytes) {
     queue_count_ = 0;
+    // The gap may also be the wait for a low cap.
+    cap_ = std::min(cap_ * kMaxCompetingRatio, Bandwidth::Unlimited());
     return cap_;
   }
   MeasureRate(Bandwidth::FromBytes(static_cast<double>(byte_count), now - previous_time));
   interval_count_ = std::min(interval_count_ + 1, kStartupIntervalCount);
   const Duration queue = rtt - base_rtt_ - delivery_rate_.GetTransferTime(kAckedBytes);
+  const bool has_long_queue =
+      rtt - sample.min_rtt - delivery_rate_.GetTransferTime(kAckedBytes) > kLongQueueDelay;
+  if (has_long_queue && (interval_count_ < kStartupIntervalCount || now < competition_end_time_ ||
+                         queue <= kTargetDelay)) {
+    cap_ = delivery_rate_ * kMaxCompetingRatio;
+    return cap_;
+  }
   if (queue > kTargetDelay && interval_count_ == kStartupIntervalCount &&
       now >= competition_end_time_) {
     HandleQueue(now, queue, interval);
@@ -62,11 +75,14 @@ Bandwidth TcpRateLimiter::AddSample(Instant now, const Sample& sample) {
   queue_count_ = 0;
   empty_count_ = queue < kTargetDelay / 2 ? empty_count_ + 1 : 0;
   const double increase = kIncrease * std::exp2(std::min(5.0, empty_count_ / kAccelerationCount));
-  cap_ = cap_ > delivery_rate_ * kUnusedCapRatio ? Bandwidth::Unlimited() : cap_ * (1 + increase);
+  cap_ = cap_ > delivery_rate_ * kUnusedCapRatio || now < competition_end_time_
+             ? Bandwidth::Unlimited()
+             : cap_ * (1 + increase);
   return cap_;
 }
 
 void TcpRateLimiter::MeasureRate(Bandwidth rate) {
+  delivery_rate_ = interval_count_ == 0 ? rate : delivery_rate_;
   // A lower rate may be a pause of the kernel's controller, and counts less.
   delivery_rate_ += (rate - delivery_rate_) * (rate > delivery_rate_ ? 0.5 : 0.25);
   mean_rate_ += (rate - mean_rate_) * kMeanGain;
@@ -78,7 +94,7 @@ void TcpRateLimiter::HandleQueue(Instant now, Duration queue, Duration interval)
   const double decrease = ToSeconds(queue) / (kDrainIntervalCount * ToSeconds(interval));
   cap_ = delivery_rate_ * (1 - std::min(decrease, kMaxDecrease));
   if (++queue_count_ > kMaxQueueIntervalCount || mean_rate_ < peak_rate_ * kMinRateFraction) {
-    cap_ = Bandwidth::Unlimited();
+    cap_ = delivery_rate_ * kMaxCompetingRatio;
     competition_end_time_ = now + kCompetitionDuration;
     peak_rate_ = mean_rate_;
     // One early sample may have had little jitter, or the route may have changed.

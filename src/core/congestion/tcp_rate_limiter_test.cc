@@ -54,6 +54,19 @@ TEST(TcpRateLimiterTest, DoesNotYieldToAQueueThatItCannotDrain) {
   }
 }
 
+// Such a sender would otherwise lose two thirds of its segments, and those of all other flows.
+TEST(TcpRateLimiterTest, StaysNearTheDeliveryRateBehindAFullBuffer) {
+  constexpr Duration kRtt = 220ms;
+  const Bandwidth share = Bandwidth::FromMbps(5);
+  TcpRateLimiter limiter;
+  for (int step = 1; step < 300; ++step) {
+    const Bandwidth cap = limiter.AddSample(Instant(step * kRtt),
+                                            {step == 1 ? kRtt : kRtt + 200ms, kRtt,
+                                             static_cast<uint64_t>(share.GetBytesIn(step * kRtt))});
+    ASSERT_TRUE(step == 1 || cap < share * 1.2) << step;
+  }
+}
+
 TEST(TcpRateLimiterTest, KeepsMostOfTheRateUnderJitter) {
   for (const Duration jitter : {5ms, 12ms, 30ms}) {
     EXPECT_GT(RunBottleneck(0ms, jitter).utilization, 0.8) << jitter / 1ms;

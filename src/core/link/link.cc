@@ -414,6 +414,7 @@ void Link::HandleReport(const DelayReport& report) {
     context_.tcp->GetTunnels().ConfirmMember(tunnel_);
   }
   probe_count_ = 0;
+  has_lost_tunnel_ = false;
   ResendLostPayloads(report, *sequence);
   if (*sequence >= last_eliciting_sequence_) {
     unanswered_since_ = kDistantFuture;
@@ -475,7 +476,7 @@ void Link::HandleLivenessTimer() {
   }
   owner_.GetPeerLoad().ChargeRetry();
   probe_count_ = std::min(probe_count_ + 1, kMaxProbeCount + 1);
-  if (probe_count_ > 1 && CanDialTcp()) {
+  if ((probe_count_ > 1 || IsOverTcp()) && CanDialTcp()) {
     context_.tcp->HandleSilence(address_.remote);
   }
   SendProbe();

@@ -108,6 +108,8 @@ class Link {
   bool IsOverTcp() const { return tunnel_ != 0; }
   // Added to timeouts: over TCP, a packet waits for the retransmission of those before it.
   Duration GetRetransmissionDelay() const;
+  // Over TCP, the most by which the timeout of a circuit may exceed its lowest round trip.
+  std::optional<Duration> GetMaxTimeoutExcess(bool is_repeated) const;
   // The link is not up, or a report is overdue.
   bool IsHoldingBulk() const;
   // Probes have timed out, or the peer lacks the link.
@@ -159,6 +161,8 @@ class Link {
   AddressPair address_;
   // The tunnel that packets are sent through, or zero.
   TunnelId tunnel_ = 0;
+  // The link has left a tunnel, and no report has arrived since.
+  bool has_lost_tunnel_ = false;
   std::shared_ptr<const Certificate> peer_certificate_;
   DhPublicKey peer_setup_key_;
   LinkMac send_mac_;

@@ -22,6 +22,16 @@ Duration Link::GetRetransmissionDelay() const {
   return tunnel_ != 0 ? kMinTcpTimeout + path_.GetRtt().GetSmoothed() : Duration();
 }
 
+// TCP delivers late what UDP would lose, so a circuit's samples include each outage of its route.
+// The first timeout only starts probes.
+std::optional<Duration> Link::GetMaxTimeoutExcess(bool is_repeated) const {
+  if (tunnel_ == 0 && !has_lost_tunnel_) {
+    return std::nullopt;
+  }
+  return kMinTcpTimeout +
+         (is_repeated && tunnel_ != 0 ? path_.GetRtt().GetUpperBound() : Duration());
+}
+
 void Link::UpdateTransport() {
   const TunnelId tunnel = context_.tcp != nullptr ? context_.tcp->FindTunnel(address_) : 0;
   if ((std::exchange(tunnel_, tunnel) != 0) != (tunnel != 0)) {
@@ -29,6 +39,7 @@ void Link::UpdateTransport() {
     std::destroy_at(&path_);
     std::construct_at(&path_, context_, id_, sequence, /*is_tcp=*/tunnel != 0);
     jitter_probe_count_ = 0;
+    has_lost_tunnel_ = tunnel == 0;
   }
 }
 

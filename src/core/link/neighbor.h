@@ -42,6 +42,9 @@ class Neighbor final : public EgressPort, private Link::Owner {
   Duration GetRetransmissionDelay() const {
     return active_link_ != nullptr ? active_link_->GetRetransmissionDelay() : Duration();
   }
+  std::optional<Duration> GetMaxTimeoutExcess(bool is_repeated) const {
+    return active_link_ != nullptr ? active_link_->GetMaxTimeoutExcess(is_repeated) : std::nullopt;
+  }
   // Null if there is no link.
   const Link* GetActiveLink() const { return active_link_; }
   // Requires a link.

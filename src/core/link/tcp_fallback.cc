@@ -18,8 +18,12 @@ constexpr Duration kPeerIdleTimeout = 90s;
 constexpr Duration kRequestTimeout = 400ms;
 constexpr Duration kMinDialBackoff = 500ms;
 constexpr Duration kMaxDialBackoff = 8s;
+// An office that takes TCP is dialled again after this part of its silence, within those limits.
+constexpr int kSilencePerDialBackoff = 16;
 // A hello, and the packets of a small request.
 constexpr size_t kMaxRecentCount = 8;
+// Of a link that carries a route or a standby.
+constexpr Duration kActiveTime = 8s;
 constexpr Duration kLingerDuration = 2s;
 constexpr Duration kEchoInterval = 1s;
 constexpr int kReturnEchoCount = 3;
@@ -114,6 +118,10 @@ void TcpFallback::FollowUpSend(const SocketAddress& remote, Peer& peer) {
   if (peer.previous_tunnel != 0 && now >= peer.previous_tunnel_expiry) {
     CloseTunnel(std::exchange(peer.previous_tunnel, 0));
   }
+  // Over UDP, each datagram would reach a peer that has recovered.
+  if (peer.has_had_tunnel && peer.silence_time != kDistantFuture && now >= peer.next_dial_time) {
+    TestTransports(remote, peer);
+  }
   if (peer.tunnel == 0) {
     if (peer.throttle.PrefersTcp()) {
       DialTunnels(remote, peer);
@@ -148,18 +156,21 @@ void TcpFallback::HandleSetupRequest(const SocketAddress& remote) {
   }
 }
 
-// TCP is used only if it is ready before UDP answers, and before a tunnel in use does.
 void TcpFallback::HandleSilence(const SocketAddress& remote) {
-  Peer* peer = AcquirePeer(remote);
-  if (peer == nullptr) {
-    return;
+  if (Peer* peer = AcquirePeer(remote)) {
+    peer->silence_time = std::min(peer->silence_time, runtime_.GetNow());
+    TestTransports(remote, *peer);
   }
-  const bool was_dialling = !peer->candidates.empty();
-  DialTunnels(remote, *peer);
-  if (!peer->candidates.empty() && peer->tunnel == 0) {
-    peer->is_blocked = true;
+}
+
+// TCP is used only if it is ready before UDP answers, and before a tunnel in use does.
+void TcpFallback::TestTransports(const SocketAddress& remote, Peer& peer) {
+  const bool was_dialling = !peer.candidates.empty();
+  DialTunnels(remote, peer);
+  if (!peer.candidates.empty() && peer.tunnel == 0) {
+    peer.is_blocked = true;
     for (int count = was_dialling ? 1 : 2; count > 0; --count) {
-      SendEchoRequest(remote, *peer);
+      SendEchoRequest(remote, peer);
     }
   }
 }
@@ -192,6 +203,7 @@ bool TcpFallback::HandleDatagram(AddressPair& address, ByteView datagram) {
     return true;
   } else {
     peer.echo_only_count = 0;
+    peer.silence_time = peer.tunnel == 0 ? kDistantFuture : peer.silence_time;
     if (peer.candidates.empty()) {
       peer.recent_datagrams.clear();
     }
@@ -237,7 +249,10 @@ void TcpFallback::DialTunnels(const SocketAddress& remote, Peer& peer) {
       owners_.emplace(tunnel, remote);
     }
   }
-  peer.dial_backoff = std::clamp(2 * peer.dial_backoff, kMinDialBackoff, kMaxDialBackoff);
+  peer.dial_backoff = std::clamp(peer.has_had_tunnel && peer.silence_time <= now
+                                     ? (now - peer.silence_time) / kSilencePerDialBackoff
+                                     : 2 * peer.dial_backoff,
+                                 kMinDialBackoff, kMaxDialBackoff);
   peer.next_dial_time = now + runtime_.GetRandom().DrawInterval(peer.dial_backoff, 0.2);
 }
 
@@ -247,6 +262,7 @@ void TcpFallback::HandleTunnelReady(TunnelId tunnel) {
   if (peer.tunnel != 0) {
     CloseTunnel(peer.tunnel);
   } else if (peer.is_blocked) {
+    TestOtherPeers(peer);
     peer.return_delay = now < peer.return_time + kRelapseTime
                             ? std::clamp(2 * peer.return_delay, kMinReturnDelay, kMaxReturnDelay)
                             : Duration();
@@ -254,6 +270,7 @@ void TcpFallback::HandleTunnelReady(TunnelId tunnel) {
     peer.echo_count = 0;
   }
   peer.tunnel = tunnel;
+  peer.has_had_tunnel = true;
   peer.request_time = kDistantFuture;
   std::erase(peer.candidates, tunnel);
   for (const Bytes& datagram : peer.recent_datagrams) {
@@ -262,10 +279,28 @@ void TcpFallback::HandleTunnelReady(TunnelId tunnel) {
   CancelDialling(peer);
 }
 
+// UDP that is blocked to one office is probably blocked to all. A failover needs the others at
+// once.
+void TcpFallback::TestOtherPeers(const Peer& blocked) {
+  if (std::ranges::any_of(peers_ | std::views::values,
+                          [](const Peer& peer) { return peer.is_blocked && peer.tunnel != 0; })) {
+    return;
+  }
+  for (auto& [remote, peer] : peers_) {
+    if (&peer != &blocked && peer.tunnel == 0 &&
+        runtime_.GetNow() < peer.last_send_time + kActiveTime) {
+      TestTransports(remote, peer);
+    }
+  }
+}
+
 void TcpFallback::HandleTunnelClosed(TunnelId tunnel) {
   Peer& peer = peers_.at(owners_.extract(tunnel).mapped());
   std::erase(peer.candidates, tunnel);
-  peer.tunnel = peer.tunnel == tunnel ? 0 : peer.tunnel;
+  if (peer.tunnel == tunnel) {
+    peer.tunnel = 0;
+    peer.silence_time = std::min(peer.silence_time, runtime_.GetNow());
+  }
   peer.is_blocked = peer.is_blocked && (peer.tunnel != 0 || !peer.candidates.empty());
 }
 
@@ -275,6 +310,7 @@ void TcpFallback::CancelDialling(Peer& peer) {
   }
   peer.recent_datagrams.clear();
   peer.dial_backoff = {};
+  peer.silence_time = kDistantFuture;
 }
 
 void TcpFallback::ReturnToUdp(Peer& peer) {

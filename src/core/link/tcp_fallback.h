@@ -86,6 +86,10 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
     std::deque<Bytes> recent_datagrams;
     Instant next_dial_time = kDistantPast;
     Duration dial_backoff{};
+    // A tunnel has been ready, so the office takes TCP.
+    bool has_had_tunnel = false;
+    // Since when the peer is known not to answer.
+    Instant silence_time = kDistantFuture;
     // Dials that an echo reply has ended since any other datagram arrived by UDP.
     int echo_only_count = 0;
 
@@ -101,6 +105,8 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
   void HandleSetupRequest(const SocketAddress& remote);
   void HandleEchoReply(const SocketAddress& remote, Peer& peer);
   void FollowUpSend(const SocketAddress& remote, Peer& peer);
+  void TestTransports(const SocketAddress& remote, Peer& peer);
+  void TestOtherPeers(const Peer& blocked);
   void DialTunnels(const SocketAddress& remote, Peer& peer);
   void CancelDialling(Peer& peer);
   void ReturnToUdp(Peer& peer);

@@ -112,6 +112,40 @@ TEST_F(TcpFallbackTest, ReplacesASilentTunnel) {
   EXPECT_EQ(tunnels.size(), 1);
 }
 
+TEST_F(TcpFallbackTest, ReachesAnOfficeWithinASecondOfItsRecovery) {
+  RunFor(10s);
+  for (Duration outage = 1s; outage < 12s; outage += 1s) {
+    last_broken_tunnel = dial_count;
+    const uint16_t port = std::exchange(tcp_port, 0);
+    RunFor(outage);
+    tcp_port = port;
+    EXPECT_LE(RunFor(10s), 1s) << outage / 1s;
+  }
+}
+
+TEST_F(TcpFallbackTest, BacksOffInALongOutage) {
+  RunFor(10s);
+  last_broken_tunnel = dial_count;
+  tcp_port = 0;
+  RunFor(10min);
+  EXPECT_LT(dial_count, 2 * 140);
+}
+
+TEST_F(TcpFallbackTest, NextDatagramReplacesAClosedTunnel) {
+  RunFor(10s);
+  fallback.HandleTunnelClosed(tunnels.extract(tunnels.begin()).key());
+  fallback.SendCopy({kOffice}, Bytes(100, 0x80));
+  EXPECT_FALSE(tunnels.empty());
+}
+
+TEST_F(TcpFallbackTest, TestsTheOtherOfficesOnceOneIsBlocked) {
+  const SocketAddress other = SocketAddress::FromIpv4(0x0a'00'00'02, 7400);
+  fallback.HandleUdpLosses(other, 0, Bandwidth());
+  fallback.SendCopy({other}, Bytes(100, 0x80));
+  RunFor(600ms);
+  EXPECT_NE(fallback.FindTunnel({other}), 0);
+}
+
 TEST_F(TcpFallbackTest, BacksOffAtAnOfficeWithoutTcp) {
   tcp_port = 0;
   RunFor(10min);

@@ -271,16 +271,20 @@ LossRecovery::Margins Circuit::GetMargins() const {
   const SessionLimits limits = owner_.GetLimits();
   const bool has_bulk = GetBytesInFlight(Priority::kBulk) > 0;
   const bool has_large_message = GetBytesInFlight(Priority::kLargeMessage) > 0;
+  // The probe of a first timeout is what lets TCP detect a lost last segment.
   const Duration tcp_margin = next_hop_->GetRetransmissionDelay();
+  const std::optional<Duration> max_excess = next_hop_->GetMaxTimeoutExcess(IsSuspected());
   return {.retransmission = limits.retransmission_margin + tcp_margin,
           .health = (ignores_lateness_ ? std::min(limits.health_margin, kBaseHealthMargin)
                                        : limits.health_margin) +
-                    tcp_margin,
+                    (IsSuspected() ? tcp_margin : Duration()),
           .peer_queue_delay = next_hop_->GetPeerIncastDelay(),
           .alternative_bulk_rtt = has_bulk ? owner_.GetAlternativeRtt(*this, Priority::kBulk) : 1h,
           .alternative_large_message_rtt =
               has_large_message ? owner_.GetAlternativeRtt(*this, Priority::kLargeMessage) : 1h,
-          .alternative_interactive_rtt = owner_.GetAlternativeRtt(*this, Priority::kInteractive)};
+          .alternative_interactive_rtt = owner_.GetAlternativeRtt(*this, Priority::kInteractive),
+          .max_health_timeout =
+              max_excess && IsConfirmed() ? GetMinRtt() + *max_excess + limits.health_margin : 1h};
 }
 
 size_t Circuit::DetectLosses(Priority priority) {

@@ -24,6 +24,8 @@ class LossRecovery {
     Duration alternative_large_message_rtt = 1h;
     // Of the interactive circuit, if this is another one.
     Duration alternative_interactive_rtt = 1h;
+    // Bounds the wait for an acknowledgment, whatever the measured round trips are.
+    Duration max_health_timeout = 1h;
   };
 
   // `probe_size` is that of a padded probe.
@@ -50,7 +52,8 @@ class LossRecovery {
   void DeclareAllLost(StreamMultiplexer& streams);
 
   Instant GetHealthDeadline(Instant now, const Margins& margins) const {
-    return health_.GetDeadline(GetHealthTimeout(now, margins));
+    return health_.GetDeadline(
+        std::min(GetHealthTimeout(now, margins), margins.max_health_timeout));
   }
   // Returns `retry_time` of the retry budget, or an earlier time if failure detection needs that.
   Instant LimitRetryTime(Instant now, Instant retry_time, const Margins& margins) const;

@@ -35,6 +35,8 @@ TcpTunnels::TcpTunnels(EventLoop& loop, MeshSocket::Receiver receiver)
 Result<> TcpTunnels::Listen(const SocketAddress& address, size_t max_tunnel_count) {
   max_tunnel_count_ = max_tunnel_count;
   return ListenWideAreaTcp(address).map([this](Descriptor socket) {
+    // The segment size is announced before a connection is accepted.
+    SetTunnelOptions(socket.Get());
     acceptor_.emplace(loop_, std::move(socket),
                       [this](Descriptor connection) { AcceptConnection(std::move(connection)); });
   });

@@ -14,6 +14,12 @@ namespace {
 
 // Unsent bytes wait in the node instead, where the scheduler orders them.
 constexpr int kMaxUnsentSize = 32 << 10;
+// Fits an MTU of 1,280 bytes. TCP hangs on a path that drops larger segments without an ICMP error.
+constexpr int kMaxSegmentSize = 1220;
+// TCP_RTO_MAX_MS of Linux 6.15, and its lowest value. After an outage, the backoff of an earlier
+// kernel can keep one lane idle for as long again.
+constexpr int kMaxRtoOption = 44;
+constexpr Duration kMaxRto = 1s;
 
 tcp_info ReadTcpInfo(int socket) {
   tcp_info info{};
@@ -31,6 +37,8 @@ bool SetCongestionControl(int socket, std::string_view name) {
 bool SetTunnelOptions(int socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
   SetSocketOption(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_MAXSEG, kMaxSegmentSize);
+  SetSocketOption(socket, IPPROTO_TCP, kMaxRtoOption, kMaxRto / 1ms);
   SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kTunnelKeepaliveIdleTime / 1s);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kTunnelKeepaliveInterval / 1s);
