@@ -55,6 +55,43 @@ def prefix(request, tmp_path, monkeypatch):
     return directory
 
 
+# Arguments: an empty directory and the package. The overlay takes every change to the system, and
+# has no /run/systemd. Debian's packages are not in the database of rpm, hence --nodeps.
+RPM_LIFECYCLE = """set -eu
+mount -t tmpfs tmpfs "$0"
+cd "$0"
+mkdir upper work root
+mount -t overlay overlay -o lowerdir=/,upperdir=upper,workdir=work root
+rm -rf root/run/systemd
+touch root/dev/null
+mount --bind /dev/null root/dev/null
+chroot root userdel vantage 2>/dev/null || true
+rpm --root "$PWD/root" --install --nodeps "$1"
+rpm --root "$PWD/root" --verify --nodeps vantage
+chroot root getent passwd vantage
+chroot --userspec vantage:vantage root /usr/bin/vantage --version
+mkdir -p root/var/lib/vantage && echo kept >root/var/lib/vantage/identity.key
+rpm --root "$PWD/root" --upgrade --replacepkgs --nodeps "$1"
+rpm --root "$PWD/root" --erase vantage
+test ! -e root/usr/bin/vantage
+test ! -e root/usr/share/doc/vantage
+cat root/var/lib/vantage/identity.key
+"""
+
+
+@requires_emulator
+@requires_portable_build
+def test_rpm_installs_upgrades_and_uninstalls_with_its_scriptlets(tmp_path):
+    package = build_package("RPM", PORTABLE_BUILD, tmp_path, "vantage-*.rpm")
+    (tmp_path / "system").mkdir()
+    output = run("unshare", "--mount", "sh", "-c", RPM_LIFECYCLE, tmp_path / "system", package,
+                 stderr=subprocess.STDOUT)
+    assert "scriptlet failed" not in output
+    assert re.search(r"^vantage:x:\d+:\d+::/var/lib/vantage:/sbin/nologin$", output, re.MULTILINE)
+    assert run_vantage("--version").stdout in output
+    assert output.endswith("kept\n")
+
+
 def has_anchor(page, anchor):
     headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
     anchors = [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
