@@ -118,7 +118,7 @@ std::vector<Bytes> ListSeedInputs() {
       transfer::EncodeHistoryEntry({.id = "1f", .member = "home"}),
       transfer::Summary{1, {1, {"extra"}}}.Encode(),
       CopyBytes(AsBytes("../a/b")),
-      transfer::Need{.signature = {.piece_hashes = std::vector<uint64_t>(500, 1)}}.Encode(),
+      transfer::Need{.signature = {.piece_hashes = {500, {1}}}}.Encode(),
       CopyBytes(AsBytes("/a/**/[![:digit:]]?*\na/b/cd"))};
 }
 

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "transfer/chunker.h"
@@ -23,7 +24,11 @@ void VisitPieces(ByteView content, size_t min_size, const auto& visit) {
 }
 
 // A collision cannot corrupt a file, because the chunk's SHA-256 digest would not match.
-uint64_t HashPiece(ByteView piece) { return XXH3_64bits(piece.data(), piece.size()); }
+Signature::PieceHash HashPiece(ByteView piece) {
+  XXH64_canonical_t hash;
+  XXH64_canonicalFromHash(&hash, XXH3_64bits(piece.data(), piece.size()));
+  return std::to_array(hash.digest);
+}
 
 }  // namespace
 
@@ -34,7 +39,7 @@ DeltaBasis::DeltaBasis(uint64_t file_size, Reader read_range)
       read_range_(std::move(read_range)) {}
 
 void DeltaBasis::AddRange(const FileRange& range, Signature& signature) {
-  signature.min_piece_size = min_piece_size_;
+  signature.min_piece_size = static_cast<uint16_t>(min_piece_size_);
   const auto path_index = static_cast<uint32_t>(paths_.size());
   paths_.push_back(range.path);
   uint64_t offset = range.offset;
@@ -72,8 +77,8 @@ Result<Bytes> DeltaBasis::ApplyDelta(ByteView delta) const {
 }
 
 DeltaEncoder::DeltaEncoder(const Signature& signature) : min_piece_size_(signature.min_piece_size) {
-  for (const uint64_t hash : signature.piece_hashes) {
-    pieces_.emplace_back(hash, pieces_.size());
+  for (const Signature::PieceHash& hash : signature.piece_hashes) {
+    pieces_.emplace_back(std::bit_cast<uint64_t>(hash), pieces_.size());
   }
   std::ranges::sort(pieces_);
 }
@@ -94,7 +99,7 @@ Bytes DeltaEncoder::EncodeChunk(ByteView chunk) const {
     }
   };
   VisitPieces(chunk, min_piece_size_, [&](ByteView piece) {
-    const uint64_t hash = HashPiece(piece);
+    const auto hash = std::bit_cast<uint64_t>(HashPiece(piece));
     const auto match = std::ranges::lower_bound(pieces_, std::pair(hash, size_t{0}));
     if (match == pieces_.end() || match->first != hash) {
       literal_size += piece.size();

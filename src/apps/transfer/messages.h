@@ -43,10 +43,12 @@ enum class MessageType : uint8_t {
   kChunk = 10,
   kDelta = 11,
   kChunkError = 12,
+  kEarlyData = 18,
   // From the receiver.
   kNeed = 13,
   kDone = 14,
   kManifestRequest = 16,
+  kEarlyDataRequest = 17,
   // From either side.
   kCompressed = 15,
   // To a mirror.
@@ -141,8 +143,10 @@ struct Signature {
   static constexpr size_t kHighestMinPieceSize = 2048;
   static constexpr size_t kMaxPieceCount = 32'768;
 
-  size_t min_piece_size = kLowestMinPieceSize;
-  std::vector<uint64_t> piece_hashes;
+  using PieceHash = std::array<uint8_t, 8>;
+
+  uint16_t min_piece_size = kLowestMinPieceSize;
+  std::vector<PieceHash> piece_hashes;
 
   bool operator==(const Signature&) const = default;
 };
