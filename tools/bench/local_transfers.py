@@ -20,8 +20,7 @@ from pathlib import Path
 TREES = {"tiny": (200, 200, 1000, 3000), "small": (200, 200, 2000, 48_000),
          "directories": (5000, 2, 1000, 3000), "huge": (1, 2, 500_000_000, 500_000_001),
          "build": (10, 200, 2000, 58_000)}
-WORKLOADS = ["file", *TREES, "compressible"]
-COMPRESSIBLE_TREE = "/usr/include /usr/lib/python3.11 /usr/lib/gcc/x86_64-linux-gnu"
+WORKLOADS = ["file", *TREES]
 
 
 def run_shell(command: str) -> None:
@@ -29,9 +28,6 @@ def run_shell(command: str) -> None:
 
 
 def write_tree(root: Path, name: str) -> None:
-    if name == "compressible":
-        run_shell(f"mkdir {root} && cp -rL {COMPRESSIBLE_TREE} {root} 2>/dev/null; true")
-        return
     directory_count, file_count, min_size, max_size = TREES[name]
     for directory in (root / f"d{index // 100}/d{index}" for index in range(directory_count)):
         directory.mkdir(parents=True, exist_ok=True)
@@ -126,8 +122,7 @@ def time_tree(make_command: Callable[[str], str], name: str,
     write_tree(Path("share", name), name)
     if options.rsync:
         evict_pages(Path("share", name))
-        flags = "-az" if name == "compressible" else "-a"
-        yield "rsync", time_step(f"rsync {flags} rsync://127.0.0.1/share/{name}/ {name}-rsync && "
+        yield "rsync", time_step(f"rsync -a rsync://127.0.0.1/share/{name}/ {name}-rsync && "
                                  "sync -f .", f"share/{name}", f"{name}-rsync")
     evict_pages(Path("share", name))
     yield "get", time_get()
@@ -141,10 +136,28 @@ def time_tree(make_command: Callable[[str], str], name: str,
             yield "put_replaced", time_put()
 
 
+def time_existing_tree(make_command: Callable[[str], str],
+                       workload: str) -> Iterator[tuple[str, float]]:
+    """Copy /TREE, or with /TREE:/OLD_TREE write it beside the latter, as `rsync -z` does."""
+    source, _, old_tree = workload.partition(":")
+    run_shell(f"cp -rLp {source} share/tree 2>/dev/null; true")
+    run_shell(f"cp -rLp {old_tree} old" if old_tree else "mkdir old")
+    commands = {
+        "rsync": "rsync -az --link-dest=../old rsync://127.0.0.1/share/tree/ copy",
+        "get": make_command("get office:share/tree copy" + " --reuse old" * bool(old_tree))}
+    for name, command in commands.items():
+        evict_pages(Path("share/tree"))
+        evict_pages(Path("old"))
+        yield name, time_shell(f"{command} && sync -f .")
+        run_shell("diff -r share/tree copy && rm -r copy")
+    run_shell("rm -r share/tree old")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", help="on the file system to measure")
-    parser.add_argument("workloads", nargs="*", default=WORKLOADS, help=" ".join(WORKLOADS))
+    parser.add_argument("workloads", nargs="*", default=WORKLOADS,
+                        help=" ".join([*WORKLOADS, "/TREE", "/TREE:/OLD_TREE"]))
     parser.add_argument("--vantage", default="build/release/bin/vantage", type=os.path.abspath)
     parser.add_argument("--rate-mbit", type=int, help="for both directions together")
     parser.add_argument("--rsync", action="store_true", help="also time its first copy")
@@ -162,6 +175,7 @@ def main() -> None:
                       f"burst {max(70, options.rate_mbit // 4)}k")
         for name in options.workloads:
             times = (time_file(make_command) if name == "file"
+                     else time_existing_tree(make_command, name) if name.startswith("/")
                      else time_tree(make_command, name, options))
             print(name, *(f"{step}={elapsed_s:.3f}" for step, elapsed_s in times), flush=True)
 

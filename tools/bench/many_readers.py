@@ -37,8 +37,8 @@ def time_lookup(times_s: list[float]) -> None:
     times_s.append(time.monotonic() - start_time if size == LOOKUP_SIZE else float("inf"))
 
 
-def read_cpu_time(process_id: int) -> float:
-    """Return the CPU seconds of a process and of its ended children."""
+def read_cpu_time(process_id: int | str) -> float:
+    """Return the CPU seconds of a process or thread, and of its ended children."""
     fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
     return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
@@ -49,6 +49,7 @@ def read_peak_size_mb(process_id: int) -> float:
 
 def run_readers(commands: list[str], server_id: int, byte_count: int) -> Iterator[str]:
     start_time, start_cpu_s = time.monotonic(), read_cpu_time(server_id)
+    start_loop_s = read_cpu_time(loop_id := f"{server_id}/task/{server_id}")
     readers = [subprocess.Popen(command.split()) for command in commands]
     times_s: list[float] = []
     lookups = []
@@ -60,6 +61,7 @@ def run_readers(commands: list[str], server_id: int, byte_count: int) -> Iterato
     for lookup in lookups:
         lookup.join()
     yield f"elapsed_s={elapsed_s:.1f} cpu_s={cpu_s:.1f} cpu_s_per_gb={cpu_s / byte_count * 1e9:.2f}"
+    yield f"main_thread_cpu_s={read_cpu_time(loop_id) - start_loop_s:.1f}"
     yield f"failed_reader_count={sum(reader.returncode != 0 for reader in readers)}"
     yield f"failed_lookup_count={times_s.count(float('inf'))}/{len(times_s)}"
     yield f"lookup_p99_ms={sorted(times_s)[len(times_s) * 99 // 100] * 1000:.1f}"
