@@ -1,12 +1,15 @@
 """An update sends only what changed, and reads only what the hash caches lack."""
 
 import contextlib
+import fcntl
 import json
 import os
 import random
 import re
+import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -116,6 +119,24 @@ def test_repeated_content_is_sent_once(transfer):
                        *((f"small-{index}", content[:20_000]) for index in range(50))]:
         (transfer.source / name).write_bytes(copy)
     assert transfer.run()["transferred_bytes"] < 4_500_000
+    transfer.assert_copied()
+
+
+@pytest.mark.parametrize("is_changed", [False, True], ids=["kept", "changed"])
+def test_large_new_tree_is_sent_while_it_is_hashed(transfer, is_changed):
+    write_texts(transfer.source, {"a-padding": "", "c-leased": "leased"})
+    os.truncate(transfer.source / "a-padding", 64 << 20)
+    write_random_file(transfer.source / "b-asset", 3_000_000)
+    with ThreadPoolExecutor() as executor:
+        # The scan cannot end before the lease does.
+        with (transfer.source / "c-leased").open() as file:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            run = executor.submit(transfer.run)
+            staged_file = transfer.wait_for_partial_file(2_800_000)
+            if is_changed:
+                overwrite_bytes(staged_file, 1000, b"changed")
+        assert 3_000_000 < run.result()["transferred_bytes"] < 4_000_000
     transfer.assert_copied()
 
 

@@ -158,7 +158,8 @@ def main() -> None:
     parser.add_argument("directory", help="on the file system to measure")
     parser.add_argument("workloads", nargs="*", default=WORKLOADS,
                         help=" ".join([*WORKLOADS, "/TREE", "/TREE:/OLD_TREE"]))
-    parser.add_argument("--vantage", default="build/release/bin/vantage", type=os.path.abspath)
+    parser.add_argument("--vantage", default="build/release/bin/vantage",
+                        type=lambda path: Path(path).resolve())
     parser.add_argument("--rate-mbit", type=int, help="for both directions together")
     parser.add_argument("--rsync", action="store_true", help="also time its first copy")
     parser.add_argument("--put", action="store_true", help="also upload each tree")

@@ -72,7 +72,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", help="holds the source; the copies are in memory")
     parser.add_argument("steps", nargs="*", default=["rsync", "get", "unchanged"])
-    parser.add_argument("--vantage", default="build/release/bin/vantage", type=os.path.abspath)
+    parser.add_argument("--vantage", default="build/release/bin/vantage",
+                        type=lambda path: Path(path).resolve())
     parser.add_argument("--readers", type=int, default=200)
     parser.add_argument("--homes", type=int, default=50)
     parser.add_argument("--office-cores", type=int, default=3)

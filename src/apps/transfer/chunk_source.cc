@@ -28,8 +28,9 @@ Result<> IncomingFile::Begin() {
   ASSIGN_OR_RETURN(const FileStatus status, file_->GetStatus());
   if (status.size != 0) {
     // An earlier attempt's writes may have failed unnoticed, and still be in the page cache.
-    partial_size_ =
-        file_->FlushWrites(/*evicts_cache=*/true) ? std::min(status.size, entry_.size) : 0;
+    const bool is_reliable =
+        context_.transaction.IsPartialDataMonitored() || file_->FlushWrites(/*evicts_cache=*/true);
+    partial_size_ = is_reliable ? std::min(status.size, entry_.size) : 0;
     rewrites_kept_chunks_ = !file_->GetVolumeTraits().is_native;
     RETURN_IF_ERROR(partial_size_ == status.size ? Result<>() : file_->Truncate(partial_size_));
   }
@@ -75,10 +76,10 @@ Result<> IncomingFile::Fail(std::string_view message) {
 }
 
 Result<> IncomingFile::Open() {
-  return file_ ? Result<>() : RunWithSpace([this] {
-    return context_.transaction.OpenStagedFile(entry_).map(
-        [this](FilePointer file) { file_ = std::move(file); });
-  });
+  if (!file_) {
+    ASSIGN_OR_RETURN(file_, context_.transaction.OpenStagedFile(entry_));
+  }
+  return {};
 }
 
 Result<> IncomingFile::AddChunk(uint64_t offset, ByteView content, bool needs_write) {

@@ -73,6 +73,8 @@ bool Database::IsCorrupt() const {
 
 sqlite3_stmt* Database::PrepareStatement(std::string_view sql) {
   if (!connection_) {
+    // The statistics would put a lock of the whole process around each allocation.
+    [[maybe_unused]] static const int kConfigResult = sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
     sqlite3* connection = nullptr;
     RecordResult(sqlite3_open_v2(path_.c_str(), &connection,
                                  SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,

@@ -4,6 +4,7 @@
 
 #include "file_system/activity.h"
 #include "io/system.h"
+#include "transfer/early_data.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -24,8 +25,11 @@ struct DownloadServer::Reader {
   std::optional<Sender> sender;
   // It only has to send this, and end.
   std::optional<Error> error;
+  // Runs during the scan.
+  std::jthread early_sender;
 
   void Fail(const Error& cause) {
+    early_sender = {};
     download.messages.QueueError(cause);
     error = cause;
   }
@@ -49,6 +53,7 @@ void DownloadServer::AddDownload(AcceptedDownload download) {
       return RefreshSnapshot(state, readers).map([&](auto value) { snapshot = std::move(value); });
     });
     for (const std::shared_ptr<Reader>& reader : readers) {
+      reader->early_sender = {};
       if (AcceptedDownload& next = reader->download; status) {
         Header header = snapshot->snapshot.header;
         if (next.on_snapshot) {
@@ -100,6 +105,12 @@ Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(So
     if (digest == old->stamp_digest) {
       return state.snapshot;
     }
+  }
+  // Several readers would each get the same data from this node, instead of from each other.
+  if (readers.size() == 1) {
+    AcceptedDownload& download = readers.front()->download;
+    readers.front()->early_sender =
+        SendEarlyData(download.messages, download.source, download.excludes, download.progress);
   }
   ASSIGN_OR_RETURN(SourceSnapshot snapshot, source.TakeSnapshot(excludes, cache_, check_readers));
   if (old == nullptr || !old->stamp_digest || old->stamp_digest != snapshot.stamp_digest ||

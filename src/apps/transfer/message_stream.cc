@@ -132,6 +132,7 @@ Result<std::optional<Message>> MessageStream::TryReceive() {
 }
 
 void MessageStream::ReportWork() {
+  const std::lock_guard lock(report_mutex_);
   const auto now = std::chrono::steady_clock::now();
   if (now < flush_time_ + (encode_need_ ? need_interval_ : kWorkReportInterval)) {
     return;
@@ -245,17 +246,16 @@ Result<> MessageStream::ReadInput(client::Timeout timeout) {
 }
 
 Result<std::optional<Message>> MessageStream::TakeMessage() {
-  while (true) {
+  while (!peer_error_) {
     ASSIGN_OR_RETURN(const std::optional<Message> message, decoder_.TakeMessage());
     has_received_message_ |= message.has_value();
     if (message && message->type == MessageType::kError) {
-      has_peer_failed_ = true;
-      return tl::unexpected(DecodePeerError(message->payload));
-    }
-    if (!message || static_cast<uint8_t>(message->type) < kFirstOptionalMessageType) {
+      peer_error_ = DecodePeerError(message->payload);
+    } else if (!message || static_cast<uint8_t>(message->type) < kFirstOptionalMessageType) {
       return message;
     }
   }
+  return tl::unexpected(*peer_error_);
 }
 
 // A peer that fails sends kError and stops reading, so its explanation is in the unread input.
@@ -263,7 +263,7 @@ Error MessageStream::FindPeerError(const Error& write_error) {
   while (true) {
     const Result<std::optional<Message>> message = TakeMessage();
     if (!message || (!*message && !ReadInput(stall_timeout_))) {
-      return !message && has_peer_failed_ ? message.error() : write_error;
+      return peer_error_.value_or(write_error);
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <mutex>
 #include <optional>
 
 #include "client/client.h"
@@ -11,7 +12,8 @@
 namespace vantage::transfer {
 
 // Exchanges messages over a stream, from one thread at a time. Sends are batched until the batch is
-// full or old, or Receive() has to read. A kError message from the peer is returned as its error.
+// full or old, or Receive() has to read. A kError message from the peer is the error of every later
+// read.
 class MessageStream {
  public:
   // A call fails with kTimeout if no byte moves in either direction for `stall_timeout`.
@@ -44,6 +46,9 @@ class MessageStream {
   Result<std::optional<Message>> TryReceive();
   // Sends kWorking if nothing was sent for a second. Keeps a payload valid.
   void ReportWork();
+  // While another thread holds the result, it may use the methods that never block, and
+  // ReportWork() waits.
+  std::unique_lock<std::mutex> ExcludeWorkReports() { return std::unique_lock(report_mutex_); }
   // Makes ReportWork() send a kNeed instead, at most once in `interval`.
   void ReportWorkAsNeed(Duration interval, std::function<Bytes()> encode_need) {
     need_interval_ = interval;
@@ -61,7 +66,7 @@ class MessageStream {
   // True once the peer has sent a message.
   bool HasReceivedMessage() const { return has_received_message_; }
   // True once a call has returned the peer's kError.
-  bool HasPeerFailed() const { return has_peer_failed_; }
+  bool HasPeerFailed() const { return peer_error_.has_value(); }
   bool HasStalled() const { return stalled_time_ >= stall_timeout_; }
 
  private:
@@ -94,7 +99,8 @@ class MessageStream {
   size_t written_size_ = 0;
   std::chrono::steady_clock::time_point flush_time_ = std::chrono::steady_clock::now();
   bool has_received_message_ = false;
-  bool has_peer_failed_ = false;
+  std::optional<Error> peer_error_;
+  std::mutex report_mutex_;
 };
 
 }  // namespace vantage::transfer

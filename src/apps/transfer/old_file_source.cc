@@ -86,10 +86,12 @@ Result<Sha256Digest> OldFileSource::IndexFile(const Directory& root, const std::
   return digest;
 }
 
-Result<> OldFileSource::IndexOldFiles(const Manifest& manifest, const ChunkReader::Visitor& visit) {
+Result<> OldFileSource::IndexOldFiles(
+    const std::function<Result<>(const Manifest::Visitor&)>& visit_entries,
+    const ChunkReader::Visitor& visit) {
   // Elsewhere no status is reliable, so the transaction would hash each file again.
   if (!options_.is_tree || !root_ || !root_->GetVolumeTraits().is_native) {
-    return {};
+    return visit_entries([](const Entry&) { return Result<>(); });
   }
   BatchHasher batches(
       {[this](const Entry& file) { return hasher_.OpenReader(*root_, file.path, OpenMode::kRead); },
@@ -104,7 +106,7 @@ Result<> OldFileSource::IndexOldFiles(const Manifest& manifest, const ChunkReade
          }
          return Result<>();
        }});
-  RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry& entry) {
+  RETURN_IF_ERROR(visit_entries([&](const Entry& entry) {
     const Result<FileStatus> status = root_->GetChildStatus(entry.path);
     return entry.type == EntryType::kFile && status && status->type == FileType::kFile &&
                    !hasher_.FindDigest(*status)

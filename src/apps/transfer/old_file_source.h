@@ -45,9 +45,10 @@ class OldFileSource final : public ChunkSource {
   OldFileSource(const TransactionOptions& options, const std::string& target_path,
                 DestinationHasher& hasher);
 
-  // Hashes the old files at the paths of `manifest` on several threads, so that the transaction
-  // need not wait for each one. Fails only if `visit` does.
-  Result<> IndexOldFiles(const Manifest& manifest, const ChunkReader::Visitor& visit);
+  // Hashes the old files at the paths that `visit_entries` lists on several threads, so that the
+  // transaction need not wait for each one. Fails only if a callback does.
+  Result<> IndexOldFiles(const std::function<Result<>(const Manifest::Visitor&)>& visit_entries,
+                         const ChunkReader::Visitor& visit);
   // Hashes the file at `path` in `root`, which is the destination tree or a lone file's parent.
   Result<Sha256Digest> IndexFile(const Directory& root, const std::string& path,
                                  const ChunkReader::Visitor& visit = nullptr);

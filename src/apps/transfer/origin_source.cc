@@ -12,6 +12,7 @@ namespace {
 // 500 ms at 1 Gbit/s. Deltas can make the requested chunks much smaller on the wire.
 constexpr uint64_t kMaxWindowSize = uint64_t{64} << 20;
 
+constexpr double kRefillShare = 15.0 / 16;
 // The sender answers at the link's rate, so under a rate limit the window bounds its bursts.
 constexpr Duration kLimitedWindowTime = 500ms;
 
@@ -60,8 +61,13 @@ Result<> OriginSource::SendNeed(Need need, PendingRequest pending) {
         std::clamp(static_cast<uint64_t>(limiter->GetRate().GetBytesIn(kLimitedWindowTime)),
                    uint64_t{kMinChunkSize}, kMaxWindowSize);
   }
-  while (window_.size() >= kMaxWindowSegmentCount || window_size_ >= max_window_size ||
-         window_piece_count_ >= kMaxWindowPieceCount) {
+  const auto exceeds_share = [&](double share) {
+    return window_.size() >= share * kMaxWindowSegmentCount ||
+           window_size_ >= share * max_window_size ||
+           window_piece_count_ >= share * kMaxWindowPieceCount;
+  };
+  // Requests that leave together share their packets, and the sender's wake-up.
+  for (const bool is_full = exceeds_share(1); is_full && exceeds_share(kRefillShare);) {
     RETURN_IF_ERROR(ReceiveOldestRequest());
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "transfer/duplicate_source.h"
+#include "transfer/early_data.h"
 #include "transfer/manifest_reader.h"
 #include "transfer/origin_source.h"
 #include "transfer/peer_manifest.h"
@@ -95,7 +96,12 @@ Result<Header> Receiver::ReceiveHeader(MessageStream& messages) {
       }
     });
   }
-  return messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode);
+  const bool needs_all_data =
+      is_registered_ && !options_.reuse_root && transaction_->IsEmptyNewTree();
+  return (needs_all_data && !messages.GetRateLimiter()
+              ? ReceiveEarlyData(messages, *transaction_, options_.progress)
+              : messages.ReceivePayload(MessageType::kHeader))
+      .and_then(Header::Decode);
 }
 
 Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header) {
@@ -103,7 +109,13 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
   snapshot_.header = header;
   snapshot_.manifest = {};
   snapshot_.segments = {};
-  RETURN_IF_ERROR(ReceiveManifest(messages));
+  old_files_.emplace(options_.transaction, transaction_->GetTargetPath(), hasher_);
+  RETURN_IF_ERROR(old_files_->IndexOldFiles(
+      std::bind_front(&Receiver::ReceiveManifest, this, std::ref(messages)),
+      [&](uint64_t, const Segment& segment) {
+        options_.progress.compared_byte_count += segment.GetSize();
+        return CheckStream(messages);
+      }));
   if (options_.peers != nullptr && !options_.is_dry_run && header.allows_peers &&
       PieceLayout::IsDistributable(header)) {
     peers_.emplace(*options_.peers, snapshot_, *transaction_, *options_.transaction.base);
@@ -188,10 +200,11 @@ std::string Receiver::GetDisplayPath() const {
   return options_.transaction.base->GetDisplayPath(transaction_->GetTargetPath());
 }
 
-Result<> Receiver::ReceiveManifest(MessageStream& messages) {
+Result<> Receiver::ReceiveManifest(MessageStream& messages, const Manifest::Visitor& visit) {
   const TransactionOptions& options = options_.transaction;
-  ManifestReader reader(snapshot_, options.is_tree, options.excludes,
-                        std::bind_front(CheckEntry, std::cref(options.file_system)));
+  ManifestReader reader(snapshot_, options.is_tree, options.excludes, [&](const Entry& entry) {
+    return CheckEntry(options.file_system, entry).and_then([&] { return visit(entry); });
+  });
   bool is_complete = false;
   if (const std::vector<Chunk>& chunks = snapshot_.header.manifest_chunks; !chunks.empty()) {
     const FilePointer file = options_.peers != nullptr && !options_.peers->IsSuspended()
@@ -226,7 +239,9 @@ Result<> Receiver::CountSegment(uint64_t /*offset*/, const Segment& segment) {
 }
 
 Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
-  old_files_.emplace(options_.transaction, transaction_->GetTargetPath(), hasher_);
+  if (!old_files_) {
+    old_files_.emplace(options_.transaction, transaction_->GetTargetPath(), hasher_);
+  }
   missing_files_.RunStatement("DELETE FROM files");
   missing_byte_count_ = 0;
   updated_byte_count_ = 0;
@@ -241,9 +256,7 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
     missing_files_.RunStatement("INSERT INTO files VALUES(?, ?)", file.path, file.Encode());
     return missing_files_.GetStatus();
   };
-  Result<Summary> plan =
-      old_files_->IndexOldFiles(snapshot_.manifest, std::bind_front(&Receiver::CountSegment, this))
-          .and_then([&] { return transaction_->Plan(snapshot_.manifest, add_missing_file); });
+  Result<Summary> plan = transaction_->Plan(snapshot_.manifest, add_missing_file);
   planning_messages_ = nullptr;
   RETURN_IF_ERROR(plan ? Result<>() : CheckStream(messages));
   return plan;

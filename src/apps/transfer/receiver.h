@@ -50,7 +50,7 @@ class Receiver {
 
  private:
   std::string GetDisplayPath() const;
-  Result<> ReceiveManifest(MessageStream& messages);
+  Result<> ReceiveManifest(MessageStream& messages, const Manifest::Visitor& visit);
   Result<Sha256Digest> HashFile(const Directory& root, const std::string& path);
   Result<> CountSegment(uint64_t offset, const Segment& segment);
   Result<Summary> PlanFiles(MessageStream& messages);

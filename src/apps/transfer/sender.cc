@@ -135,6 +135,10 @@ Result<> Sender::HandleNeed(const Message& message) {
     batch_index_ = 0;
     return {};
   }
+  // The scan has ended before it came.
+  if (message.type == MessageType::kEarlyDataRequest) {
+    return {};
+  }
   if (message.type != MessageType::kNeed) {
     return MakeProtocolError("unexpected message from the receiver");
   }

@@ -235,6 +235,7 @@ Result<FilePointer> StagingArea::OpenFile(const Entry& entry) {
   RETURN_IF_ERROR(finished_.PutSnapshot(destination_.ToPath(entry.path), std::nullopt));
   ASSIGN_OR_RETURN(auto status, AllowMissing(directory.GetChildStatus(name)));
   for (auto donor = donors_.begin(); !status && donor != donors_.end(); ++donor) {
+    has_taken_file_ = true;
     if (TakeFile(**donor, name).value_or(false)) {
       ASSIGN_OR_RETURN(status, directory.GetChildStatus(name));
     }
@@ -288,9 +289,7 @@ Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {
   RETURN_IF_ERROR(
       file.SetAttributes(kAllModeBits, entry.mode, FileTime{entry.time_s, entry.time_ns}));
   const VolumeTraits traits = transaction_.GetDirectory().GetVolumeTraits();
-  // The commit syncs the files of a tree together if it can.
-  const bool is_sync_deferred = destination_.options.is_tree && traits.is_native;
-  if (const Result<> result = is_sync_deferred ? Result<>() : file.Sync(); !result) {
+  if (const Result<> result = IsSyncDeferred() ? Result<>() : file.Sync(); !result) {
     // The kernel reports a write error once, and keeps the unwritten pages readable.
     static_cast<void>(RemoveEntry(transaction_.GetDirectory(), GetName(entry), false));
     return result;
@@ -298,7 +297,7 @@ Result<> StagingArea::FinishFile(const Entry& entry, const File& file) {
   ASSIGN_OR_RETURN(const FileStatus status, file.GetStatus());
   Snapshot snapshot = Snapshot::FromStatus(status, traits);
   snapshot.digest = ComputeSha256(entry.Encode());
-  last_file_name_ = entry.size != 0 && is_sync_deferred ? GetName(entry) : last_file_name_;
+  last_file_name_ = entry.size != 0 && IsSyncDeferred() ? GetName(entry) : last_file_name_;
   StartWriteback(entry.size);
   return finished_.PutSnapshot(destination_.ToPath(entry.path), snapshot);
 }
@@ -321,8 +320,7 @@ Result<> StagingArea::FlushLastFile() {
 // The commit's own sync reports any error, because its handle is older.
 void StagingArea::StartWriteback(uint64_t file_size) {
   unsynced_size_ += std::clamp(file_size, kMinWritebackFileSize, kWritebackSize / 8);
-  if (unsynced_size_ < kWritebackSize || is_syncing_ || !destination_.options.is_tree ||
-      !transaction_.GetDirectory().GetVolumeTraits().is_native) {
+  if (unsynced_size_ < kWritebackSize || is_syncing_ || !IsSyncDeferred()) {
     return;
   }
   if (const auto directory = transaction_.GetDirectory().OpenDirectory("")) {

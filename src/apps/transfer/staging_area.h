@@ -54,6 +54,8 @@ class StagingArea {
     return !donors_.empty() ||
            (had_files_ && transaction_.GetDirectory().GetChildStatus(GetName(entry)));
   }
+  // The sync of a whole file system reports the write errors since its handle was opened.
+  bool IsPartialDataMonitored() const { return IsSyncDeferred() && !has_taken_file_; }
   Result<FilePointer> OpenFile(const Entry& entry);
   Result<> FinishFile(const Entry& entry, const File& file);
   // Fails if the disk does not take the data of the last finished file. Call it before a sync of
@@ -69,6 +71,10 @@ class StagingArea {
 
  private:
   std::string GetName(const Entry& entry) const;
+  // The commit syncs the files of a tree together if it can.
+  bool IsSyncDeferred() const {
+    return destination_.options.is_tree && transaction_.GetDirectory().GetVolumeTraits().is_native;
+  }
   void StartWriteback(uint64_t file_size);
   // Moves or copies the partial data `name` here, if `source` has it.
   Result<bool> TakeFile(const Directory& source, const std::string& name) const;
@@ -79,6 +85,7 @@ class StagingArea {
   std::vector<DirectoryPointer> donors_;
   // As of RecoverTransactions().
   bool had_files_ = false;
+  bool has_taken_file_ = false;
   SnapshotTable finished_;
   // Empty unless its data may be unwritten.
   std::string last_file_name_;

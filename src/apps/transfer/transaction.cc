@@ -38,6 +38,7 @@ class FileTransaction final : public Transaction {
 
   Result<> Resume(const std::string& id) {
     id_ = id;
+    is_resumed_ = true;
     ASSIGN_OR_RETURN(directory_, FindUpload(destination_, id));
     if (!directory_) {
       return MakeError(ErrorCode::kOutcomeUnknown,
@@ -99,6 +100,18 @@ class FileTransaction final : public Transaction {
       });
     }));
     return plan_->summary;
+  }
+
+  bool IsEmptyNewTree() const override {
+    // The placeholder's marker, and this transaction's directory.
+    const auto children =
+        options_.is_tree ? destination_.home->ListChildren() : std::vector<DirectoryEntry>();
+    return children && children->size() == 2 && IsPlaceholder(*children) &&
+           staging_->HasFiles() == false;
+  }
+
+  bool IsPartialDataMonitored() const override {
+    return !is_resumed_ && staging_->IsPartialDataMonitored();
   }
 
   bool MayHavePartialData(const Entry& entry) const override {
@@ -518,6 +531,7 @@ class FileTransaction final : public Transaction {
   const TransactionOptions& options_;
   FileSystem& file_system_;
   std::string id_;
+  bool is_resumed_ = false;
   bool is_observed_ = false;
   // The digest of kObservedName in `directory_`, if it is known.
   std::optional<Sha256Digest> saved_observation_;

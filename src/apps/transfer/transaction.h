@@ -95,6 +95,12 @@ class Transaction {
   virtual Result<Summary> Plan(const Manifest& manifest,
                                const Manifest::Visitor& visit_missing_file) = 0;
 
+  // True if the destination is a new tree for which no transfer has staged anything. Its files may
+  // be staged before Plan().
+  virtual bool IsEmptyNewTree() const = 0;
+  // True if Commit() learns of every write error of the partial data, so that its cached pages can
+  // be trusted.
+  virtual bool IsPartialDataMonitored() const = 0;
   // False if OpenStagedFile() would certainly return an empty file.
   virtual bool MayHavePartialData(const Entry& entry) const = 0;
   // Returns a file that no other transfer writes. It can have the unverified content that an

@@ -7,6 +7,7 @@
 #include "file_system/activity.h"
 #include "file_system/native_file_system.h"
 #include "io/system.h"
+#include "transfer/early_data.h"
 #include "transfer/file_operations.h"
 #include "transfer/interruptible_sleep.h"
 #include "transfer/office_selection.h"
@@ -429,14 +430,15 @@ class Upload {
     command_.request.transaction_id = accept.transaction_id;
     command_.result.commit_id = accept.transaction_id;
     if (!snapshot_) {
+      const ExcludeList excludes(command_.options.exclude_patterns);
+      const std::jthread early_sender =
+          SendEarlyData(messages, source_, excludes, command_.progress);
       // The snapshot outlives this attempt, so a failure of the stream does not end it.
-      ASSIGN_OR_RETURN(snapshot_, source_
-                                      .TakeSnapshot(ExcludeList(command_.options.exclude_patterns),
-                                                    command_.cache,
-                                                    [&] {
-                                                      messages.ReportWork();
-                                                      return Result<>();
-                                                    })
+      const auto report_work = [&] {
+        messages.ReportWork();
+        return Result<>();
+      };
+      ASSIGN_OR_RETURN(snapshot_, source_.TakeSnapshot(excludes, command_.cache, report_work)
                                       .and_then(SharedSnapshot::Create));
       command_.result.version = snapshot_->snapshot.header.version;
       command_.progress_time = std::chrono::steady_clock::now();
