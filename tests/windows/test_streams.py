@@ -3,13 +3,14 @@
 import contextlib
 import queue
 import random
+import select
 import socket
 import subprocess
 import threading
 import time
 import urllib.request
 
-from cluster import TIMEOUT, connect, format_address
+from cluster import TIMEOUT, connect, format_address, wait_until
 from firewall import apply_firewall, format_ports
 from servers import (TcpServer, abort, assert_echoes, echo, exchange, receive_exactly,
                      receive_until_end)
@@ -89,6 +90,23 @@ def test_udp_forward_returns_a_reply(cluster, office, home):
             server.sendto(received[::-1], source)
             client.settimeout(TIMEOUT)
             assert client.recvfrom(65535) == (datagram[::-1], forward)
+
+
+def test_udp_service_works_once_its_port_is_open(cluster, office, home):
+    target = "127.0.0.1", 9001
+    home.add_service("desktop", target, protocol="udp")
+    home.reload()
+    forward = office.add_forward("desktop.home-17", protocol="udp")
+    office.reload()
+
+    with socket.socket(type=socket.SOCK_DGRAM) as server, \
+            socket.socket(type=socket.SOCK_DGRAM) as client:
+        for _ in range(10):
+            client.sendto(b"ping", forward)
+            time.sleep(0.1)
+        server.bind(target)
+        wait_until(lambda: client.sendto(b"ping", forward)
+                   and select.select([server], [], [], 0)[0], "the server gets a datagram")
 
 
 def test_curl_fetches_through_each_kind_of_proxy(home, add_service):

@@ -5,7 +5,8 @@ import os
 import subprocess
 
 import pytest
-from cluster import wait_until
+from cluster import TIMEOUT, wait_until
+from disks import mount_tmpfs
 from shares import (list_files, list_paths, overwrite_bytes, read_texts, write_build,
                     write_random_file, write_texts)
 from wine import PROGRAM
@@ -123,6 +124,30 @@ def test_get_fetches_from_a_linux_peer(cluster, home, source, local_directory, t
     assert_equal_trees(local_directory / "copy", source)
     peer.stop()
     cluster.nodes.remove(peer)
+
+
+@pytest.fixture
+def directory_with_unique_ids(local_directory):
+    """Like NTFS, and unlike ext4, tmpfs does not give a removed directory's ID to a new one."""
+    with mount_tmpfs(local_directory / "disk", 16 << 20) as path:
+        yield path
+
+
+def test_overlapping_gets_leave_one_whole_version(home, source, directory_with_unique_ids):
+    local_directory = directory_with_unique_ids
+    versions = [write_texts(source / str(version), {f"{index % 5}/{index}": str(version)
+                                                    for index in range(10)})
+                for version in range(4)]
+    processes = [home.wine.start(PROGRAM, "get", f"london:builds/{source.name}/{version.name}",
+                                 "game", "--force", "--quiet", cwd=local_directory)
+                 for version in versions]
+    try:
+        assert [process.wait(2 * TIMEOUT) for process in processes] == [0] * len(versions)
+    finally:
+        for process in processes:
+            process.kill()
+
+    assert read_texts(local_directory / "game") in map(read_texts, versions)
 
 
 def test_killed_get_resumes(home, source, local_directory):

@@ -36,6 +36,30 @@ bool IsAtOrBelow(const std::wstring& path, const std::wstring& ancestor) {
                               /*bIgnoreCase=*/TRUE) == CSTR_EQUAL;
 }
 
+// Fails with ENOENT only if the directory is known to have been removed.
+std::optional<std::wstring> FindMovedDirectory(const std::wstring& old_path,
+                                               const FileStatus& status) {
+  Descriptor ancestor;
+  for (size_t size = old_path.rfind(L'\\');
+       !ancestor.IsOpen() && size != std::wstring::npos && size > 0;
+       size = old_path.rfind(L'\\', size - 1)) {
+    ancestor = OpenPath(old_path.substr(0, size + 1), FILE_READ_ATTRIBUTES);
+  }
+  const std::optional<FileStatus> volume = ReadHandleStatus(ancestor);
+  if (!volume || volume->device != status.device || ReadVolumeTraits(ancestor).is_remote) {
+    errno = -ERROR_FILE_INVALID;
+    return std::nullopt;
+  }
+  FILE_ID_DESCRIPTOR id{.dwSize = sizeof(id), .Type = FileIdType};
+  id.FileId.QuadPart = static_cast<int64_t>(status.inode);
+  const Descriptor directory =
+      AdoptFileResult(OpenFileById(ToHandle(ancestor), &id, FILE_READ_ATTRIBUTES, kShareAll,
+                                   nullptr, FILE_FLAG_BACKUP_SEMANTICS));
+  // That is how NTFS reports an unknown ID.
+  errno = errno == -ERROR_INVALID_PARAMETER ? ENOENT : errno;
+  return ReadFinalPath(directory);
+}
+
 }  // namespace
 
 DirectoryLocation::DirectoryLocation(std::wstring path, const FileStatus& status)
@@ -55,17 +79,28 @@ DirectoryLocation::Opened DirectoryLocation::Open(ACCESS_MASK access) const {
     errno = ENOENT;
     return {};
   }
-  Descriptor handle =
-      AdoptHandle(CreateFileW(path_.c_str(), access | FILE_READ_ATTRIBUTES, kShareAll, nullptr,
-                              OPEN_EXISTING, FILE_FLAG_BACKUP_SEMANTICS, nullptr));
-  const std::optional<FileStatus> status = ReadHandleStatus(handle);
-  if (status && status->IsSameInode(status_)) {
-    return {std::move(handle), path_};
+  const auto open_verified = [&](const std::wstring& path) -> Opened {
+    Descriptor handle = OpenPath(path, access | FILE_READ_ATTRIBUTES);
+    const std::optional<FileStatus> status = ReadHandleStatus(handle);
+    if (status && status->IsSameInode(status_)) {
+      return {std::move(handle), path};
+    }
+    if (status || errno == ENOENT) {
+      errno = -ERROR_FILE_INVALID;
+    }
+    return {};
+  };
+  Opened opened = open_verified(path_);
+  if (opened.handle.IsOpen() || errno != -ERROR_FILE_INVALID) {
+    return opened;
   }
-  if (status || errno == ENOENT) {
-    SetErrorNumber(ERROR_FILE_INVALID);
-  }
-  return {};
+  const std::optional<std::wstring> new_path = FindMovedDirectory(path_, status_);
+  return new_path ? open_verified(*new_path) : Opened();
+}
+
+FileStatus DirectoryLocation::GetOriginalStatus() const {
+  const HeldLock lock = LockShared();
+  return status_;
 }
 
 bool DirectoryLocation::RecordMove(const Descriptor& handle, const std::wstring& path,

@@ -10,7 +10,7 @@ namespace vantage::transfer {
 
 // Stands in for an open directory. Windows refuses to rename a directory while anything below it is
 // open, and a commit renames the directories that it works in. So a location holds no handle: it
-// follows this process's renames, and checks the directory's identity each time that it is opened.
+// follows renames, and checks the directory's identity each time that it is opened.
 class DirectoryLocation {
  public:
   // `path` is as from ReadFinalPath(), and `status` is that of its directory.
@@ -23,9 +23,11 @@ class DirectoryLocation {
     Descriptor handle;
     std::wstring path;
   };
-  // Fails with ENOENT if this process has removed the directory, and with another errno value if
-  // some other process has moved or removed it: its entries may then still exist.
+  // Fails with ENOENT only if the directory has been removed. Outside NTFS, a rename or a removal
+  // by another process is some other error, since the entries may still exist.
   Opened Open(ACCESS_MASK access = 0) const;
+  // As of the location's creation.
+  FileStatus GetOriginalStatus() const;
 
   // Calls `move`, which renames the directory `handle` from `path` to `new_path`, or removes it if
   // that is empty. Updates the locations at and below it if `move` returns true.

@@ -7,7 +7,6 @@
 namespace vantage::transfer {
 namespace {
 
-constexpr auto kDeletePendingStatus = static_cast<NTSTATUS>(0xc0000056);
 constexpr size_t kListingBufferSize = 64 << 10;
 constexpr ULONG kRemoteDeviceFlag = 0x10;
 constexpr uint32_t kNanosecondsPerTick = 100;

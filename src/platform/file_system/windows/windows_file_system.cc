@@ -42,12 +42,9 @@ Opened OpenUserPath(const std::string& path, ACCESS_MASK access) {
     errno = ENOENT;
     return {};
   }
-  Descriptor handle =
-      AdoptHandle(CreateFileW((full_path.starts_with(LR"(\\)") ? LR"(\\?\UNC)" + full_path.substr(1)
-                                                               : LR"(\\?\)" + full_path)
-                                  .c_str(),
-                              access | FILE_READ_ATTRIBUTES, kShareAll, nullptr, OPEN_EXISTING,
-                              FILE_FLAG_BACKUP_SEMANTICS, nullptr));
+  Descriptor handle = OpenPath(full_path.starts_with(LR"(\\)") ? LR"(\\?\UNC)" + full_path.substr(1)
+                                                               : LR"(\\?\)" + full_path,
+                               access | FILE_READ_ATTRIBUTES);
   const std::optional<std::wstring> final_path = ReadFinalPath(handle);
   return final_path ? Opened{std::move(handle), *final_path} : Opened();
 }
@@ -133,7 +130,14 @@ class WindowsDirectory final : public Directory {
         location_(std::move(path), status),
         is_confined_(confinement != Confinement::kNone) {}
 
-  Result<FileStatus> GetStatus() const override { return GetChildStatus(""); }
+  Result<FileStatus> GetStatus() const override {
+    const std::optional<FileStatus> status = ReadHandleStatus(location_.Open().handle);
+    return CheckOwnCall(status.has_value(), "inspect").map([&] {
+      FileStatus removed = location_.GetOriginalStatus();
+      removed.link_count = 0;
+      return status.value_or(removed);
+    });
+  }
 
   VolumeTraits GetVolumeTraits() const override {
     std::call_once(traits_flag_, [this] { traits_ = ReadVolumeTraits(location_.Open().handle); });
@@ -151,13 +155,13 @@ class WindowsDirectory final : public Directory {
                          std::optional<FileTime> time) const override {
     const bool is_set =
         !time || SetModificationTime(location_.Open().handle, /*is_writable=*/false, *time);
-    return CheckCall(is_set, "set the time of", *this);
+    return CheckOwnCall(is_set, "set the time of");
   }
 
   // The log of NTFS is in order, so a flush covers earlier renames.
   Result<> Sync(SyncScope /*scope*/) const override {
     const bool is_synced = FlushHandle(location_.Open().handle, /*is_writable=*/false);
-    return CheckCall(is_synced, "sync", *this);
+    return CheckOwnCall(is_synced, "sync");
   }
 
   Result<DirectoryPointer> OpenDirectory(const std::string& path) const override {
@@ -187,7 +191,7 @@ class WindowsDirectory final : public Directory {
   Result<std::vector<DirectoryEntry>> ListChildren() const override {
     std::vector<DirectoryEntry> children;
     const bool is_listed = ListHandle(location_.Open(FILE_LIST_DIRECTORY).handle, children);
-    return CheckCall(is_listed, "list", *this).map([&] {
+    return CheckOwnCall(is_listed, "list").map([&] {
       std::ranges::sort(children, {}, &DirectoryEntry::name);
       return std::move(children);
     });
@@ -288,6 +292,11 @@ class WindowsDirectory final : public Directory {
  private:
   static std::string_view GetLastName(std::string_view path) {
     return path.substr(path.rfind('/') + 1);
+  }
+
+  // As in POSIX, a directory that has been removed while open is merely empty.
+  Result<> CheckOwnCall(bool has_succeeded, std::string_view operation) const {
+    return CheckCall(has_succeeded || errno == ENOENT, operation, *this);
   }
 
   Result<> CheckNewName(const std::string& path) const {

@@ -4,6 +4,8 @@
 #include <cerrno>
 #include <thread>
 
+extern "C" NTSTATUS NTAPI RtlGetLastNtStatus();
+
 namespace vantage {
 namespace {
 
@@ -18,9 +20,17 @@ OVERLAPPED MakePosition(uint64_t offset) {
 
 }  // namespace
 
+Descriptor AdoptFileResult(HANDLE handle) {
+  Descriptor file = AdoptHandle(handle);
+  if (!file.IsOpen() && errno == EACCES && RtlGetLastNtStatus() == kDeletePendingStatus) {
+    errno = ENOENT;
+  }
+  return file;
+}
+
 Descriptor OpenPath(const std::filesystem::path& path, DWORD access, DWORD flags) {
-  return AdoptHandle(CreateFileW(path.c_str(), access, kShareAll, nullptr, OPEN_EXISTING,
-                                 FILE_FLAG_BACKUP_SEMANTICS | flags, nullptr));
+  return AdoptFileResult(CreateFileW(path.c_str(), access, kShareAll, nullptr, OPEN_EXISTING,
+                                     FILE_FLAG_BACKUP_SEMANTICS | flags, nullptr));
 }
 
 std::optional<size_t> ReadAt(const Descriptor& file, uint64_t offset, MutableByteView buffer) {
@@ -56,7 +66,7 @@ bool SetFileSize(const Descriptor& file, uint64_t size) {
 
 bool RepeatWhileInUse(const std::function<bool()>& call) {
   for (Duration delay = 1ms; !call(); delay *= 2) {
-    if ((errno != EACCES && errno != EBUSY) || delay > 1100ms) {
+    if ((errno != EACCES && errno != EBUSY && errno != ENOTEMPTY) || delay > 1100ms) {
       return false;
     }
     std::this_thread::sleep_for(delay);

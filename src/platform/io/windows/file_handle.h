@@ -15,6 +15,11 @@ namespace vantage {
 // With this mode, others may do to an open file all that POSIX allows them.
 inline constexpr DWORD kShareAll = FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE;
 
+// The name of a deleted file stays until its last handle closes.
+inline constexpr auto kDeletePendingStatus = static_cast<NTSTATUS>(0xc0000056);
+
+// As AdoptHandle(), but such a name counts as missing.
+Descriptor AdoptFileResult(HANDLE handle);
 // Opens an existing file or directory.
 Descriptor OpenPath(const std::filesystem::path& path, DWORD access, DWORD flags = 0);
 // Reads less than the size of `buffer` only at the end of the file.
@@ -23,7 +28,7 @@ bool WriteAt(const Descriptor& file, uint64_t offset, ByteView bytes);
 bool SetFileSize(const Descriptor& file, uint64_t size);
 
 // Repeats a rename or a deletion for two seconds while it fails as it does for a file that another
-// program, such as a virus scanner, has open.
+// program, such as a virus scanner, has open, or for the directory of such a file.
 bool RepeatWhileInUse(const std::function<bool()>& call);
 
 // Windows counts units of 100 ns since 1601.
