@@ -2,6 +2,7 @@ target_sources(vantage PRIVATE vantage.rc)
 # Declares localtime_r().
 target_compile_definitions(vantage_mirror PUBLIC _POSIX_THREAD_SAFE_FUNCTIONS)
 
+configure_file(${PROJECT_SOURCE_DIR}/LICENSE LICENSE.txt COPYONLY)
 set(installer ${PROJECT_BINARY_DIR}/vantage-${PROJECT_VERSION}.msi)
 add_custom_command(
   OUTPUT ${installer}

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "file_system/windows_names.h"
 #include "fuzz/fuzz_target.h"
 #include "mirror/publication_record.h"
 #include "transfer/delta.h"
@@ -147,6 +148,10 @@ void RunInput(ByteView input) {
   CheckInvariant(!transfer::CheckSymlinkTarget("directory/link", AsText(input)) ||
                      *std::next(resolve().begin()) == "tree",
                  "a valid symlink stays in its tree");
+  std::ignore = transfer::IsWindowsShortName(AsText(input));
+  CheckInvariant(!transfer::CheckWindowsName(AsText(input)) ||
+                     AsText(input).find_first_of("/\\:") == std::string_view::npos,
+                 "a name for Windows is neither a path nor a stream");
 }
 
 }  // namespace vantage::fuzz
