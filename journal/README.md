@@ -90,6 +90,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [File transfer](file_transfer.md) (0.1.0)
 - [Running the daemon in an imperfect environment](daemon_operation.md)
 - [A program for older distributions](portable_build.md) (0.3.0)
+- [A Windows home node](windows.md) (0.3.0)
 - [The access log](access_log.md)
 - [Two outcomes that the sender cannot know](unknowable_outcomes.md)
 - [Where a proxied HTTP exchange ends](bug_proxy_stopped_upload_after_early_success.md), and [whether it was complete](bug_proxy_truncation_read_as_complete.md)
