@@ -31,54 +31,55 @@ constexpr double kPeakDecay = 0.9997;
 constexpr double kMinRateFraction = 0.72;
 constexpr int kMaxQueueIntervalCount = 40;
 constexpr Duration kCompetitionDuration = 10s;
-// Beyond jitter. Behind such a queue, the rate never exceeds this multiple of the delivery rate: a
-// BBR that its sender limits stays in startup, sends at 2.9 times that, and fills any buffer.
-constexpr Duration kLongQueueDelay = 50ms;
-constexpr double kMaxCompetingRatio = 1.15;
+// A buffer overflows if it has this queue and drops this much. The rate then keeps to a multiple of
+// the delivery rate: a BBR that its sender limits stays in startup, and sends at 2.9 times that.
+constexpr Duration kOverflowDelay = 50ms;
+constexpr uint64_t kDeliveredPerOverflowLoss = 8;
+constexpr Duration kOverflowMemory = 3s;
+constexpr double kMaxOverflowRatio = 1.15;
 
 }  // namespace
 
 Bandwidth TcpRateLimiter::AddSample(Instant now, const Sample& sample) {
+  UpdateCap(now, sample);
+  return now < overflow_end_time_ ? std::min(cap_, delivery_rate_ * kMaxOverflowRatio) : cap_;
+}
+
+void TcpRateLimiter::UpdateCap(Instant now, const Sample& sample) {
   const Duration interval = std::max(sample.min_rtt, kMinInterval);
   next_sample_time_ = now + (interval / kSamplesPerInterval);
   lowest_rtt_ = std::min(lowest_rtt_, sample.rtt);
   if (now < sample_time_ + interval) {
-    return cap_;
+    return;
   }
   const Duration rtt = std::exchange(lowest_rtt_, Duration::max());
   base_rtt_ = rtt > Duration::zero() ? std::min(base_rtt_, rtt) : base_rtt_;
   const Instant previous_time = std::exchange(sample_time_, now);
   const uint64_t byte_count =
       sample.delivered_bytes - std::exchange(delivered_bytes_, sample.delivered_bytes);
+  const uint64_t lost_count =
+      sample.retransmitted_bytes - std::exchange(retransmitted_bytes_, sample.retransmitted_bytes);
   if (now > previous_time + (kMaxGap * interval) || byte_count == 0 ||
       byte_count > sample.delivered_bytes) {
     queue_count_ = 0;
-    // The gap may also be the wait for a low cap.
-    cap_ = std::min(cap_ * kMaxCompetingRatio, Bandwidth::Unlimited());
-    return cap_;
+    return;
   }
   MeasureRate(Bandwidth::FromBytes(static_cast<double>(byte_count), now - previous_time));
+  if (rtt > sample.min_rtt + kOverflowDelay &&
+      lost_count * kDeliveredPerOverflowLoss > byte_count) {
+    overflow_end_time_ = now + kOverflowMemory;
+  }
   interval_count_ = std::min(interval_count_ + 1, kStartupIntervalCount);
   const Duration queue = rtt - base_rtt_ - delivery_rate_.GetTransferTime(kAckedBytes);
-  const bool has_long_queue =
-      rtt - sample.min_rtt - delivery_rate_.GetTransferTime(kAckedBytes) > kLongQueueDelay;
-  if (has_long_queue && (interval_count_ < kStartupIntervalCount || now < competition_end_time_ ||
-                         queue <= kTargetDelay)) {
-    cap_ = delivery_rate_ * kMaxCompetingRatio;
-    return cap_;
-  }
   if (queue > kTargetDelay && interval_count_ == kStartupIntervalCount &&
       now >= competition_end_time_) {
     HandleQueue(now, queue, interval);
-    return cap_;
+    return;
   }
   queue_count_ = 0;
   empty_count_ = queue < kTargetDelay / 2 ? empty_count_ + 1 : 0;
   const double increase = kIncrease * std::exp2(std::min(5.0, empty_count_ / kAccelerationCount));
-  cap_ = cap_ > delivery_rate_ * kUnusedCapRatio || now < competition_end_time_
-             ? Bandwidth::Unlimited()
-             : cap_ * (1 + increase);
-  return cap_;
+  cap_ = cap_ > delivery_rate_ * kUnusedCapRatio ? Bandwidth::Unlimited() : cap_ * (1 + increase);
 }
 
 void TcpRateLimiter::MeasureRate(Bandwidth rate) {
@@ -94,7 +95,7 @@ void TcpRateLimiter::HandleQueue(Instant now, Duration queue, Duration interval)
   const double decrease = ToSeconds(queue) / (kDrainIntervalCount * ToSeconds(interval));
   cap_ = delivery_rate_ * (1 - std::min(decrease, kMaxDecrease));
   if (++queue_count_ > kMaxQueueIntervalCount || mean_rate_ < peak_rate_ * kMinRateFraction) {
-    cap_ = delivery_rate_ * kMaxCompetingRatio;
+    cap_ = Bandwidth::Unlimited();
     competition_end_time_ = now + kCompetitionDuration;
     peak_rate_ = mean_rate_;
     // One early sample may have had little jitter, or the route may have changed.

@@ -18,6 +18,7 @@ class TcpRateLimiter {
     Duration min_rtt{};
     // A total, with the bytes behind a lost segment.
     uint64_t delivered_bytes = 0;
+    uint64_t retransmitted_bytes = 0;
   };
 
   bool IsSampleDue(Instant now) const { return now >= next_sample_time_; }
@@ -25,6 +26,7 @@ class TcpRateLimiter {
   Bandwidth AddSample(Instant now, const Sample& sample);
 
  private:
+  void UpdateCap(Instant now, const Sample& sample);
   void MeasureRate(Bandwidth rate);
   void HandleQueue(Instant now, Duration queue, Duration interval);
 
@@ -35,6 +37,7 @@ class TcpRateLimiter {
   // The lowest smoothed round trip, which unlike Sample::min_rtt includes the mean of the jitter.
   Duration base_rtt_ = Duration::max();
   uint64_t delivered_bytes_ = 0;
+  uint64_t retransmitted_bytes_ = 0;
   // Averaged over a few intervals and over many, and the slowly decaying maximum of the latter.
   Bandwidth delivery_rate_;
   Bandwidth mean_rate_;
@@ -45,6 +48,7 @@ class TcpRateLimiter {
   int empty_count_ = 0;
   int queue_count_ = 0;
   Instant competition_end_time_ = kDistantPast;
+  Instant overflow_end_time_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -60,9 +60,9 @@ TEST(TcpRateLimiterTest, StaysNearTheDeliveryRateBehindAFullBuffer) {
   const Bandwidth share = Bandwidth::FromMbps(5);
   TcpRateLimiter limiter;
   for (int step = 1; step < 300; ++step) {
-    const Bandwidth cap = limiter.AddSample(Instant(step * kRtt),
-                                            {step == 1 ? kRtt : kRtt + 200ms, kRtt,
-                                             static_cast<uint64_t>(share.GetBytesIn(step * kRtt))});
+    const auto size = static_cast<uint64_t>(share.GetBytesIn(step * kRtt));
+    const Bandwidth cap = limiter.AddSample(
+        Instant(step * kRtt), {step == 1 ? kRtt : kRtt + 200ms, kRtt, size, size / 4});
     ASSERT_TRUE(step == 1 || cap < share * 1.2) << step;
   }
 }

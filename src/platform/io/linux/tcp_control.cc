@@ -62,7 +62,8 @@ void UpdatePacingRate(int socket, TcpRateLimiter& limiter, Instant now) {
   const Bandwidth cap = limiter.AddSample(
       now, {.rtt = info.tcpi_rtt * 1us,
             .min_rtt = info.tcpi_min_rtt * 1us,
-            .delivered_bytes = uint64_t{info.tcpi_delivered} * info.tcpi_snd_mss});
+            .delivered_bytes = uint64_t{info.tcpi_delivered} * info.tcpi_snd_mss,
+            .retransmitted_bytes = uint64_t{info.tcpi_total_retrans} * info.tcpi_snd_mss});
   // -1 is unlimited.
   SetSocketOption(socket, SOL_SOCKET, SO_MAX_PACING_RATE,
                   cap.ToBytesPerSecond() < INT_MAX ? static_cast<int>(cap.ToBytesPerSecond()) : -1);
