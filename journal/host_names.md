@@ -51,6 +51,15 @@ The trial measured 1.9 s for an open, a read and a close beside four outstanding
 | Vantage | 128 KiB | 263 ms | 42.4 Mbit/s |
 | Direct BBR | 128 KiB | 285 ms | 41.3 Mbit/s |
 
-The server answers in order, and the client keeps B bytes outstanding. At a rate R a new request therefore waits about B / R, whether those bytes are in the server, a socket or
+Where the 4 MiB are, as means of `ss` and `vantage status` in two runs on a busy machine:
+
+| | Through Vantage | Direct BBR |
+|---|---|---|
+| The server's socket | 1,270-1,360 KB | 3,010-3,080 KB, with what is in flight |
+| The daemons' sockets | 100-150 KB | |
+| The stream's buffers, with what is in flight | 240-280 KB | |
+| The rest, in the server's own queue and the client's current read | About 2,300 KB | About 1,050 KB |
+
+Vantage thus holds a tenth, most of it the bandwidth-delay product. The server answers in order, and the client keeps B bytes outstanding. At a rate R a new request therefore waits about B / R, whether those bytes are in the server, a socket or
 a stream: three times 0.7 s here. Smaller buffers only move them, as the third row shows, so no byte-stream relay can do better. Only a relay that reorders SMB messages
 could, and it must not let a lease break pass an earlier read, which encryption hides.

@@ -182,7 +182,7 @@ The last two rows are the first proof of the table above. A mark of a clean shut
 
 Only the voters had timed each other's failures. The redrawn test showed that an office that had just become a voter started those 2 minutes again, so now every office times them.
 
-A planted fault, inheriting the incarnation without the record, fails three unit tests and 3 of 20 fault seeds. The first version drew the incarnation by itself. That
+1,000 fault seeds in which three of four restarts keep the record had no fork, no lost join and no name given twice. A planted fault, inheriting the incarnation without the record, fails three unit tests and 3 of 20 fault seeds. The first version drew the incarnation by itself. That
 redrew every simulation and failed six tests by chance, so it is now the nonce of the first batch.
 
 ## Joins that share an entry
