@@ -6,7 +6,9 @@
 #include <utility>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "io/poller.h"
+#include "io/standby_thread.h"
 #include "io/system.h"
 
 namespace vantage {
@@ -71,21 +73,41 @@ class EventLoop::Implementation {
     }
   }
 
+  void Run(const TurnHandler& turn_handler) {
+    turn_handler_ = &turn_handler;
+    is_stopped = false;
+    for (Instant deadline = kDistantPast; !is_stopped;) {
+      if (IsBatching() && deadline != kDistantPast) {
+        WaitForBatch();
+        deadline = kDistantPast;
+      } else {
+        CollectEvents(deadline);
+        MeasureLoad();
+        deadline = RunTurn();
+      }
+    }
+  }
+
+  void UpdateTime() { runtime.SetTime(ReadMonotonicClock(), ReadWallClock()); }
+
+  void RunOffloadedWork(const std::function<void()>& work) {
+    const Duration start_time = ReadThreadCpuTime();
+    work();
+    offloaded_nanoseconds_ += (ReadThreadCpuTime() - start_time).count();
+  }
+
   void CollectEvents(Instant deadline) {
     for (const std::shared_ptr<State>& state : changed_states_) {
       UpdateRegistration(*state);
     }
     changed_states_.clear();
-    const bool should_sleep = !IsBatching() && deadline > ReadMonotonicClock();
-    if (IsBatching() && deadline != kDistantPast) {
-      WaitForBatch();
-    }
-    for (const auto& [context, events] :
-         poller_.CollectEvents(should_sleep ? std::optional(deadline) : std::nullopt)) {
+    for (const auto& [context, events] : poller_.CollectEvents(
+             deadline > ReadMonotonicClock() ? std::optional(deadline) : std::nullopt)) {
       auto* state = static_cast<State*>(context);
       ready_states_.emplace_back(state->shared_from_this(),
                                  (events & Poller::kFailed) != 0 ? state->awaited_events : events);
     }
+    UpdateTime();
   }
 
   void DispatchEvents() {
@@ -106,7 +128,7 @@ class EventLoop::Implementation {
 
   void MeasureLoad() {
     if (const Duration elapsed = runtime.GetNow() - load_time_; elapsed >= kLoadInterval) {
-      const Duration cpu_time = ReadThreadCpuTime() + Duration(offloaded_nanoseconds);
+      const Duration cpu_time = ReadThreadCpuTime() + Duration(offloaded_nanoseconds_);
       load_ = ToSeconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / ToSeconds(elapsed);
       load_time_ = runtime.GetNow();
     }
@@ -124,7 +146,6 @@ class EventLoop::Implementation {
   SystemRandom random;
   Runtime runtime{random, ReadMonotonicClock(), ReadWallClock()};
   bool is_stopped = false;
-  std::atomic<Duration::rep> offloaded_nanoseconds = 0;
 
  private:
   std::vector<Task> TakeTasks() {
@@ -132,12 +153,32 @@ class EventLoop::Implementation {
     return std::exchange(tasks_, {});
   }
 
+  Instant RunTurn() {
+    DispatchEvents();
+    UpdateTime();
+    return (*turn_handler_)();
+  }
+
   // Does not sleep if the last batch took longer than the interval.
   void WaitForBatch() {
+    // The standby's turns may change it.
+    const Duration interval = batch_interval_;
     if (next_batch_time_ > ReadMonotonicClock()) {
-      poller_.SleepUntil(next_batch_time_);
+      standby_.RunSleep(next_batch_time_, [this] { poller_.SleepUntil(next_batch_time_); });
     }
-    next_batch_time_ = RoundUpToPeriod(ReadMonotonicClock(), batch_interval_);
+    next_batch_time_ = RoundUpToPeriod(ReadMonotonicClock(), interval);
+  }
+
+  Instant RunStandbyTurn() {
+    const Instant next_time =
+        RoundUpToPeriod(ReadMonotonicClock(), IsBatching() ? batch_interval_ : kPacingTick);
+    if (!is_stopped) {
+      RunOffloadedWork([this] {
+        CollectEvents(kDistantPast);
+        RunTurn();
+      });
+    }
+    return next_time;
   }
 
   Poller poller_;
@@ -154,6 +195,9 @@ class EventLoop::Implementation {
   double load_ = 0;
   Instant load_time_ = runtime.GetNow();
   Duration cpu_time_ = ReadThreadCpuTime();
+  std::atomic<Duration::rep> offloaded_nanoseconds_ = 0;
+  const TurnHandler* turn_handler_ = nullptr;
+  StandbyThread standby_{[this] { return RunStandbyTurn(); }};
 };
 
 EventLoop::EventLoop(double min_busy_load)
@@ -163,14 +207,12 @@ EventLoop::~EventLoop() = default;
 
 Runtime& EventLoop::GetRuntime() { return implementation_->runtime; }
 
-void EventLoop::UpdateTime() { GetRuntime().SetTime(ReadMonotonicClock(), ReadWallClock()); }
+void EventLoop::UpdateTime() { implementation_->UpdateTime(); }
 
 bool EventLoop::IsBusy() const { return implementation_->IsBusy(); }
 
 void EventLoop::RunOffloadedWork(const std::function<void()>& work) {
-  const Duration start_time = ReadThreadCpuTime();
-  work();
-  implementation_->offloaded_nanoseconds += (ReadThreadCpuTime() - start_time).count();
+  implementation_->RunOffloadedWork(work);
 }
 
 void EventLoop::SetBatchInterval(Duration interval, Instant end_time) {
@@ -181,18 +223,7 @@ bool EventLoop::IsBatching() const { return implementation_->IsBatching(); }
 
 void EventLoop::Post(Task task) { implementation_->Post(std::move(task)); }
 
-void EventLoop::Run(const TurnHandler& turn_handler) {
-  implementation_->is_stopped = false;
-  Instant deadline = kDistantPast;
-  while (!implementation_->is_stopped) {
-    implementation_->CollectEvents(deadline);
-    UpdateTime();
-    implementation_->MeasureLoad();
-    implementation_->DispatchEvents();
-    UpdateTime();
-    deadline = turn_handler();
-  }
-}
+void EventLoop::Run(const TurnHandler& turn_handler) { implementation_->Run(turn_handler); }
 
 void EventLoop::Stop() { implementation_->is_stopped = true; }
 

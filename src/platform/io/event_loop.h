@@ -37,6 +37,7 @@ class EventLoop {
   void RunOffloadedWork(const std::function<void()>& work);
   // Until `end_time`, the loop wakes only at multiples of `interval`, and then handles all input
   // and timers that have become due. With an `interval` of zero, it wakes for each.
+  // Meanwhile a StandbyThread may run some of the turns, never two at once.
   void SetBatchInterval(Duration interval, Instant end_time);
   bool IsBatching() const;
 

@@ -66,6 +66,11 @@ void RequestShortTimeSlices();
 // Gives the calling thread a third of its creator's weight on a contended core.
 void LowerThreadPriority();
 
+// The core that runs the calling thread, or -1 if that is unknown.
+int GetCurrentCore();
+// Lets the calling thread run on the main thread's cores, except for `core` unless that is -1.
+void AvoidCore(int core);
+
 // Returns how many threads one stage of the data plane may have beside the event loop: half of the
 // process's cores, and at most four. A single core gets none.
 size_t GetStageThreadCount();

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/sched.h>
 #include <malloc.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -53,6 +54,18 @@ void ReserveDescriptors(size_t count) {
 void LowerThreadPriority() {
   // On Linux the nice value belongs to the thread.
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 5);
+}
+
+int GetCurrentCore() { return sched_getcpu(); }
+
+void AvoidCore(int core) {
+  cpu_set_t cores;
+  if (sched_getaffinity(getpid(), sizeof(cores), &cores) == 0) {
+    if (core >= 0) {
+      CPU_CLR(core, &cores);
+    }
+    sched_setaffinity(0, sizeof(cores), &cores);
+  }
 }
 
 void RequestShortTimeSlices() {

@@ -43,6 +43,8 @@ void RequestShortTimeSlices() {}
 
 // Only an office needs them.
 size_t GetStageThreadCount() { return 0; }
+int GetCurrentCore() { return -1; }
+void AvoidCore(int /*core*/) {}
 
 Result<std::optional<Descriptor>> TryLockFile(const std::filesystem::path& path) {
   Descriptor file = AdoptHandle(CreateFileW(
