@@ -16,11 +16,27 @@ void AppendFrame(const Frame& frame, ByteQueue& output) {
 }
 
 Result<> FrameDecoder::Decode(ByteView input, const Handler& handler) {
-  const bool is_buffered = !partial_frame_.IsEmpty();
-  if (is_buffered) {
-    partial_frame_.Append(input);
-    input = partial_frame_.Peek();
+  // Only the rest of a partial frame is copied: first that of its header, and then of its payload.
+  while (!partial_frame_.IsEmpty() && !input.empty()) {
+    const size_t size = partial_frame_.GetSize();
+    const size_t end =
+        kHeaderSize +
+        (size < kHeaderSize ? 0 : ByteReader(partial_frame_.Peek().subspan(1)).ReadU24());
+    const ByteView part = input.first(std::min(end - size, input.size()));
+    partial_frame_.Append(part);
+    input = input.subspan(part.size());
+    const Result<ByteView> rest = DecodeWholeFrames(partial_frame_.Peek(), handler);
+    if (!rest) {
+      return tl::unexpected(rest.error());
+    }
+    partial_frame_.Consume(partial_frame_.GetSize() - rest->size());
   }
+  return DecodeWholeFrames(input, handler).map([this](ByteView rest) {
+    partial_frame_.Append(rest);
+  });
+}
+
+Result<ByteView> FrameDecoder::DecodeWholeFrames(ByteView input, const Handler& handler) const {
   while (input.size() >= kHeaderSize) {
     ByteReader reader(input);
     Frame frame{.type = static_cast<FrameType>(reader.ReadU8())};
@@ -36,16 +52,11 @@ Result<> FrameDecoder::Decode(ByteView input, const Handler& handler) {
       break;
     }
     if (Result<> result = handler(frame); !result) {
-      return result;
+      return tl::unexpected(result.error());
     }
     input = reader.PeekRemaining();
   }
-  if (is_buffered) {
-    partial_frame_.Consume(partial_frame_.GetSize() - input.size());
-  } else {
-    partial_frame_.Append(input);
-  }
-  return {};
+  return input;
 }
 
 Bytes EncodeNumber(uint64_t value) {

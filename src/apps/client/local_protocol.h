@@ -76,6 +76,9 @@ class FrameDecoder {
   Result<> Decode(ByteView input, const Handler& handler);
 
  private:
+  // Returns the rest of `input`.
+  Result<ByteView> DecodeWholeFrames(ByteView input, const Handler& handler) const;
+
   size_t max_payload_size_;
   ByteQueue partial_frame_;
 };

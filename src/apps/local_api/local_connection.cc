@@ -17,6 +17,8 @@ using local_protocol::FrameType;
 constexpr size_t kOutputLowWatermark = size_t{128} << 10;
 // A client that leaves this much unread has its requests left unread too.
 constexpr size_t kOutputHighWatermark = size_t{4} << 20;
+// Of one client. The more streams a turn supplies, the longer are the trains that it sends.
+constexpr size_t kMaxTurnInputSize = size_t{2} << 20;
 // Written data that waits for the core, over all clients. The limits below are per client or
 // listener.
 constexpr size_t kMaxPendingByteTotal = size_t{256} << 20;
@@ -84,16 +86,22 @@ void LocalConnection::RemoveStream(ChannelId channel) {
 
 void LocalConnection::ReceiveFrames() {
   Bytes& buffer = context_.receive_buffer;
-  const ssize_t size = ReceiveBytes(socket_->Get(), buffer.data(), buffer.size());
-  if (size < 0 && errno == EAGAIN) {
-    return;
+  Result<> status;
+  for (size_t total_size = 0; status && total_size < kMaxTurnInputSize;) {
+    const ssize_t size = ReceiveBytes(socket_->Get(), buffer.data(), buffer.size());
+    if (size < 0 && errno == EAGAIN) {
+      return;
+    }
+    if (size <= 0) {
+      Disconnect();
+      return;
+    }
+    status = decoder_.Decode(ByteView(buffer).first(size),
+                             [this](const Frame& frame) { return HandleFrame(frame); });
+    const bool may_continue =
+        static_cast<size_t>(size) == buffer.size() && output_.GetSize() < kOutputHighWatermark;
+    total_size += may_continue ? buffer.size() : kMaxTurnInputSize;
   }
-  if (size <= 0) {
-    Disconnect();
-    return;
-  }
-  const Result<> status = decoder_.Decode(
-      ByteView(buffer).first(size), [this](const Frame& frame) { return HandleFrame(frame); });
   if (!status) {
     SendFailure(local_protocol::kConnectionChannel, status.error());
     SendQueuedBytes(socket_->Get(), output_);

@@ -12,6 +12,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "io/socket.h"
+
 namespace vantage {
 namespace {
 
@@ -59,6 +61,9 @@ Result<Descriptor> ConnectLocalSocket(const std::filesystem::path& path) {
   Descriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int error_number = CallWithAddress(connect, connection, path);
   if (error_number == 0) {
+    // One connection can feed hundreds of streams, and a turn of the daemon gets only what is
+    // queued.
+    SetSocketOption(connection.Get(), SOL_SOCKET, SO_SNDBUF, 1 << 20);
     return connection;
   }
   if (error_number == EACCES) {
