@@ -45,7 +45,7 @@ Result<Block> ReadBlock(const File& file, uint64_t file_size, uint64_t& offset, 
   RETURN_IF_ERROR(ReadExactly(file, offset, {block.content.get(), size}));
   for (ByteView rest(block.content.get(), size);
        block.chunks.size() < max_count && rest.size() >= (is_last ? 1 : kMaxChunkSize);) {
-    const size_t chunk_size = FindChunkBoundary(rest);
+    const size_t chunk_size = FindContentBoundary(rest);
     block.chunks.push_back({static_cast<uint32_t>(chunk_size)});
     rest = rest.subspan(chunk_size);
     offset += chunk_size;

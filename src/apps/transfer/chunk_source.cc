@@ -141,10 +141,4 @@ Result<> ChunkRequest::SupplyChunks(
   });
 }
 
-Result<> PartialDataSource::FetchChunks(ChunkRequest& request) {
-  return request.SupplyChunks([&](uint64_t offset, const Chunk& chunk) {
-    return request.file->KeepPartialChunk(offset, chunk);
-  });
-}
-
 }  // namespace vantage::transfer

@@ -93,10 +93,4 @@ class ChunkSource {
   virtual Result<> Finish() { return {}; }
 };
 
-// What an earlier attempt, an abandoned transaction or an older release has staged for a path.
-class PartialDataSource final : public ChunkSource {
- public:
-  Result<> FetchChunks(ChunkRequest& request) override;
-};
-
 }  // namespace vantage::transfer

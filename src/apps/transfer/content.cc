@@ -1,13 +1,25 @@
 #include "transfer/content.h"
 
+#include <algorithm>
+#include <array>
 #include <numeric>
 
-#include "transfer/chunker.h"
 #include "transfer/manifest.h"
 #include "wire/byte_io.h"
 
 namespace vantage::transfer {
 namespace {
+
+// Each step shifts the hash by one bit, so older bytes have no effect.
+constexpr size_t kGearWindowSize = 64;
+
+std::array<uint64_t, 256> BuildGearTable() {
+  std::array<uint64_t, 256> table;
+  for (size_t index = 0; index < table.size(); ++index) {
+    table[index] = ComputeFingerprint(std::array{static_cast<uint8_t>(index)});
+  }
+  return table;
+}
 
 Bytes EncodeParts(const std::vector<Chunk>& parts) {
   Bytes payload(parts.size() * (sizeof(uint32_t) + sizeof(Sha256Digest)));
@@ -52,7 +64,27 @@ void FileNode::AddSegment(const Segment& segment) {
 
 Sha256Digest FileNode::ComputeDigest() const { return ComputeSha256(EncodeParts(segments_)); }
 
-size_t FindChunkBoundary(ByteView content) { return FindContentBoundary(content, kMinChunkSize); }
+// The Gear rolling hash, skipping the minimum size as FastCDC does.
+size_t FindContentBoundary(ByteView content, size_t min_size) {
+  if (content.size() <= min_size) {
+    return content.size();
+  }
+  static const std::array<uint64_t, 256> kGearTable = BuildGearTable();
+  const size_t max_size = std::min(content.size(), 8 * min_size);
+  const uint64_t threshold = UINT64_MAX / min_size;
+  uint64_t hash = 0;
+  for (const uint8_t byte : content.subspan(min_size - kGearWindowSize, kGearWindowSize)) {
+    hash = 2 * hash + kGearTable[byte];
+  }
+#pragma GCC unroll 8
+  for (size_t size = min_size; size < max_size; ++size) {
+    if (hash < threshold) [[unlikely]] {
+      return size;
+    }
+    hash = 2 * hash + kGearTable[content[size]];
+  }
+  return max_size;
+}
 
 Sha256Digest ComputeFileDigest(ByteView content) {
   if (IsSmallFile(content.size())) {
@@ -62,7 +94,7 @@ Sha256Digest ComputeFileDigest(ByteView content) {
   while (!content.empty()) {
     Segment segment;
     while (!content.empty() && segment.chunks.size() < kMaxSegmentChunkCount) {
-      segment.chunks.push_back(Chunk::FromContent(content.first(FindChunkBoundary(content))));
+      segment.chunks.push_back(Chunk::FromContent(content.first(FindContentBoundary(content))));
       content = content.subspan(segment.chunks.back().size);
     }
     node.AddSegment(segment);

@@ -6,7 +6,6 @@
 #include <bit>
 #include <cmath>
 
-#include "transfer/chunker.h"
 #include "wire/byte_io.h"
 
 // A delta is a sequence of varints. The value 2N is followed by N literal bytes, and 2N + 1 stands

@@ -274,25 +274,24 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
   const IncomingFile::Context context{*transaction_,     snapshot_.manifest, snapshot_.segments,
                                       options_.progress, GetDisplayPath(),   add_received_file};
   const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
-  PartialDataSource partial_data;
   DuplicateSource duplicates(*transaction_);
+  ChunkSource* remote = nullptr;
+  const auto fetch_new_chunks = [&](ChunkRequest& request) {
+    return old_files_->FetchChunks(request)
+        .and_then([&] { return duplicates.FetchChunks(request); })
+        .and_then([&] { return remote->FetchChunks(request); });
+  };
   std::optional<ReuseSource> reuse;
-  if (options_.reuse_root && !is_pushed) {
-    reuse.emplace(options_.transaction, options_.reuse_root, hasher_);
+  if (options_.reuse_root) {
+    reuse.emplace(options_.transaction, options_.reuse_root, hasher_, fetch_new_chunks);
   }
   OldFileSource* delta_files = reuse ? &reuse->GetOldFiles() : &*old_files_;
   OriginSource origin(messages, options_.may_disclose_content && !is_pushed ? delta_files : nullptr,
                       is_pushed, options_.progress);
   std::optional<PeerSource> peers;
-  ChunkSource* remote = &origin;
-  if (peers_ && peers_->IsActive()) {
+  remote = &origin;
+  if (peers_ && peers_->IsActive() && !is_pushed) {
     remote = &peers.emplace(*peers_, *transaction_, options_.progress);
-  }
-  std::vector<ChunkSource*> sources =
-      is_pushed ? std::vector<ChunkSource*>{&origin}
-                : std::vector<ChunkSource*>{&partial_data, &*old_files_, &duplicates, remote};
-  if (reuse) {
-    reuse->InsertInto(sources);
   }
   for (Database::Cursor row = missing_files_.RunQuery("SELECT path, entry FROM files");
        row.ReadRow();) {
@@ -302,19 +301,19 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
     const auto fetch_segment = [&](LocatedSegment located) -> Result<> {
       const uint64_t chunk_mask = UINT64_MAX >> (64 - located.segment.chunks.size());
       ChunkRequest request{file, std::move(located), chunk_mask};
-      for (ChunkSource* source : sources) {
-        RETURN_IF_ERROR(source->FetchChunks(request));
+      if (is_pushed) {
+        return origin.FetchChunks(request);
       }
-      return {};
+      RETURN_IF_ERROR(request.SupplyChunks(std::bind_front(&IncomingFile::KeepPartialChunk, file)));
+      return reuse ? reuse->FetchChunks(request) : fetch_new_chunks(request);
     };
     RETURN_IF_ERROR(snapshot_.segments.VisitSegments(file->GetEntry(), fetch_segment));
     // A window holds more files than a process may keep open.
     file->Close();
   }
   RETURN_IF_ERROR(missing_files_.GetStatus());
-  for (ChunkSource* source : sources) {
-    RETURN_IF_ERROR(source->Finish());
-  }
+  RETURN_IF_ERROR(reuse ? reuse->Finish() : Result<>());
+  RETURN_IF_ERROR(remote->Finish());
   RETURN_IF_ERROR(duplicates.CopyChunks());
   // NFS and FUSE would keep an open file under a hidden name.
   old_files_.reset();

@@ -18,15 +18,10 @@ TransactionOptions MakeTreeOptions(TransactionOptions options, DirectoryPointer 
 }  // namespace
 
 ReuseSource::ReuseSource(const TransactionOptions& options, DirectoryPointer root,
-                         DestinationHasher& hasher)
+                         DestinationHasher& hasher, std::function<Result<>(ChunkRequest&)> pass_on)
     : tree_options_(MakeTreeOptions(options, std::move(root))),
-      old_files_(tree_options_, "", hasher) {}
-
-void ReuseSource::InsertInto(std::vector<ChunkSource*>& sources) {
-  next_sources_ = sources;
-  next_sources_.front() = &old_files_;
-  sources = {sources.front(), this};
-}
+      old_files_(tree_options_, "", hasher),
+      pass_on_(std::move(pass_on)) {}
 
 Result<> ReuseSource::FetchChunks(ChunkRequest& request) {
   batch_.push_back({request});
@@ -35,14 +30,6 @@ Result<> ReuseSource::FetchChunks(ChunkRequest& request) {
   return batch_size_ >= kBatchSize || batch_.size() >= kMaxBatchItemCount
              ? tasks_.AddTask(TakeBatch())
              : Result<>();
-}
-
-Result<> ReuseSource::Finish() {
-  RETURN_IF_ERROR(tasks_.Finish(TakeBatch()));
-  for (ChunkSource* source : next_sources_) {
-    RETURN_IF_ERROR(source->Finish());
-  }
-  return {};
 }
 
 std::function<ReuseSource::Batch()> ReuseSource::TakeBatch() {
@@ -88,9 +75,7 @@ Result<> ReuseSource::WriteBatch(Batch batch) {
     };
     RETURN_IF_ERROR(VisitChunks(request.located, item.matching_mask, add_chunk));
     request.chunk_mask &= ~item.matching_mask;
-    for (ChunkSource* source : next_sources_) {
-      RETURN_IF_ERROR(source->FetchChunks(request));
-    }
+    RETURN_IF_ERROR(old_files_.FetchChunks(request).and_then([&] { return pass_on_(request); }));
     file.Close();
   }
   return {};

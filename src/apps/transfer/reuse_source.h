@@ -13,17 +13,16 @@ namespace vantage::transfer {
 // for chunk boundaries. It passes the other chunks on in the order of their requests.
 class ReuseSource final : public ChunkSource {
  public:
-  // `options` are those of the transaction.
-  ReuseSource(const TransactionOptions& options, DirectoryPointer root, DestinationHasher& hasher);
+  // `options` are those of the transaction. `pass_on` gets every request, without the chunks of
+  // this tree.
+  ReuseSource(const TransactionOptions& options, DirectoryPointer root, DestinationHasher& hasher,
+              std::function<Result<>(ChunkRequest&)> pass_on);
 
-  // Takes the place of all `sources` but the first, which keeps the partial data. It offers them
-  // every request, after the chunks of this tree have been removed from it.
-  void InsertInto(std::vector<ChunkSource*>& sources);
   OldFileSource& GetOldFiles() { return old_files_; }
 
   // Takes on all chunks.
   Result<> FetchChunks(ChunkRequest& request) override;
-  Result<> Finish() override;
+  Result<> Finish() override { return tasks_.Finish(TakeBatch()); }
 
  private:
   struct Item {
@@ -44,7 +43,7 @@ class ReuseSource final : public ChunkSource {
   // Makes `old_files_` search the whole directory, also for a lone file.
   TransactionOptions tree_options_;
   OldFileSource old_files_;
-  std::vector<ChunkSource*> next_sources_;
+  const std::function<Result<>(ChunkRequest&)> pass_on_;
   // False once the file system has refused.
   bool may_clone_ = true;
   Batch batch_;
