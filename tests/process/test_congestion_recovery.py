@@ -350,20 +350,14 @@ def test_deep_queue_of_cross_traffic_causes_no_refusal() -> None:
         check_promise(refused_count == 0, f"seed={seed}, refused_count={refused_count}")
 
 
-# In about one placebo of five, one or two of the 5,000 uploads of seed 435 get `unreachable`.
-@pytest.mark.parametrize("seed", [
-    100, pytest.param(435, marks=mark_known_bug("a deep drop can fail an upload",
-                                                is_deterministic=False)), 441,
-])
+@pytest.mark.parametrize("seed", [100, 435, 441])
 def test_deep_drop_of_a_relay_rate_fails_no_upload(seed: int) -> None:
     scenario = check_recovery.format_scenario(check_recovery.generate_case(seed), is_disturbed=True)
 
     metrics = check_recovery.run_scenario(SIMULATOR, scenario)
 
+    assert [label["failed_count"] - label["refused_count"] for label in metrics["labels"]] == [0, 0]
     assert check_recovery.get_measured_requests(metrics)["accepted_floor_ratio"]["p95"] < 12
-    count = sum(label["failed_count"] - label["refused_count"] for label in metrics["labels"])
-    assert count < 5
-    check_promise(count == 0, f"failure_count={count}")
 
 
 @pytest.mark.parametrize("seed", [107, 108, 109])

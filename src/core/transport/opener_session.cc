@@ -408,14 +408,16 @@ void OpenerSession::RecordValidRoutes() {
 
 bool OpenerSession::HasRecentRoute() const {
   const Instant start_time = runtime_.GetNow() - kOpenTimeout;
-  // Acknowledgments cross a relay's queue a second time, and its own reports do not.
+  // Acknowledgments cross a relay's queue a second time, and its own reports do not. An incast at
+  // the relay itself explains any gap between them.
   const auto has_report = [&](const auto& circuit) {
     const Link* link = circuit->GetNextHop().GetActiveLink();
     return circuit->GetDeliveryTime() == delivery_time_ && link != nullptr &&
-           link->GetPath().GetOldestUnreportedTime() > start_time;
+           link->GetPath().GetOldestUnreportedTime() > start_time &&
+           (runtime_.GetNow() < ack_time_ + kMaxIncastAckGap ||
+            circuit->GetNextHop().GetPeerIncastDelay() > Duration::zero());
   };
-  return delivery_time_ > start_time || (runtime_.GetNow() < ack_time_ + kMaxIncastAckGap &&
-                                         std::ranges::any_of(circuits_, has_report));
+  return delivery_time_ > start_time || std::ranges::any_of(circuits_, has_report);
 }
 
 bool OpenerSession::IsExcusedByLateness() const {
