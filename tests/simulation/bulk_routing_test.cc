@@ -160,7 +160,7 @@ TEST(BulkRoutingTest, RelayedPullInALargeMeshUsesFullPacketsWithinSeconds) {
 
 // The links must not take each other for TCP, against which each would hold half of the path.
 TEST(BulkRoutingTest, PullsThatShareANarrowPathDoNotKeepItsQueueFull) {
-  const std::vector<Metrics> runs = RunScenarioSeeds(
+  const Scenario scenario = MakeTestScenario(
       FormatNode("home", 20, 20, "buffer_ms = 100\ncount = 3") + FormatNode("office", 200, 200) +
           FormatPath("home", "office", 400, "rate_mbit = 2\nbuffer_ms = 200\nloss_percent = 3") +
           FormatTraffic("bulk", "home-*", "office", "start_s = [0, 4]") +
@@ -168,9 +168,8 @@ TEST(BulkRoutingTest, PullsThatShareANarrowPathDoNotKeepItsQueueFull) {
                         "rate_per_s = 5\nrequest_bytes = 200\nresponse_bytes = 100") +
           FormatTraffic("interactive", "home-*", "office",
                         "rate_per_s = 0.5\nrequest_bytes = 200\nresponse_bytes = 10000"),
-      std::string(kTiming));
-  EXPECT_LT(GetMedian(runs, [](const Metrics& run) { return run.labels.at(0).excess_ms.p95; }),
-            100);
+      kTiming);
+  EXPECT_LT(WorkloadRunner(scenario).Run().labels.at(0).excess_ms.p95, 100);
 }
 
 TEST(BulkRoutingTest, IdleHomeRelaysAroundANarrowPath) {

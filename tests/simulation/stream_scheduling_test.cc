@@ -1,7 +1,5 @@
 // Large replies, displays and multiplexed downloads on whole nodes.
 
-#include <gtest/gtest-spi.h>
-
 #include "benchmark_test_support.h"
 #include "routing_test_support.h"
 #include "stream/test_stream_pair.h"
@@ -117,26 +115,17 @@ double GetLargeReplyRatio(const Metrics& metrics) {
   return GetLabel(metrics, "large").floor_ratio.p95;
 }
 
-// In about three seeds of five, the startup of the office's link ends early and the move is undone.
 TEST(LargeReplyTest, DistantPullsMoveToTheOfficeThatSendsTheReplies) {
-  constexpr int kSeedCount = 16;
-  int moved_count = 0;
-  double goodput_ratio_sum = 0;
-  for (int seed = 1; seed <= kSeedCount; ++seed) {
-    const Scenario scenario = MakeTestScenario(
-        FormatDirectPath(50) + FormatNode("office-b", 200, 200) + FormatPath("*", "office-b", 150) +
-            FormatPulls("office-b") + FormatReplies("lookup", 15, 10'000) +
-            FormatReplies("large", 2, 250'000) + "arrivals = \"periodic\"\n",
-        fmt::format("seed = {}\nsettle_s = 8\nduration_s = 35\nwarmup_s = 15", seed));
-    const Metrics metrics = WorkloadRunner(scenario).Run();
-    moved_count += GetLabel(metrics, "large").floor_ratio.p95 <= 1.3 ? 1 : 0;
-    goodput_ratio_sum += metrics.bulk.goodput_ratio;
+  const std::vector<Metrics> runs = RunScenarioSeeds(
+      FormatDirectPath(50) + FormatNode("office-b", 200, 200) + FormatPath("*", "office-b", 150) +
+          FormatPulls("office-b") + FormatReplies("lookup", 15, 10'000) +
+          FormatReplies("large", 2, 250'000) + "arrivals = \"periodic\"\n",
+      "settle_s = 8\nduration_s = 35\nwarmup_s = 15");
+  for (const Metrics& metrics : runs) {
+    SCOPED_TRACE(FormatTextReport(metrics));
+    EXPECT_LE(GetLargeReplyRatio(metrics), 1.3);
+    EXPECT_GE(metrics.bulk.goodput_ratio, 0.85);
   }
-  EXPECT_GE(moved_count, 3);
-  EXPECT_GE(goodput_ratio_sum / kSeedCount, 0.81);
-  // The target, which is a known miss.
-  const bool meets_target = moved_count == kSeedCount && goodput_ratio_sum / kSeedCount >= 0.85;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(meets_target), "meets_target");
 }
 
 TEST(LargeReplyTest, RepliesFindTheRateOfAnIdlePathThatReorders) {

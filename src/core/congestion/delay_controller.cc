@@ -22,13 +22,18 @@ void DelayController::HandleAck(const AckSample& sample) {
   const double flight_bytes = static_cast<double>(sample.bytes_in_flight) + acked_bytes;
   const Duration target = kTargetDelay + Scale(sample.rtt, kPacketSize / window_);
 
-  if (sample.queue_delay > target / 2) {
+  // A shorter queue is the wait for a large message, or for a link that is still starting up.
+  const bool is_empty = sample.queue_delay <= target / 2;
+  if (is_empty) {
+    last_empty_time_ = sample.now;
+  } else if (sample.now - last_empty_time_ >= sample.rtt) {
     last_queue_time_ = sample.now;
   }
   if (sample.queue_delay > target) {
     window_ = std::min(window_, flight_bytes + kPacketSize);
   }
-  const bool has_spare_capacity = sample.now - last_queue_time_ > (2 * sample.rtt) + kTargetDelay;
+  const bool has_spare_capacity =
+      is_empty && sample.now - last_queue_time_ > (2 * sample.rtt) + kTargetDelay;
   const double growth = has_spare_capacity ? 2
                                            : kGain * ToSeconds(target - sample.queue_delay) /
                                                  ToSeconds(sample.rtt + target);

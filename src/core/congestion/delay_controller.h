@@ -19,7 +19,8 @@ class DelayController final : public CircuitController {
 
   double window_ = kInitialWindow;
   Duration rtt_{};
-  // When the route last showed a queue.
+  // When the route last showed no queue, and one that had stood for a round trip.
+  Instant last_empty_time_ = kDistantPast;
   Instant last_queue_time_ = kDistantPast;
 };
 

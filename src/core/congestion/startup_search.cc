@@ -17,8 +17,8 @@ constexpr double kMinProbeGain = 0.25;
 constexpr double kProbeAdoption = 0.8;
 // Timing noise makes a probe overstate the spare capacity by up to this fraction of the rate.
 constexpr double kProbeError = 0.08;
-// Far below the bottleneck bandwidth, a probe that finds nothing is more often noise than a full
-// path.
+// A probe that finds nothing is repeated if it ran out of data, or far below the bottleneck
+// bandwidth, where noise is the more likely cause.
 constexpr int kProbeAttemptCount = 3;
 // The largest step where jitter hides the bottleneck bandwidth.
 constexpr double kBlindStep = 0.3;
@@ -133,9 +133,10 @@ bool StartupSearch::HandleResult(const Context& context,
   }
   controller.RaiseRate(std::min(rate * (1 + step), limit));
   const bool has_found_room = controller.GetRate() > rate * (1 + kProbeError);
+  const bool is_inconclusive = (measurement.is_lower_bound && rate * (1 + kProbeError) < limit) ||
+                               IsRampingUp(controller, context.path, context.receiver_limit);
   const bool is_finished =
-      !has_found_room && (!IsRampingUp(controller, context.path, context.receiver_limit) ||
-                          ++failed_probe_count_ >= kProbeAttemptCount);
+      !has_found_room && (!is_inconclusive || ++failed_probe_count_ >= kProbeAttemptCount);
   if (has_found_room || is_finished) {
     failed_probe_count_ = 0;
   }
