@@ -90,7 +90,7 @@ def check_generated(*options: str) -> subprocess.CompletedProcess[str]:
 def test_latency_promise_check_catches_a_controller_that_fills_the_buffer(
     tuning: list[str], expected_miss_count: int
 ) -> None:
-    process = check_generated("1", *tuning)
+    process = check_generated("2", *tuning)
 
     assert process.returncode == expected_miss_count
     assert f"{expected_miss_count} of 1 scenarios miss" in process.stdout

@@ -35,9 +35,14 @@ constexpr Duration kOverflowMemory = 20s;
 
 }  // namespace
 
-void BurstLimit::AddFeedback(const PacketFeedback& feedback, const PathProperties& path) {
+void BurstLimit::AddFeedback(const PacketFeedback& feedback, const PathProperties& measured_path,
+                             Bandwidth downlink_capacity) {
   if (!feedback.mark.is_interactive || feedback.sample.size < kMinPacketSize) {
     return;
+  }
+  PathProperties path = measured_path;
+  if (path.bandwidth.mean > downlink_capacity) {
+    path.bandwidth.mean = downlink_capacity;
   }
   const Instant time = feedback.sample.send_time;
   const Bandwidth pacing_rate = std::min(rate_, path.bandwidth.mean.value_or(rate_));

@@ -8,8 +8,10 @@ namespace vantage {
 // few packets, or that other links' bulk keeps filling.
 class BurstLimit {
  public:
-  // Packets in sending order.
-  void AddFeedback(const PacketFeedback& feedback, const PathProperties& path);
+  // Packets in sending order. Trains pass a policer at line rate, but its owner knows
+  // `downlink_capacity`.
+  void AddFeedback(const PacketFeedback& feedback, const PathProperties& measured_path,
+                   Bandwidth downlink_capacity = Bandwidth::Unlimited());
 
   // Bandwidth::Unlimited() while flights do not overflow.
   Bandwidth GetRate() const { return rate_; }

@@ -81,14 +81,12 @@ TEST_F(DownlinkAllocatorTest, RequestsOnALinkDoNotCountAgainstItsBulk) {
   // The total exceeds the capacity at the end of each probe, so its mean counts.
   constexpr int kSampleCount = 80;
   Bandwidth mean_rate = links[1].interactive_rate;
-  Duration mean_delay{};
   for (int index = 0; index < kSampleCount; ++index) {
     RunFor(100ms);
     mean_rate += (GetBulkRate(0) + GetBulkRate(1)) / kSampleCount;
-    mean_delay += std::max(idle_time - now, Duration()) / kSampleCount;
+    EXPECT_LT(idle_time - now, 2ms) << "index=" << index;
   }
   EXPECT_LT(mean_rate, kCapacity);
-  EXPECT_LT(mean_delay, 2ms);
 }
 
 }  // namespace

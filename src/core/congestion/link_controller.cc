@@ -156,7 +156,7 @@ void LinkController::HandleFeedback(Instant now, const PacketFeedback& feedback)
     next_restart_time_ = now + kRestartIntervalAfterLoss;
     controller_.HandleExcessLoss(now, std::max(*delivered_rate, delivery_rate_.GetRate(now) * 0.9));
   }
-  burst_limit_.AddFeedback(feedback, path_);
+  burst_limit_.AddFeedback(feedback, path_, downlink_capacity_);
   const auto measurement = GetProbe().AddFeedback(feedback, path_);
   if (!IsInState(State::kStartup)) {
     startup_.ResetBurstSize();

@@ -90,6 +90,10 @@ void ShallowDownlinkEstimator::AddMeasurement(Instant now, const BusyPeriods& pe
     capacity_lifetime_ = capacity_ && !is_low
                              ? std::min(kLifetimeGrowth * capacity_lifetime_, max_lifetime)
                              : kMinCapacityLifetime;
+    if (!capacity_ && rate.IsNear(previous_capacity_, kCapacityError)) {
+      capacity_lifetime_ = max_lifetime;  // A second episode of overflow has confirmed it.
+    }
+    previous_capacity_ = rate;
     capacity_ = is_low ? rate : std::max(rate, previous_capacity * kCapacityDecay);
     capacity_expiry_ = now + capacity_lifetime_;
     low_rate_count_ = 0;

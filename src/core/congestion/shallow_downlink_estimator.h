@@ -53,6 +53,8 @@ class ShallowDownlinkEstimator {
   int low_rate_count_ = 0;
 
   std::optional<Bandwidth> capacity_;
+  // Outlasts the expiry of `capacity_`.
+  Bandwidth previous_capacity_;
   bool has_dropped_ = false;
   Duration capacity_lifetime_{};
   Instant capacity_expiry_ = kDistantPast;

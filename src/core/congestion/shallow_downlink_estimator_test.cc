@@ -52,6 +52,14 @@ TEST_F(ShallowDownlinkEstimatorTest, OverflowGivesTheCapacityUntilItExpires) {
   EXPECT_EQ(SendPackets(0.95, 10s), 0);
 }
 
+TEST_F(ShallowDownlinkEstimatorTest, CapacityThatRepeatsAfterItsExpiryLastsLongest) {
+  for (const Duration pause : {130s, 100s}) {
+    while (SendPackets(1.2, 10ms) == 0) {
+    }
+    EXPECT_EQ(SendPackets(0.95, pause) > 0, pause == 100s);
+  }
+}
+
 TEST_F(ShallowDownlinkEstimatorTest, FollowsADropOfTheCapacity) {
   SendPackets(1.2, 2s);
   capacity = capacity * 0.6;
