@@ -79,13 +79,12 @@ against 1.05. The simulator agreed, on seeds 9401-9448:
 | The same without hop repair, the first suspect | 8 | 0.870 |
 | By cost for repair packets only; for copies only | 2; 17 | 0.870; 0.884 |
 | By cost, and only under 7% of interactive load | 23 | 0.884 |
-| **By cost, with one copy while the budget is under half full** | **0** | **0.870** |
-| Both of the last two | 0 | 0.884 |
+| By cost, with at most one copy while the budget is under half full | 0 | 0.870 |
+| **Both of the last two** | **0** | **0.884** |
 | The thresholds of 0.2.1 again | 0 | 0.884 |
 
 The two symptoms have separate causes. The goodput goes to a third repair packet. The tail comes from the requests: they now asked for a second copy, the link's budget for
 copies did not cover that, and it granted all of a packet's copies or none. So some requests had two copies and others none, at 2% loss. Now a second copy needs a half-full budget.
 
-The last two rows are better, and are not in. With either, `FailoverTest.OverloadOfOwnDownlinkDoesNotMoveTheSession` fails on its own seed: the route has an excess
-delay of 1 s, and a probe through the other relay returns without any. That is a rare weakness of `DegradationDetector` rather than an effect of the repair: placebos fail in 2 of 1,200 runs
-before, and in 0 of 1,200 with both changes. The kept row passes that test by chance. Fix the detector first, then restore the limit of 7% and its 0.014.
+"Both of the last two" is in. At first it made `FailoverTest.OverloadOfOwnDownlinkDoesNotMoveTheSession` fail on its own seed, through a rare weakness of `DegradationDetector`
+(2 of 1,200 placebos before, 0 with the change), so the limit of 7% waited for that fix.

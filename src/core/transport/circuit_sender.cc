@@ -21,6 +21,9 @@ constexpr double kInteractiveWindowGain = 1.3;
 constexpr double kHeaderOverhead = 1.08;
 constexpr double kRepairPerLoss = 4;
 
+// Up to this interactive fraction of the rate, one more packet per reply takes under 1% of it.
+constexpr double kMaxCheapRepairLoad = 0.07;
+
 // At a lower loss rate a block of bulk would get no repair packet.
 constexpr double kMinBulkRepairLoss = 0.0005;
 
@@ -526,7 +529,9 @@ double Circuit::GetRepairBandwidthDelayProduct() const {
   for (const HopMetrics& hop : telemetry_.GetOutboundHops() | std::views::drop(1)) {
     rate = std::min(rate, get_rate(hop));
   }
-  return rate.GetBytesIn(GetMinRtt());
+  const bool is_loaded =
+      interactive_delivery_rate_.GetRate(runtime_.GetNow()) >= rate * kMaxCheapRepairLoad;
+  return is_loaded ? 0 : rate.GetBytesIn(GetMinRtt());
 }
 
 LossStatistics Circuit::GetOutboundLoss() const {
