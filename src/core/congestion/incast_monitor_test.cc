@@ -86,6 +86,9 @@ TEST_F(IncastMonitorTest, OnlyALastingIncastOfOpenStreamsLimitsSenders) {
     Receive(8, 0.3, 0ms);
   }
   EXPECT_EQ(monitor_.GetSenderLimit(), Bandwidth::Unlimited());
+
+  Receive(8, 1, 80ms);
+  EXPECT_EQ(monitor_.GetSenderLimit(), Bandwidth::Unlimited());
 }
 
 TEST_F(IncastMonitorTest, QueueOfOtherProgramsIsNoIncast) {

@@ -17,17 +17,21 @@ struct Outcome {
 };
 
 // A fluid model of a sender that exceeds the capacity by a quarter until a round trip is queued.
-// `foreign_queue` forms after a second, and `jitter` adds a random delay of up to that much.
-Outcome RunBottleneck(Duration foreign_queue, Duration jitter = {}) {
+// `foreign_queue` forms after a second, and `jitter` adds a random delay of up to that much. The
+// capacity is multiplied by `capacity_gain` halfway.
+Outcome RunBottleneck(Duration foreign_queue, Duration jitter = {}, double capacity_gain = 1) {
   SeededRandom random(1);
   constexpr int kStepCount = 1500;
-  const Bandwidth capacity = Bandwidth::FromMbps(50);
+  Bandwidth capacity = Bandwidth::FromMbps(50);
+  double capacity_bytes = 0;
   TcpRateLimiter limiter;
   Bandwidth cap = Bandwidth::Unlimited();
   Duration queue{};
   double delivered_bytes = 0;
   Outcome outcome;
   for (int step = 0; step < kStepCount; ++step) {
+    capacity *= step == kStepCount / 2 ? capacity_gain : 1;
+    capacity_bytes += capacity.GetBytesIn(kMinRtt);
     // The sender sees each step's result one step later.
     const TcpRateLimiter::Sample sample{
         kMinRtt + queue + (step < 25 ? 0ms : foreign_queue) + Scale(jitter, random.DrawFraction()),
@@ -38,7 +42,7 @@ Outcome RunBottleneck(Duration foreign_queue, Duration jitter = {}) {
     outcome.mean_queue += queue / kStepCount;
     cap = limiter.AddSample(Instant(step * kMinRtt), sample);
   }
-  outcome.utilization = delivered_bytes / capacity.GetBytesIn(kStepCount * kMinRtt);
+  outcome.utilization = delivered_bytes / capacity_bytes;
   return outcome;
 }
 
@@ -46,6 +50,10 @@ TEST(TcpRateLimiterTest, KeepsItsOwnQueueShort) {
   const Outcome outcome = RunBottleneck(0ms);
   EXPECT_GT(outcome.utilization, 0.93);
   EXPECT_LT(outcome.mean_queue, 8ms);
+}
+
+TEST(TcpRateLimiterTest, FollowsARiseOfTheCapacity) {
+  EXPECT_GT(RunBottleneck(0ms, 0ms, /*capacity_gain=*/2).utilization, 0.9);
 }
 
 TEST(TcpRateLimiterTest, DoesNotYieldToAQueueThatItCannotDrain) {
