@@ -46,7 +46,7 @@ void BandwidthEstimator::AddPacket(const DelaySample& sample, bool is_consecutiv
       sample.GetArrivalTime() >= first_.GetArrivalTime() + current_.span) {
     FinishTrain(jitter);
   }
-  forecaster_.ExpireForecast(sample.send_time);
+  bandwidth_.forecast = forecaster_.GetForecast(sample.send_time);
   first_ = sample;
   // One delayed packet is more often a stalled host, which then delivers the train in one piece.
   is_queued_ = std::min(queue_delay, previous_queue_delay) > kMinQueueDelay;
@@ -62,7 +62,7 @@ void BandwidthEstimator::AddExcessDelay(size_t size, Duration excess) {
   single_rate_ =
       std::max(single_rate_, Bandwidth::FromBytes(byte_count, std::max(excess, kMinSpan)));
   const bool is_usable = ++single_count_ >= kMinSingleCount && single_rate_ < kMaxSingleRate;
-  mean_rate_ = is_usable ? std::optional(single_rate_) : std::nullopt;
+  bandwidth_.mean = is_usable ? std::optional(single_rate_) : std::nullopt;
 }
 
 void BandwidthEstimator::FinishTrain(Duration jitter) {
@@ -82,30 +82,30 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
   } else if (!is_queued_) {
     last_queued_rate_ = Bandwidth::Unlimited();
   }
-  if (mean_rate_) {
+  if (bandwidth_.mean) {
     // A host that stalls in the middle of one train must not dominate the sum.
-    current_.span = std::min(
-        current_.span, (4 * mean_rate_->GetTransferTime(current_.byte_count)) + Duration(500us));
+    current_.span =
+        std::min(current_.span,
+                 (4 * bandwidth_.mean->GetTransferTime(current_.byte_count)) + Duration(500us));
   }
   // Timing noise is a fixed time, so the sum spans more trains where each is short.
   const double retained =
       std::clamp(1 - (ToSeconds(current_.span) / ToSeconds(kAveragingSpan)), 0.85, 0.985);
-  total_ = {(total_.byte_count * retained) + current_.byte_count,
-            Scale(total_.span, retained) + current_.span};
-  mean_rate_ = Bandwidth::FromBytes(total_.byte_count, total_.span);
+  total_.Add(current_.byte_count, current_.span, retained);
+  bandwidth_.mean = total_.GetRate();
   total_jitter_ = Scale(total_jitter_, retained) + Scale(jitter, kJitterSpanFraction);
-  upper_bound_ = Bandwidth::FromBytes(
+  bandwidth_.upper_bound = Bandwidth::FromBytes(
       total_.byte_count, std::max(total_.span - total_jitter_ - jitter, total_.span / 100));
 
-  recent_rates_[next_index_++ % recent_rates_.size()] =
-      Bandwidth::FromBytes(current_.byte_count, current_.span);
+  recent_rates_[next_index_++ % recent_rates_.size()] = current_.GetRate();
   auto sorted_rates = recent_rates_;
   std::ranges::sort(sorted_rates, std::greater());
-  max_rate_ = sorted_rates.front();
-  median_rate_ = sorted_rates[std::min(next_index_, sorted_rates.size()) / 2];
+  bandwidth_.max = sorted_rates.front();
+  bandwidth_.median = sorted_rates[std::min(next_index_, sorted_rates.size()) / 2];
   // Trains that all agree were not stretched, even if a varying queue has passed for jitter.
   if (sorted_rates.front() < sorted_rates.back() * kMaxAgreeingRatio) {
-    upper_bound_ = std::min(upper_bound_, std::max(sorted_rates.front(), *mean_rate_));
+    bandwidth_.upper_bound =
+        std::min(bandwidth_.upper_bound, std::max(sorted_rates.front(), *bandwidth_.mean));
   }
   // Jitter joins a train's packets, and a fast hop behind it then spaces all such trains alike.
   if (jitter < kMaxTrainJitter) {
@@ -118,16 +118,15 @@ void BandwidthEstimator::FinishTrain(Duration jitter) {
 
 // A stall stretches one train. A token bucket that has run empty stretches the next one too.
 void BandwidthEstimator::AddQueuedTrain(Duration jitter) {
-  const Bandwidth expected_rate = std::min(
-      {std::exchange(last_queued_rate_, Bandwidth::FromBytes(current_.byte_count, current_.span)),
-       mean_rate_.value_or(Bandwidth::Unlimited()), queued_rate_.value_or(Bandwidth::Unlimited())});
+  const Bandwidth expected_rate = std::min({std::exchange(last_queued_rate_, current_.GetRate()),
+                                            bandwidth_.mean.value_or(Bandwidth::Unlimited()),
+                                            bandwidth_.queued.value_or(Bandwidth::Unlimited())});
   if (current_.span >
       expected_rate.GetTransferTime(current_.byte_count * kMaxStretch) + jitter + kSpanNoise) {
     return;
   }
-  queued_total_ = {(queued_total_.byte_count * kQueuedRetention) + current_.byte_count,
-                   Scale(queued_total_.span, kQueuedRetention) + current_.span};
-  queued_rate_ = Bandwidth::FromBytes(queued_total_.byte_count, queued_total_.span);
+  queued_total_.Add(current_.byte_count, current_.span, kQueuedRetention);
+  bandwidth_.queued = queued_total_.GetRate();
 }
 
 // Noise scatters, so trains that agree with each other but not with the mean show a new rate.
@@ -136,10 +135,10 @@ void BandwidthEstimator::DetectRateChange() {
     return recent_rates_[(next_index_ - age) % recent_rates_.size()];
   };
   const auto [low, high] = std::minmax({get_rate(1), get_rate(2), get_rate(3)});
-  const Bandwidth mean = mean_rate_.value_or(low);
+  const Bandwidth mean = bandwidth_.mean.value_or(low);
   if (high < low * kMaxAgreeingRatio && low > mean * kMinChangeRatio && high < kMaxCredibleRate) {
     total_ = {3 * current_.byte_count, low.GetTransferTime(3 * current_.byte_count)};
-    mean_rate_ = low;
+    bandwidth_.mean = low;
   }
 }
 

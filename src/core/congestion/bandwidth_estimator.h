@@ -19,50 +19,34 @@ class BandwidthEstimator {
   // does through a buffer of one packet, the lowest excess counts as the time to serialize `size`.
   void AddExcessDelay(size_t size, Duration excess);
 
-  // Total bytes over total time of recent trains, which is robust against noise in single ones.
-  std::optional<Bandwidth> GetMeanRate() const { return mean_rate_; }
-  // The fastest of recent trains: rarely below the true rate.
-  std::optional<Bandwidth> GetMaxRate() const { return max_rate_; }
-  BottleneckBandwidth GetBandwidth() const {
-    return {mean_rate_,   max_rate_,    median_rate_,
-            queued_rate_, upper_bound_, forecaster_.GetForecast()};
-  }
+  const BottleneckBandwidth& GetBandwidth() const { return bandwidth_; }
   // Only single packets have arrived, at a rate at which the smallest buffers hold no more.
-  bool PassesNoPair() const { return mean_rate_ && !max_rate_; }
+  bool PassesNoPair() const { return bandwidth_.mean && !bandwidth_.max; }
 
  private:
-  struct Train {
-    double byte_count = 0;
-    Duration span{};
-  };
-
   void FinishTrain(Duration jitter);
   void AddQueuedTrain(Duration jitter);
   void DetectRateChange();
 
   // The train in progress. Its first packet only marks the start.
   DelaySample first_;
-  Train current_;
+  TrainAverage current_;
   int packet_count_ = 0;
 
   bool is_queued_ = false;
   // Of the latest packet.
   Duration queue_delay_{};
-  Train total_;
+  TrainAverage total_;
   Duration total_jitter_{};
-  Bandwidth upper_bound_ = Bandwidth::Unlimited();
-  Train queued_total_;
+  TrainAverage queued_total_;
   // Of the previous train, if that was queued.
   Bandwidth last_queued_rate_ = Bandwidth::Unlimited();
-  std::optional<Bandwidth> queued_rate_;
   std::array<Bandwidth, 8> recent_rates_{};
   size_t next_index_ = 0;
-  std::optional<Bandwidth> mean_rate_;
   // The highest rate that AddExcessDelay() has shown, and among how many packets.
   Bandwidth single_rate_;
   int single_count_ = 0;
-  std::optional<Bandwidth> max_rate_;
-  Bandwidth median_rate_;
+  BottleneckBandwidth bandwidth_;
   BandwidthForecaster forecaster_;
 };
 

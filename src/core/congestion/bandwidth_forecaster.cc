@@ -24,22 +24,10 @@ constexpr double kMaxRise = 1.15;
 
 }  // namespace
 
-void BandwidthForecaster::MovingAverage::Add(double train_bytes, double train_seconds,
-                                             double retention) {
-  byte_count = (byte_count * retention) + train_bytes;
-  seconds = (seconds * retention) + train_seconds;
-}
-
-void BandwidthForecaster::ExpireForecast(Instant send_time) {
-  if (send_time - last_send_time_ > kForecastTimeout) {
-    forecast_.reset();
-  }
-}
-
 void BandwidthForecaster::AddTrain(Instant send_time, double byte_count, Duration span) {
   const double seconds = ToSeconds(span);
-  const auto compute_error = [&](const MovingAverage& average) {
-    const double predicted_seconds = byte_count / average.GetBytesPerSecond();
+  const auto compute_error = [&](const TrainAverage& average) {
+    const double predicted_seconds = ToSeconds(average.span) * byte_count / average.byte_count;
     return std::abs(seconds - predicted_seconds) / std::max(seconds, predicted_seconds);
   };
   if (slow_.byte_count > 0) {
@@ -53,19 +41,22 @@ void BandwidthForecaster::AddTrain(Instant send_time, double byte_count, Duratio
   // A late host stretches or compresses single trains, so the averages take the median of three.
   const double seconds_per_byte = seconds / byte_count;
   const auto [low, high] = std::ranges::minmax(recent_seconds_per_byte_);
-  const double median_seconds =
-      low > 0 ? byte_count * std::clamp(seconds_per_byte, low, high) : seconds;
+  const Duration median_span =
+      low > 0 ? FromSeconds(byte_count * std::clamp(seconds_per_byte, low, high)) : span;
   recent_seconds_per_byte_ = {seconds_per_byte, recent_seconds_per_byte_[0]};
-  fast_.Add(byte_count, median_seconds, compute_retention(kFastAveragingTime));
-  medium_.Add(byte_count, median_seconds, compute_retention(kMediumAveragingTime));
-  slow_.Add(byte_count, median_seconds, compute_retention(kSlowAveragingTime));
+  fast_.Add(byte_count, median_span, compute_retention(kFastAveragingTime));
+  medium_.Add(byte_count, median_span, compute_retention(kMediumAveragingTime));
+  slow_.Add(byte_count, median_span, compute_retention(kSlowAveragingTime));
+}
 
-  const double trend = fast_.GetBytesPerSecond() / medium_.GetBytesPerSecond();
-  forecast_.reset();
-  if (fast_error_ < slow_error_ - kMinErrorMargin) {
-    forecast_ = Bandwidth::FromBytes(medium_.GetBytesPerSecond(), 1s) * kSafetyFactor *
-                (trend < 1 ? trend * trend : std::min(trend, kMaxRise));
+std::optional<Bandwidth> BandwidthForecaster::GetForecast(Instant send_time) const {
+  if (fast_error_ >= slow_error_ - kMinErrorMargin ||
+      send_time - last_send_time_ > kForecastTimeout) {
+    return std::nullopt;
   }
+  const double trend = fast_.GetRate() / medium_.GetRate();
+  return medium_.GetRate() * kSafetyFactor *
+         (trend < 1 ? trend * trend : std::min(trend, kMaxRise));
 }
 
 }  // namespace vantage

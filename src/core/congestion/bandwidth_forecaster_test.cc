@@ -22,7 +22,9 @@ class BandwidthForecasterTest : public testing::Test {
   }
 
   // Returns 0 without a forecast.
-  double GetForecastMbit() const { return forecaster.GetForecast().value_or(Bandwidth()).ToMbps(); }
+  double GetForecastMbit() const {
+    return forecaster.GetForecast(now).value_or(Bandwidth()).ToMbps();
+  }
 
   Instant now{1h};
   BandwidthForecaster forecaster;

@@ -36,25 +36,20 @@ void BandwidthProbe::Start(Instant now, Bandwidth rate, Bandwidth probe_rate,
   const double excess_bytes =
       assumed_capacity.GetBytesIn(std::min(kQueueBudget, path.buffer_depth.value_or(1s) / 3) +
                                   Scale(path.jitter, 1.5) + lateness);
-  StartSending(
+  StartBurst(
       now, rate, probe_rate,
       std::min(excess_bytes / (1 - (rate / probe_rate)), probe_rate.GetBytesIn(kMaxProbeDuration)),
       lateness);
+  is_burst_ = false;
   assumed_capacity_ = assumed_capacity;
 }
 
 void BandwidthProbe::StartBurst(Instant now, Bandwidth rate, Bandwidth probe_rate,
                                 double byte_count, Duration lateness) {
-  StartSending(now, rate, probe_rate, byte_count, lateness);
-  is_burst_ = true;
-}
-
-void BandwidthProbe::StartSending(Instant now, Bandwidth rate, Bandwidth probe_rate,
-                                  double byte_count, Duration lateness) {
   previous_sample_ = samples_.empty() ? previous_sample_ : samples_.back();
   samples_.clear();
   sent_count_ = lost_count_ = 0;
-  is_burst_ = false;
+  is_burst_ = true;
   credit_ = kMinCredit + (4 * lateness);
   phase_ = Phase::kSending;
   rate_ = rate;

@@ -60,8 +60,6 @@ class BandwidthProbe {
     double preceding_bytes = 0;
   };
 
-  void StartSending(Instant now, Bandwidth rate, Bandwidth probe_rate, double byte_count,
-                    Duration lateness);
   // Returns the fraction of the packets that a full buffer has dropped.
   double GetOverflowRate() const;
   // The first of `samples` is the last that met no queue.

@@ -65,10 +65,6 @@ void BurstLimit::FinishFlight(const PathProperties& path) {
   if (flight.packet_count < kMinFlightLength || flight.lost_count == flight.packet_count) {
     return;
   }
-  // A token bucket that bulk has emptied drops a flight at any pace, and passes it once refilled.
-  if (path.bandwidth.queued && path.bandwidth.mean > *path.bandwidth.queued * kMinBucketRatio) {
-    growth_ = kMaxGrowth;
-  }
   const bool is_mostly_lost = 2 * flight.lost_count >= flight.packet_count;
   if (std::exchange(was_mostly_lost_, is_mostly_lost) && is_mostly_lost) {
     HandleOverflow(flight, kMinRate, path);

@@ -9,6 +9,8 @@ namespace {
 // A reference link has fewer packets, so its minimum is higher by a pacing batch or so.
 constexpr Duration kReferenceTolerance = 1500us;
 constexpr double kMaxReferenceLoad = 0.8;
+// Jitter of this size can double the span of a short train.
+constexpr Duration kDoublingJitter = 15ms;
 constexpr double kMaxBottleneckBandwidthError = 0.25;
 // Estimates of the same jitter differ by less than this factor.
 constexpr int kJitterEstimateSpread = 2;
@@ -29,7 +31,7 @@ void CommonDelay::Add(const SampledLink& link, Duration delay,
   AddLink(link.id, link.bulk_rate, link.bandwidth);
   const double uncertainty =
       std::min(kMaxBottleneckBandwidthError,
-               GetBottleneckBandwidthError(unfiltered.jitter.value_or(Duration())));
+               ToSeconds(unfiltered.jitter.value_or(Duration())) / ToSeconds(kDoublingJitter));
   if (link.bottleneck_bandwidth &&
       link.bulk_rate >= *link.bottleneck_bandwidth * (kMaxReferenceLoad - uncertainty)) {
     return;

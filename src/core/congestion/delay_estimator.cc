@@ -96,7 +96,7 @@ Duration DelayEstimator::AddSample(Instant now, Direction direction, const Delay
   ++state.epoch_packet_count;
   state.epoch_gap_count += follows_loss ? 1 : 0;
   // A direction that carries only full packets must still show a falling base at once.
-  if (const std::optional<Bandwidth> max_rate = state.bandwidth.GetMaxRate()) {
+  if (const std::optional<Bandwidth> max_rate = state.bandwidth.GetBandwidth().max) {
     state.base = std::min(state.base, sample.delay - max_rate->GetTransferTime(size * 0.9));
   }
   UpdateBases(now, state, opposite, sample.delay);
@@ -112,7 +112,7 @@ UnfilteredQueueDelay DelayEstimator::GetLatestUnfilteredQueueDelay(Direction dir
 }
 
 Duration DelayEstimator::EstimateSerialization(const State& state, double size) {
-  return state.bandwidth.GetMeanRate().value_or(Bandwidth::Unlimited()).GetTransferTime(size);
+  return state.bandwidth.GetBandwidth().mean.value_or(Bandwidth::Unlimited()).GetTransferTime(size);
 }
 
 void DelayEstimator::AddJitterSample(Instant now, State& state, const DelaySample& sample,

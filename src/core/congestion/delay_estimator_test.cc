@@ -170,8 +170,8 @@ TEST(BandwidthEstimatorTest, FollowsTheBottleneckDownAndUpThroughNoise) {
   Instant now;
   for (const double mbit : {100, 5, 200, 20}) {
     SendTrains(estimator, now, Bandwidth::FromMbps(mbit), 100us, 400);
-    EXPECT_NEAR(estimator.GetMeanRate().value().ToMbps() / mbit, 1, 0.1) << "mbit=" << mbit;
-    EXPECT_GT(estimator.GetMaxRate().value().ToMbps() / mbit, 0.95) << "mbit=" << mbit;
+    EXPECT_NEAR(estimator.GetBandwidth().mean.value().ToMbps() / mbit, 1, 0.1) << "mbit=" << mbit;
+    EXPECT_GT(estimator.GetBandwidth().max.value().ToMbps() / mbit, 0.95) << "mbit=" << mbit;
   }
 }
 
@@ -181,7 +181,7 @@ TEST(BandwidthEstimatorTest, OneStalledTrainMattersLittle) {
   SendTrains(estimator, now, Bandwidth::FromMbps(100), 0us, 100);
   SendTrains(estimator, now, Bandwidth::FromMbps(0.5), 0us, 1);
   SendTrains(estimator, now, Bandwidth::FromMbps(100), 0us, 1);
-  EXPECT_GT(estimator.GetMeanRate().value().ToMbps(), 60);
+  EXPECT_GT(estimator.GetBandwidth().mean.value().ToMbps(), 60);
 }
 
 TEST(BandwidthEstimatorTest, FastTrainsThatAgreeShowANewRateOnlyWithoutJitter) {
@@ -193,7 +193,7 @@ TEST(BandwidthEstimatorTest, FastTrainsThatAgreeShowANewRateOnlyWithoutJitter) {
       now += index % 3 == 0 ? 1s : 0s;
       estimator.AddPacket({now, 10ms + ((index % 3) * 60us), 1500}, true, jitter);
     }
-    EXPECT_NEAR(estimator.GetMeanRate().value().ToMbps(), jitter == 0ms ? 200 : 22, 5);
+    EXPECT_NEAR(estimator.GetBandwidth().mean.value().ToMbps(), jitter == 0ms ? 200 : 22, 5);
   }
 }
 
@@ -203,7 +203,7 @@ TEST(BandwidthEstimatorTest, PacedPacketsAndBrokenTrainsGiveNoEstimate) {
     estimator.AddPacket({Instant(index * 10ms), 10ms, 1500}, true);
     estimator.AddPacket({Instant(index * 10ms), 11ms, 1500}, false);
   }
-  EXPECT_FALSE(estimator.GetMeanRate());
+  EXPECT_FALSE(estimator.GetBandwidth().mean);
 }
 
 }  // namespace

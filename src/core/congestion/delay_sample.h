@@ -23,12 +23,6 @@ inline constexpr Duration kMinBufferDepth = 3ms;
 // Interactive bursts up to this size are exempt from the rates of the link and of the uplink.
 inline constexpr double kBurstAllowance = 48 * 1024;
 
-// The relative error that `jitter` can cause in the bottleneck bandwidth that short trains measure.
-inline double GetBottleneckBandwidthError(Duration jitter) {
-  constexpr Duration kDoublingJitter = 15ms;
-  return ToSeconds(jitter) / ToSeconds(kDoublingJitter);
-}
-
 // More loss than this on all links together is overflow of their access link.
 inline constexpr double kMaxRandomLoss = 0.08;
 // The relative error of a measured capacity.
@@ -60,6 +54,18 @@ struct BottleneckBandwidth {
   Bandwidth upper_bound = Bandwidth::Unlimited();
   // Only while the rate varies. See BandwidthForecaster.
   std::optional<Bandwidth> forecast;
+};
+
+// Total bytes over total span, in which earlier trains weigh less.
+struct TrainAverage {
+  double byte_count = 0;
+  Duration span{};
+
+  void Add(double train_bytes, Duration train_span, double retention) {
+    byte_count = (byte_count * retention) + train_bytes;
+    span = Scale(span, retention) + train_span;
+  }
+  Bandwidth GetRate() const { return Bandwidth::FromBytes(byte_count, span); }
 };
 
 // One packet's passage over one direction of a link.

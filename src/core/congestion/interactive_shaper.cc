@@ -88,7 +88,6 @@ void InteractiveShaper::HandlePacketSent(Instant now, Priority priority, size_t 
   budget_.Consume(static_cast<double>(size));
   budget_.LimitDebt((2 * GetAllowance()) +
                     rate_.GetBytesIn(std::max(pause_end_time_ - now, Duration())));
-  total_history_.AddBytes(now, size);
   if (priority == Priority::kUrgent) {
     return;
   }
@@ -216,8 +215,7 @@ void InteractiveShaper::HandleBusyWindow(Instant now, Duration loop_delay) {
   }
   measurement_time_ = now;
   learned_rate_ = capacity * (1 - kHeadroom);
-  const Duration fifo_time =
-      capacity.GetTransferTime(total_history_.ComputeFifoBytes(now, capacity));
+  const Duration fifo_time = capacity.GetTransferTime(history_.ComputeFifoBytes(now, capacity));
   if (now >= next_pause_time_) {
     pause_start_time_ = now;
     SetPause(now, std::max(fifo_time, queue_delay_), loop_delay);

@@ -88,9 +88,8 @@ class InteractiveShaper {
   Instant pause_end_time_ = kDistantPast;
   Instant next_pause_time_ = kDistantPast;
 
-  // Of the interactive priority, and of urgent priority too.
+  // Of the interactive priority.
   SendHistory history_;
-  SendHistory total_history_;
 
   Window window_;
   RateMeter delivery_rate_{100ms};

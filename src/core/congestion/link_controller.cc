@@ -103,12 +103,13 @@ Bandwidth LinkController::GetUnlimitedBurstRate() const {
 
 Bandwidth LinkController::GetMinInteractiveRate() const {
   // Holding requests back shortens neither a longer path nor other programs' queue.
-  const bool is_external = !is_own_queue_ && (constant_delay_.IsConstant() || IsCompeting());
-  return path_.bandwidth.mean.value_or(RateController::kInitialRate) / (is_external ? 1 : 4);
+  return path_.bandwidth.mean.value_or(RateController::kInitialRate) / (is_own_queue_ ? 4 : 1);
 }
 
 bool LinkController::IsRampingUp() const {
-  return vantage::IsRampingUp(controller_, path_, receiver_limit_);
+  const Bandwidth rate = controller_.GetRate();
+  return IsInState(State::kStartup) &&
+         rate * 1.5 < std::min(receiver_limit_, path_.bandwidth.mean.value_or(rate));
 }
 
 void LinkController::SetDemand(double utilization, double weight) {
@@ -131,22 +132,16 @@ void LinkController::HandleInteractiveLoad(Bandwidth load) {
   controller_.RaiseRate(load * 1.2);
 }
 
-void LinkController::Restart(Instant now) {
+void LinkController::Restart(Instant now, Priority priority) {
+  const Bandwidth rate =
+      controller_.GetRate() * (priority == Priority::kBulk ? kRestartFraction : 1);
   if (!IsCompeting()) {
-    controller_.Restart(
-        now, std::max(RateController::kInitialRate, controller_.GetRate() * kRestartFraction));
-  }
-}
-
-void LinkController::RestartAtSameRate(Instant now) {
-  if (!IsCompeting()) {
-    controller_.Restart(now, std::max(RateController::kInitialRate, controller_.GetRate()));
+    controller_.Restart(now, std::max(RateController::kInitialRate, rate));
   }
 }
 
 void LinkController::HandleFeedback(Instant now, const PacketFeedback& feedback) {
   delivery_rate_.Add(now, feedback.is_lost ? 0 : static_cast<double>(feedback.sample.size));
-  constant_delay_.AddFeedback(feedback, path_.jitter);
   // A burst measures its own overflow.
   const bool is_in_burst = feedback.mark.is_in_probe && GetProbe().IsBurst();
   const std::optional<Bandwidth> delivered_rate =
@@ -199,7 +194,7 @@ void LinkController::HandleSample(Instant now, const PathSample& sample) {
 }
 
 StartupSearch::Context LinkController::GetStartupContext() {
-  return {controller_, path_, GetLoopDelay(), receiver_limit_};
+  return {controller_, path_, GetLoopDelay(), receiver_limit_, IsRampingUp()};
 }
 
 void LinkController::StartProbeIfDue(Instant now, Duration timer_lateness) {

@@ -2,11 +2,11 @@
 
 #include "base/rate_meter.h"
 #include "congestion/burst_limit.h"
-#include "congestion/constant_delay_detector.h"
 #include "congestion/excess_loss_detector.h"
 #include "congestion/feedback_sampler.h"
 #include "congestion/rate_controller.h"
 #include "congestion/startup_search.h"
+#include "wire/priority.h"
 
 namespace vantage {
 
@@ -33,10 +33,9 @@ class LinkController {
   void HandleFeedback(Instant now, const PacketFeedback& feedback);
   // Interactive traffic that the path carries without a queue is a lower bound on its capacity.
   void HandleInteractiveLoad(Bandwidth load);
-  // Bulk starts after a pause, during which others may have taken the link's share.
-  void Restart(Instant now);
-  // A large message starts after a pause. It would be over before the rate had recovered.
-  void RestartAtSameRate(Instant now);
+  // `priority` starts after a pause. Others may have taken bulk's share, so it starts lower. A
+  // large message would be over before the rate had recovered.
+  void Restart(Instant now, Priority priority);
 
   // Call when bulk waits for the rate. Starts a bandwidth probe if one is due.
   void StartProbeIfDue(Instant now, Duration timer_lateness);
@@ -86,7 +85,6 @@ class LinkController {
   StartupSearch startup_;
   ExcessLossDetector loss_detector_;
   BurstLimit burst_limit_;
-  ConstantDelayDetector constant_delay_;
   RateMeter delivery_rate_{200ms};
 
   double utilization_ = 0;

@@ -307,11 +307,7 @@ void LinkPacer::StartTrain(Instant now) {
 
 Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
   if (now - last_bulk_time_ > kRestartIdleTime) {
-    if (priority == Priority::kBulk) {
-      controller_.Restart(now);
-    } else {
-      controller_.RestartAtSameRate(now);
-    }
+    controller_.Restart(now, priority);
     unused_rate_ = RateMeter(kUsageAveragingTime);
     budget_.LimitDebt(0);
     last_bulk_time_ = now;
@@ -385,7 +381,7 @@ PacingMark LinkPacer::HandlePacketSent(Instant now, Priority priority, size_t si
   }
   // Large messages alone do not test the rate, so a pull that joins them starts afresh.
   if (priority == Priority::kBulk && large_messages_.HasOnlyLargeMessages(now)) {
-    controller_.Restart(now);
+    controller_.Restart(now, priority);
   }
   const auto byte_count = static_cast<double>(size);
   // The excess leaves no debt, so that the controller goes on probing beneath it.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "congestion/packet_feedback.h"
+#include "congestion/feedback_sampler.h"
 
 namespace vantage {
 
@@ -9,31 +9,13 @@ namespace vantage {
 class MessageRateEstimator {
  public:
   // Packets in sending order. `is_queue_expected` says that other senders share the queue.
-  void AddFeedback(const PacketFeedback& feedback, Duration jitter, bool is_queue_expected);
+  void AddFeedback(PacketFeedback feedback, Duration jitter, bool is_queue_expected);
   // The highest recent arrival rate. Under jitter it is higher unless a queue has just shown the
   // limit. Zero without a measurement.
   Bandwidth GetRate() const { return rate_; }
 
  private:
-  // Consecutive packets. Their mean times are nearly free of jitter.
-  struct Group {
-    Instant GetMeanSendTime() const { return start_time + (send_offset_sum / packet_count); }
-    Duration GetMeanDelay() const { return first_delay + (delay_offset_sum / packet_count); }
-
-    Instant start_time;
-    Duration first_delay{};
-    Duration send_offset_sum{};
-    Duration delay_offset_sum{};
-    int packet_count = 0;
-    uint32_t byte_count = 0;
-  };
-
-  void CompareGroups(bool is_queued, Duration jitter);
-
-  Group previous_;
-  Group current_;
-  Instant last_send_time_ = kDistantPast;
-
+  FeedbackSampler sampler_;
   Bandwidth rate_;
   Bandwidth max_rate_;
   Instant max_rate_time_ = kDistantPast;

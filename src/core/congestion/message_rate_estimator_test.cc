@@ -18,10 +18,12 @@ class MessageRateEstimatorTest : public testing::Test {
       Instant departure_time = now += 1s;
       for (int packet = 0; packet < 700; ++packet) {
         now += rate.GetTransferTime(kFullPacketSize);
+        sent_bytes += static_cast<uint64_t>(kFullPacketSize);
         departure_time = std::max(now, departure_time + capacity.GetTransferTime(kFullPacketSize));
         const Duration delay = (departure_time - now) + random.DrawInterval(kJitter / 2, 1);
         estimator.AddFeedback({.sample = {now, delay, static_cast<size_t>(kFullPacketSize)},
-                               .queue_delay = std::max(delay - kJitter, Duration())},
+                               .queue_delay = std::max(delay - kJitter, Duration()),
+                               .preceding_bytes = sent_bytes},
                               kJitter, /*is_queue_expected=*/false);
       }
     }
@@ -29,6 +31,7 @@ class MessageRateEstimatorTest : public testing::Test {
 
   MessageRateEstimator estimator;
   SeededRandom random{1};
+  uint64_t sent_bytes = 0;
   Instant now = Instant(1h);
 };
 

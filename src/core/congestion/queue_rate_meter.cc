@@ -27,18 +27,18 @@ void QueueRateMeter::AddPacket(Instant now, uint32_t link_id, const DelaySample&
   expiry_ = now + kLifetime;
   if (link_id == previous_link_id_ && sample.send_time == previous_sample_.send_time &&
       sample.size >= kMinTrainPacketSize) {
-    byte_count_ = (byte_count_ * kRetention) + static_cast<double>(sample.size);
-    span_ = Scale(span_, kRetention) + sample.delay - previous_sample_.delay;
+    average_.Add(static_cast<double>(sample.size), sample.delay - previous_sample_.delay,
+                 kRetention);
   }
   previous_link_id_ = link_id;
   previous_sample_ = sample;
 }
 
 std::optional<Bandwidth> QueueRateMeter::GetRate(Instant now) const {
-  if (now >= expiry_ || byte_count_ < kMinByteCount) {
+  if (now >= expiry_ || average_.byte_count < kMinByteCount) {
     return std::nullopt;
   }
-  return Bandwidth::FromBytes(byte_count_, std::max<Duration>(span_, 1us));
+  return Bandwidth::FromBytes(average_.byte_count, std::max<Duration>(average_.span, 1us));
 }
 
 std::optional<Bandwidth> QueueRateMeter::LimitBandwidth(

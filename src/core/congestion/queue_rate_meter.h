@@ -27,9 +27,8 @@ class QueueRateMeter {
   // Of the previous packet. Zero unless it can start a train.
   uint32_t previous_link_id_ = 0;
   DelaySample previous_sample_;
-  // Decaying sums over the packets that followed another in a train.
-  double byte_count_ = 0;
-  Duration span_{};
+  // Of the packets that followed another in a train.
+  TrainAverage average_;
   Instant expiry_ = kDistantPast;
 };
 

@@ -147,8 +147,8 @@ void RateController::HandleQueuedBurst(Bandwidth service_rate, double burst_size
   SetRate(std::min(rate_, max_capacity_ * (1 - kStartupMargin)));
   const bool is_long =
       burst_size > max_capacity_.GetBytesIn(kMinDepthDuration + (2 * conditions_.jitter));
-  bucket_.HandleEmptyBucket(max_capacity_ * 2, is_long ? burst_size : 0);
-  if (bucket_.HasDepth()) {
+  model_.HandleEmptyBucket(max_capacity_ * 2, is_long ? burst_size : 0);
+  if (model_.HasDepth()) {
     capacity_ = max_capacity_;
     confidence_ = Confidence::kUnconfirmed;
   }
@@ -160,9 +160,9 @@ void RateController::FinishStartup(Instant now) {
     is_dominant_ = is_dominant_ || rate_ > max_capacity_ * kMinDominance;
   } else {
     capacity_ = rate_;
-    bucket_.ClearExcess();
+    model_.ClearExcess();
     is_dominant_ = rate_ > GetBottleneckBandwidth() * kMinDominance;
-    if (is_dominant_ && !bucket_.HasDepth() && conditions_.bandwidth.upper_bound > rate_ * 2) {
+    if (is_dominant_ && !model_.HasDepth() && conditions_.bandwidth.upper_bound > rate_ * 2) {
       confidence_ = Confidence::kUnconfirmed;
     }
   }
@@ -172,7 +172,6 @@ void RateController::FinishStartup(Instant now) {
 void RateController::HandleSample(Instant now, PathSample sample, const Conditions& conditions) {
   conditions_ = conditions;
   SubtractDelayFloor(now, sample);
-  history_.AddSample(sample);
   const Duration step = sample.queue_delay - std::exchange(previous_delay_, sample.queue_delay);
   max_delay_step_ =
       sample.queue_delay < conditions.threshold ? Duration() : std::max(max_delay_step_, step);
@@ -213,13 +212,13 @@ Bandwidth RateController::GetBottleneckBandwidth() const {
 
 Bandwidth RateController::GetServiceRate() const {
   const Bandwidth mean = conditions_.bandwidth.mean.value_or(capacity_);
-  const auto forecast = history_.IsVarying() ? conditions_.bandwidth.forecast : std::nullopt;
+  const auto forecast = model_.IsVarying() ? conditions_.bandwidth.forecast : std::nullopt;
   return std::min({mean, conditions_.bandwidth.queued.value_or(mean), forecast.value_or(mean)});
 }
 
 bool RateController::NeedsForecast() const {
-  return is_dominant_ && conditions_.loop_delay < kForecastHorizon && history_.IsVarying() &&
-         !bucket_.HasRunEmptyAbruptly() && history_.CanReach(bucket_.GetMaxTrainRate());
+  return is_dominant_ && conditions_.loop_delay < kForecastHorizon && model_.IsVarying() &&
+         model_.CanReachTrainRate();
 }
 
 std::optional<Bandwidth> RateController::GetForecast() const {
@@ -228,7 +227,7 @@ std::optional<Bandwidth> RateController::GetForecast() const {
 
 double RateController::GetHeadroom() const {
   if (is_dominant_) {
-    return std::max(conditions_.headroom, kHeadroomPerVariation * history_.GetVariation());
+    return std::max(conditions_.headroom, kHeadroomPerVariation * model_.GetVariation());
   }
   // A faster sender yields more in each cycle, and grows more slowly, so the shares converge.
   const double scale = std::log(capacity_ / (kReferenceRate * conditions_.weight));
@@ -243,9 +242,9 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
   max_carried_rate_ =
       std::max(carried_rate_, max_carried_rate_ * (1 - (kCarriedDecayPerSecond * seconds)));
   if (state_ != State::kStartup) {
-    history_.AddCarriedRate(std::min(capacity_, carried_rate_), seconds);
+    model_.AddCarriedRate(std::min(capacity_, carried_rate_), seconds);
   }
-  bucket_.AddSample(now, sample, capacity_, conditions_.bandwidth);
+  model_.AddSample(now, sample, capacity_, conditions_.bandwidth);
 
   // An aggregate has the forecast of its busiest link. Only queues show that it applies to all.
   if (const std::optional<Bandwidth> forecast = GetForecast();
@@ -255,7 +254,7 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
     return;
   }
   if (state_ == State::kCruise) {
-    bucket_.ClearExcess();
+    model_.ClearExcess();
     SetRate(capacity_ * (1 - GetHeadroom()));
     if (now >= cruise_end_time_) {
       SetRate(is_dominant_ && HasTokenBucket() ? capacity_ : rate_);
@@ -276,15 +275,6 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
 }
 
 void RateController::ResumeStartup(Instant now) {
-  // The sender has outgrown its share of a bucket, but not the bucket's fill rate.
-  if (HasTokenBucket() && !is_dominant_ && max_capacity_ < Bandwidth::Unlimited() &&
-      rate_ < max_capacity_ * (1 + kSharedExcessMargin)) {
-    capacity_ = max_capacity_;
-    is_dominant_ = true;
-    SetRate(std::min(rate_, capacity_));
-    SetState(now, State::kProbe);
-    return;
-  }
   max_capacity_ = HasTokenBucket() ? Bandwidth::Unlimited() : max_capacity_;
   confidence_ = Confidence::kObsolete;
   SetState(now, State::kStartup);
@@ -306,7 +296,7 @@ double RateController::ComputeGrowth() const {
   if (HasTokenBucket() && excess < -2 * GetHeadroom()) {
     return -excess / (kAccelerationLoopCount * loop_delay);  // A burst has ended startup early.
   }
-  const bool has_repeated = conditions_.is_aggregate && history_.GetExactRepeatCount() > 0;
+  const bool has_repeated = conditions_.is_aggregate && model_.GetExactRepeatCount() > 0;
   const double growth = std::min(has_repeated ? kMaxRepeatedGrowth : kMaxDominantGrowth,
                                  2 * ToSeconds(kProbeQueue) / (loop_delay * loop_delay));
   if (confidence_ == Confidence::kUnconfirmed && carried_rate_ < capacity_ * kMaxUnconfirmedRatio) {
@@ -315,25 +305,24 @@ double RateController::ComputeGrowth() const {
   const double carried_excess =
       std::min(excess, (carried_rate_ * (1 + kCapacityError) / capacity_) - 1);
   const double max_hidden_excess =
-      kCapacityError + (4 * history_.GetVariation()) + (ToSeconds(kHiddenProbeQueue) / loop_delay);
-  if (bucket_.GetTokens() > 0 && carried_excess > max_hidden_excess) {
+      kCapacityError + (4 * model_.GetVariation()) + (ToSeconds(kHiddenProbeQueue) / loop_delay);
+  if (model_.GetTokens() > 0 && carried_excess > max_hidden_excess) {
     return kHiddenGrowth;
   }
   const bool has_capacity_risen =
       HasExceededCapacity() &&
       !rate_.IsNear(conditions_.bandwidth.mean.value_or(Bandwidth::Unlimited()),
                     kBandwidthTolerance);
-  return growth + (kGrowthPerVariation * std::max(0.0, history_.GetVariation() - kCapacityError)) +
+  return growth + (kGrowthPerVariation * std::max(0.0, model_.GetVariation() - kCapacityError)) +
          (has_capacity_risen ? compute_acceleration(0) : 0);
 }
 
 // A capacity that is slightly too low has let the bucket fill unnoticed.
 bool RateController::HasExceededCapacity() const {
-  const bool is_rise_likely =
-      history_.HasDropped() || history_.GetVariation() > kMaxSteadyVariation;
-  return -bucket_.GetTokens() >
+  const bool is_rise_likely = model_.HasDropped() || model_.GetVariation() > kMaxSteadyVariation;
+  return -model_.GetTokens() >
          capacity_.GetBytesIn((2 * conditions_.threshold) + conditions_.jitter) +
-             (is_rise_likely ? 0 : bucket_.GetMaxDepth());
+             (is_rise_likely ? 0 : model_.GetMaxDepth());
 }
 
 bool RateController::HasSpareCapacity(Instant now) const {
@@ -343,18 +332,13 @@ bool RateController::HasSpareCapacity(Instant now) const {
   }
   const Bandwidth rate = std::min(rate_, carried_rate_);
   if (confidence_ == Confidence::kUnconfirmed && rate > capacity_ * kMaxUnconfirmedRatio &&
-      bucket_.IsProbablyEmpty()) {
+      model_.IsProbablyEmpty()) {
     return true;
   }
-  // An access link that counts as full gets no further route, and so no higher load.
-  if (conditions_.is_aggregate &&
-      -bucket_.GetTokens() > bucket_.GetMaxDepth() + capacity_.GetBytesIn(kLongBurstDuration)) {
+  if (rate > capacity_ * kObsoleteCapacityRatio && (!is_dominant_ || model_.IsProbablyEmpty())) {
     return true;
   }
-  if (rate > capacity_ * kObsoleteCapacityRatio && (!is_dominant_ || bucket_.IsProbablyEmpty())) {
-    return true;
-  }
-  return HasTokenBucket() ? is_dominant_ && history_.GetVariation() <= kMaxSteadyVariation &&
+  return HasTokenBucket() ? is_dominant_ && model_.GetVariation() <= kMaxSteadyVariation &&
                                 rate > capacity_ * kObsoleteFillRatio && HasExceededCapacity()
                           : GetBottleneckBandwidth() > rate_ / kSpareBandwidthRatio;
 }
@@ -363,8 +347,7 @@ void RateController::StartDrain(Instant now, const PathSample& sample) {
   before_drain_ = {state_, rate_, capacity_, is_dominant_};
   is_queue_abrupt_ = max_delay_step_ > sample.queue_delay;
   has_confirmed_capacity_ = conditions_.is_aggregate && is_dominant_ &&
-                            sample.arrival_rate.IsNear(history_.GetLatest(), kCapacityError);
-  history_.FinishCycle();
+                            sample.arrival_rate.IsNear(model_.GetLatest(), kCapacityError);
   if (state_ == State::kStartup || carried_rate_ < rate_ * kMinCarriedFraction) {
     // One stall can halve the arrival rate of a sample.
     const Bandwidth min_capacity = is_queue_abrupt_ ? carried_rate_ : Bandwidth();
@@ -400,7 +383,7 @@ void RateController::UpdateDrain(Instant now, const PathSample& sample) {
   is_dominant_ =
       (conditions_.is_aggregate && conditions_.is_own_queue) ||
       capacity_ > GetServiceRate() * (is_dominant_ ? kMinLastingDominance : kMinDominance);
-  bucket_.AddQueuedSample(now, sample);
+  model_.AddQueuedSample(sample);
   max_standing_delay_ = std::max(max_standing_delay_, sample.standing_delay);
 
   const Duration loop_delay =
@@ -433,7 +416,7 @@ bool RateController::WasDrainSpurious(Instant now) const {
   }
   const Snapshot& before = before_drain_;
   const bool was_expected = before.rate > capacity_ * (1 - kCapacityError) &&
-                            capacity_.IsNear(history_.GetLatest(), kCapacityError);
+                            capacity_.IsNear(model_.GetLatest(), kCapacityError);
   // Senders that share a bottleneck must all yield, also when those with shorter round trips have
   // already drained it.
   return !was_expected && (before.state == State::kStartup ? !is_dominant_ : before.is_dominant);
@@ -445,7 +428,7 @@ void RateController::FinishDrain(Instant now) {
     SetRate(before.rate);
     capacity_ = before.capacity;
     is_dominant_ = before.is_dominant;
-    bucket_.ClearExcess();
+    model_.ClearExcess();
   } else {
     StartCruise(now);
   }
@@ -455,26 +438,25 @@ void RateController::StartCruise(Instant now) {
   // An aggregate's windows are too coarse for a link's burst. Its trains have the fill rate.
   if (const auto fill_rate = conditions_.bandwidth.queued;
       fill_rate && conditions_.is_aggregate && before_drain_.state == State::kStartup &&
-      max_standing_delay_ > kDeepQueueDelay && bucket_.GetMaxTrainRate() > *fill_rate * 2) {
+      max_standing_delay_ > kDeepQueueDelay && model_.GetMaxTrainRate() > *fill_rate * 2) {
     capacity_ = std::max(capacity_, *fill_rate * (1 - kStartupMargin));
     is_dominant_ = true;
   }
-  capacity_ = is_dominant_ ? history_.CorrectMeasurement(capacity_) : capacity_;
   // Where tokens may hide a rise, a short drain's wrong result would last for many seconds.
   const bool is_doubtful =
-      is_dominant_ && bucket_.GetMaxDepth() > 0 && state_ == State::kDrain &&
+      is_dominant_ && model_.GetMaxDepth() > 0 && state_ == State::kDrain &&
       now - state_start_time_ < 2 * conditions_.loop_delay &&
       !capacity_.IsNear(before_drain_.capacity, kLossTolerance) &&
       !capacity_.IsNear(conditions_.bandwidth.queued.value_or(Bandwidth::Unlimited()),
                         2 * kCapacityTolerance) &&
-      history_.GetVariation() <= kMaxSteadyVariation;
+      model_.GetVariation() <= kMaxSteadyVariation;
   confidence_ = is_doubtful ? Confidence::kUnconfirmed : Confidence::kMeasured;
-  history_.AddMeasurement(capacity_);
-  const bool has_repeated = history_.HasRepeated();
+  model_.AddMeasurement(capacity_);
+  const bool has_repeated = model_.HasRepeated();
   // Jitter can spoil the service rate. A share of a bottleneck rarely repeats this exactly.
-  is_dominant_ = is_dominant_ || (conditions_.is_aggregate && history_.GetExactRepeatCount() >= 2);
+  is_dominant_ = is_dominant_ || (conditions_.is_aggregate && model_.GetExactRepeatCount() >= 2);
   if (is_dominant_ && now - std::exchange(last_dominant_time_, now) < 2 * kMaxCruiseDuration) {
-    history_.UpdateVariation();
+    model_.UpdateVariation();
   }
   UpdateBucketModel();
 
@@ -482,11 +464,10 @@ void RateController::StartCruise(Instant now) {
     cruise_duration_ = {};
     cruise_end_time_ = now;
   } else if (!has_repeated || before_drain_.state != State::kCruise) {
-    const bool is_policer = bucket_.IsPolicer();
-    const bool is_known_policer =
-        is_policer && history_.GetExactRepeatCount() > 0 && !history_.HasDropped();
+    const bool is_policer = model_.IsPolicer();
+    const bool is_known_policer = is_policer && has_repeated && !model_.HasDropped();
     // Only probing finds out that a shaper's earlier rate has returned.
-    const bool awaits_rise = HasTokenBucket() && !is_policer && history_.HasDropped();
+    const bool awaits_rise = HasTokenBucket() && !is_policer && model_.HasDropped();
     cruise_duration_ =
         std::clamp(Scale(cruise_duration_, has_repeated && !awaits_rise ? kCruiseGrowth : 0),
                    kMinCruiseDuration, kMaxCruiseDuration);
@@ -501,21 +482,20 @@ void RateController::UpdateBucketModel() {
   const bool is_policed = is_dominant_ && GetServiceRate() > capacity_ * 2;
   const Bandwidth fill_rate = is_policed ? capacity_ : std::max(capacity_, GetServiceRate());
   // Jitter that reorders packets hides a bucket from trains, but not from the count of tokens.
-  const bool has_passed_burst = history_.HasRepeated() &&
+  const bool has_passed_burst = model_.HasRepeated() &&
                                 capacity_ < before_drain_.capacity * (1 + kCapacityError) &&
-                                bucket_.GetSpentTokens() > capacity_.GetBytesIn(kLongBurstDuration);
-  double burst_size = has_passed_burst ? bucket_.GetSpentTokens() : 0;
+                                model_.GetSpentTokens() > capacity_.GetBytesIn(kLongBurstDuration);
+  double burst_size = has_passed_burst ? model_.GetSpentTokens() : 0;
   // The first startup counted no tokens. At least this many have raised the mean rate.
-  if (history_.GetMeasurementCount() == 1 && is_dominant_ &&
-      bucket_.GetMaxTrainRate() > fill_rate * 2) {
+  if (model_.GetMeasurementCount() == 1 && is_dominant_ &&
+      model_.GetMaxTrainRate() > fill_rate * 2) {
     burst_size =
         std::max(burst_size, (max_carried_rate_ - fill_rate).GetBytesIn(kCarriedAveragingTime));
   }
   // Other senders' packets enter a queued train, and so make the service rate too low.
-  bucket_.HandleEmptyBucket(fill_rate * (is_dominant_ ? kMinBurstRatio : 2), burst_size);
-  if (history_.GetVariation() > kMaxSteadyVariation &&
-      history_.CanReach(bucket_.GetMaxTrainRate())) {
-    bucket_.ClearDepth();
+  model_.HandleEmptyBucket(fill_rate * (is_dominant_ ? kMinBurstRatio : 2), burst_size);
+  if (model_.GetVariation() > kMaxSteadyVariation && model_.CanReachTrainRate()) {
+    model_.ClearDepth();
   }
   if (is_dominant_) {
     max_capacity_ = HasTokenBucket() ? capacity_ : Bandwidth::Unlimited();
@@ -561,7 +541,7 @@ void RateController::UpdateCompetition(Instant now, const PathSample& sample) {
 
 void RateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate) {
   delivered_rate = std::max(delivered_rate, kMinRate);
-  bucket_.HandleOverflow();
+  model_.HandleOverflow();
   if (state_ == State::kCompete) {
     // Overflow cuts all competing senders at once, and none grows while the queue then shrinks.
     const Bandwidth min_rate =
@@ -576,7 +556,7 @@ void RateController::HandleExcessLoss(Instant now, Bandwidth delivered_rate) {
     capacity_ = std::min(rate_, delivered_rate);
     is_dominant_ = state_ == State::kStartup || !conditions_.bandwidth.queued ||
                    capacity_ > GetServiceRate() * kMinDominance ||
-                   capacity_.IsNear(history_.GetLatest(), kLossTolerance);
+                   capacity_.IsNear(model_.GetLatest(), kLossTolerance);
     StartCruise(now);
   }
 }

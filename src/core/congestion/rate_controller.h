@@ -4,9 +4,8 @@
 #include <cstdint>
 #include <optional>
 
-#include "congestion/capacity_history.h"
+#include "congestion/capacity_model.h"
 #include "congestion/feedback_sampler.h"
-#include "congestion/token_bucket_model.h"
 
 namespace vantage {
 
@@ -77,7 +76,7 @@ class RateController {
   // The sender had most of the bottleneck then.
   bool IsDominant() const { return is_dominant_; }
   // The bottleneck passes bursts faster than its capacity, as a shaper or a policer does.
-  bool HasTokenBucket() const { return bucket_.HasDepth() && confidence_ != Confidence::kObsolete; }
+  bool HasTokenBucket() const { return model_.HasDepth() && confidence_ != Confidence::kObsolete; }
   // The capacity varies, and the sender is quick enough to follow it.
   bool NeedsForecast() const;
   // The whole bottleneck's rate where trains do not show it, or Bandwidth::Unlimited().
@@ -148,8 +147,7 @@ class RateController {
   Bandwidth capacity_ = kInitialRate;
   Bandwidth max_capacity_ = Bandwidth::Unlimited();
   Snapshot before_drain_;
-  TokenBucketModel bucket_;
-  CapacityHistory history_{kMinRate};
+  CapacityModel model_{kMinRate};
 
   Instant last_dominant_time_ = kDistantPast;
   Duration cruise_duration_{};

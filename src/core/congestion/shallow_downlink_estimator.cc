@@ -22,10 +22,8 @@ constexpr double kMinCommonWaitFraction = 0.5;
 constexpr double kTrainRateTolerance = 0.1;
 // Idle time lowers a measurement, so a lower one reduces the capacity by at most this factor.
 constexpr double kCapacityDecay = 0.99;
-// kMaxLowRateCount measurements below this fraction of the capacity show that it has dropped, or
-// that other programs use it.
+// A measurement below this fraction of the capacity shows that it has dropped.
 constexpr double kLowRateFraction = 0.75;
-constexpr int kMaxLowRateCount = 3;
 // Only overflow shows whether a policer's rate has risen, and it drops requests for a second.
 // A single measurement may be wrong, so the lifetime grows with each one that agrees.
 constexpr Duration kMinCapacityLifetime = 2s;
@@ -82,8 +80,8 @@ void ShallowDownlinkEstimator::AddMeasurement(Instant now, const BusyPeriods& pe
       common_wait_fraction_ < kMinCommonWaitFraction) {
     return;
   }
-  const Bandwidth previous_capacity = capacity_.value_or(rate);
-  const bool is_low = rate < previous_capacity * kLowRateFraction;
+  const Bandwidth held_capacity = capacity_.value_or(rate);
+  const bool is_low = rate < held_capacity * kLowRateFraction;
   if (is_whole_capacity) {
     has_dropped_ = is_low || (has_dropped_ && capacity_);
     const Duration max_lifetime = has_dropped_ ? kDroppedCapacityLifetime : kMaxCapacityLifetime;
@@ -94,11 +92,8 @@ void ShallowDownlinkEstimator::AddMeasurement(Instant now, const BusyPeriods& pe
       capacity_lifetime_ = max_lifetime;  // A second episode of overflow has confirmed it.
     }
     previous_capacity_ = rate;
-    capacity_ = is_low ? rate : std::max(rate, previous_capacity * kCapacityDecay);
+    capacity_ = is_low ? rate : std::max(rate, held_capacity * kCapacityDecay);
     capacity_expiry_ = now + capacity_lifetime_;
-    low_rate_count_ = 0;
-  } else if (is_low && ++low_rate_count_ >= kMaxLowRateCount) {
-    capacity_.reset();
   }
 }
 

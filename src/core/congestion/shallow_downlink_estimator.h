@@ -50,7 +50,6 @@ class ShallowDownlinkEstimator {
   // Since the latest measurement.
   BusyPeriods periods_;
   Bandwidth latest_rate_;
-  int low_rate_count_ = 0;
 
   std::optional<Bandwidth> capacity_;
   // Outlasts the expiry of `capacity_`.

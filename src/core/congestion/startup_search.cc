@@ -78,13 +78,6 @@ PathProperties GetProbedPath(const Context& context) {
 
 }  // namespace
 
-bool IsRampingUp(const RateController& controller, const PathProperties& path,
-                 Bandwidth receiver_limit) {
-  const Bandwidth rate = controller.GetRate();
-  return controller.GetState() == RateController::State::kStartup &&
-         rate * 1.5 < std::min(receiver_limit, path.bandwidth.mean.value_or(rate));
-}
-
 double StartupSearch::ComputeBurstSize(const Context& context) const {
   const Bandwidth rate = context.controller.GetRate();
   return std::max({kMinBurstSize, rate.GetBytesIn(kBurstDuration),
@@ -133,8 +126,8 @@ bool StartupSearch::HandleResult(const Context& context,
   }
   controller.RaiseRate(std::min(rate * (1 + step), limit));
   const bool has_found_room = controller.GetRate() > rate * (1 + kProbeError);
-  const bool is_inconclusive = (measurement.is_lower_bound && rate * (1 + kProbeError) < limit) ||
-                               IsRampingUp(controller, context.path, context.receiver_limit);
+  const bool is_inconclusive =
+      (measurement.is_lower_bound && rate * (1 + kProbeError) < limit) || context.is_ramping_up;
   const bool is_finished =
       !has_found_room && (!is_inconclusive || ++failed_probe_count_ >= kProbeAttemptCount);
   if (has_found_room || is_finished) {
@@ -153,17 +146,13 @@ void StartupSearch::HandleBurstResult(const Context& context,
       kMinBurstStep, kMaxBurstStep);
   const double burst_size = ComputeBurstSize(context);
   if (!measurement.is_lower_bound) {
-    // A queue that was too short for the burst's own measurement has still spaced its pairs.
-    const auto train_rate =
-        context.path.jitter < kMaxTrainJitter ? context.path.bandwidth.queued : std::nullopt;
-    const std::optional<Bandwidth> service_rate =
-        measurement.available_rate > Bandwidth() ? measurement.available_rate : train_rate;
-    if (service_rate && measurement.passed_bytes > 0) {
+    const Bandwidth service_rate = measurement.available_rate;
+    if (service_rate > Bandwidth() && measurement.passed_bytes > 0) {
       // The earlier steps above the fill rate have spent tokens too. This is about their sum.
-      const double excess = 1 - (*service_rate / std::max(*service_rate, measurement.mean_rate));
+      const double excess = 1 - (service_rate / std::max(service_rate, measurement.mean_rate));
       const double spent_bytes =
           measurement.mean_rate.GetBytesIn(context.loop_delay) * excess * excess / max_step;
-      controller.HandleQueuedBurst(*service_rate, measurement.passed_bytes + spent_bytes);
+      controller.HandleQueuedBurst(service_rate, measurement.passed_bytes + spent_bytes);
     }
   } else if (measurement.passed_bytes > burst_size / (kBurstGrowth + 1)) {
     const Bandwidth tested_rate =

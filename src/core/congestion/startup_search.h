@@ -17,6 +17,7 @@ class StartupSearch {
     const PathProperties& path;
     Duration loop_delay;
     Bandwidth receiver_limit;
+    bool is_ramping_up;
   };
 
   void StartProbe(Instant now, const Context& context, Duration timer_lateness);
@@ -36,9 +37,5 @@ class StartupSearch {
   double passed_bytes_ = 0;
   int failed_probe_count_ = 0;
 };
-
-// The rate is in startup, and still well below what the path has been seen to carry.
-bool IsRampingUp(const RateController& controller, const PathProperties& path,
-                 Bandwidth receiver_limit);
 
 }  // namespace vantage

@@ -115,14 +115,7 @@ void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
   }
 
   const int64_t index = GetBinIndex(feedback.sample.send_time);
-  Bin& bin = GetBin(index);
-  if (bin.index != index) {
-    return;
-  }
-  ++bin.reported_count;
-  if (feedback.is_lost) {
-    ++bin.lost_count;
-  } else {
+  if (Bin& bin = GetBin(index); bin.index == index && !feedback.is_lost) {
     bin.delay.Add(link, feedback.queue_delay, feedback.unfiltered_delay);
   }
 }
@@ -140,8 +133,6 @@ void UplinkShaper::EvaluateBins(Instant now) {
     if (const Bin& bin = GetBin(next_bin_index_); bin.index == next_bin_index_) {
       window_.sent_bytes += bin.sent_bytes;
       window_.data_bytes += bin.data_bytes;
-      window_.reported_count += bin.reported_count;
-      window_.lost_count += bin.lost_count;
       window_.delay.Merge(bin.delay);
     }
     const Duration duration = ++window_bin_count_ * kBinDuration;
@@ -156,15 +147,9 @@ void UplinkShaper::EvaluateBins(Instant now) {
 void UplinkShaper::FinishWindow(Instant now) {
   const bool is_sampled = window_.sent_bytes >= kMinWindowBytes &&
                           window_.data_bytes >= window_.sent_bytes * kMinDataFraction;
-  const double loss_rate = window_.lost_count / std::max(1.0, 1.0 * window_.reported_count);
-  const double served_fraction = window_.lost_count >= 8 && loss_rate > kMaxRandomLoss
-                                     ? 1 - loss_rate + (kMaxRandomLoss / 2)
-                                     : 1;
   // Missing feedback does not show an empty queue.
   if (now >= long_queue_end_time_ && (!is_sampled || window_.delay.HasSample())) {
-    AddWindow(now,
-              {.duration = window_bin_count_ * kBinDuration,
-               .byte_count = window_.sent_bytes * served_fraction},
+    AddWindow(now, {.duration = window_bin_count_ * kBinDuration, .byte_count = window_.sent_bytes},
               is_sampled ? window_.delay : CommonDelay());
   }
   window_ = {};

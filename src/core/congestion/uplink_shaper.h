@@ -48,7 +48,6 @@ class UplinkShaper {
   }
   // See InteractiveShaper.
   bool WasOverloaded(Instant now) const { return interactive_.WasOverloaded(now); }
-  Duration GetFeedbackAge() const { return feedback_age_; }
 
  private:
   static constexpr Duration kBinDuration = 5ms;
@@ -59,8 +58,6 @@ class UplinkShaper {
     double sent_bytes = 0;
     // The part in large packets.
     double data_bytes = 0;
-    int reported_count = 0;
-    int lost_count = 0;
     CommonDelay delay;
   };
 

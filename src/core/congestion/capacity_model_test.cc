@@ -1,4 +1,4 @@
-#include "congestion/token_bucket_model.h"
+#include "congestion/capacity_model.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@ namespace {
 constexpr Bandwidth kCapacity = Bandwidth::FromMbps(20);
 constexpr Bandwidth kLineRate = Bandwidth::FromMbps(1000);
 
-class TokenBucketModelTest : public testing::Test {
+class CapacityModelTest : public testing::Test {
  protected:
   static constexpr Duration kStep = 5ms;
 
@@ -40,61 +40,49 @@ class TokenBucketModelTest : public testing::Test {
   }
 
   Instant now{1h};
-  TokenBucketModel model;
+  CapacityModel model{kCapacity};
   // What jitter may hide.
   Bandwidth max_train_rate;
 };
 
-TEST_F(TokenBucketModelTest, OneCompressedTrainShowsNoBucket) {
+TEST_F(CapacityModelTest, OneCompressedTrainShowsNoBucket) {
   AddSample(kCapacity, kCapacity, kLineRate);
   EmptyBucket(100'000, kCapacity);
   EXPECT_FALSE(model.HasDepth());
 }
 
-TEST_F(TokenBucketModelTest, FirstBurstBoundsTheDepth) {
+TEST_F(CapacityModelTest, FirstBurstBoundsTheDepth) {
   model.HandleEmptyBucket(kCapacity * kMinBurstRatio, 1e6);
   const double tokens = MeasureTokensAfterIdleTime(kLineRate);
   EXPECT_GT(tokens, 1e6);
   EXPECT_LT(tokens, 2.5e6);
 }
 
-TEST_F(TokenBucketModelTest, SpentTokensShowABucketThatTrainsDoNot) {
+TEST_F(CapacityModelTest, SpentTokensShowABucketThatTrainsDoNot) {
   max_train_rate = kLineRate;
   SpendTokens(500'000, kCapacity / 2);
   model.HandleEmptyBucket(kCapacity * kMinBurstRatio, model.GetSpentTokens());
   EXPECT_GT(MeasureTokensAfterIdleTime(kCapacity / 2), 500'000);
 }
 
-TEST_F(TokenBucketModelTest, SlowTrainsDisproveABurst) {
+TEST_F(CapacityModelTest, SlowTrainsDisproveABurst) {
   model.HandleEmptyBucket(kCapacity * kMinBurstRatio, 1e6);
   EXPECT_EQ(MeasureTokensAfterIdleTime(kCapacity), 0);
   EXPECT_FALSE(model.HasDepth());
 }
 
-TEST_F(TokenBucketModelTest, PlainLinkHasNoDepth) {
+TEST_F(CapacityModelTest, PlainLinkHasNoDepth) {
   EmptyBucket(3000, kCapacity);
   EXPECT_EQ(MeasureTokensAfterIdleTime(kCapacity), 0);
   EXPECT_FALSE(model.HasDepth());
 }
 
-TEST_F(TokenBucketModelTest, OnlyTheStartOfAQueueShowsAStep) {
-  const PathSample step{.send_rate = kCapacity * 3, .arrival_rate = kCapacity};
-  AddSample(kCapacity, kCapacity, kLineRate);
-  model.AddQueuedSample(now, {.send_rate = kCapacity * 1.2, .arrival_rate = kCapacity});
-  model.AddQueuedSample(now, step);
-  EXPECT_FALSE(model.HasRunEmptyAbruptly());
-
-  AddSample(kCapacity, kCapacity, kLineRate);
-  model.AddQueuedSample(now, step);
-  EXPECT_TRUE(model.HasRunEmptyAbruptly());
-}
-
-TEST_F(TokenBucketModelTest, PolicerOverflowsWithoutALongQueue) {
+TEST_F(CapacityModelTest, PolicerOverflowsWithoutALongQueue) {
   EmptyBucket(100'000, kLineRate);
   EXPECT_FALSE(model.IsPolicer());
   model.HandleOverflow();
   EXPECT_TRUE(model.IsPolicer());
-  model.AddQueuedSample(now, {.standing_delay = 50ms});
+  model.AddQueuedSample({.standing_delay = 50ms});
   EXPECT_FALSE(model.IsPolicer());
 }
 
