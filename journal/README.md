@@ -10,6 +10,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 
 - [One control law for links and access links](rate_controller.md)
 - [Reserving room for a reply](reply_reservation.md)
+- [Which estimators earn their code](estimator_ablation.md)
+- [The ramp of a relayed pull](ramp_of_a_relayed_pull.md)
 - [The remaining misses of P4](remaining_p4_misses.md)
 - [Reordering, and loss of whole batches](reordering.md)
 - [Kernel shapers, varying links and Wi-Fi](shapers_and_wireless.md)

@@ -19,8 +19,11 @@ acknowledgments of earlier packets keep arriving, because those cross its queue 
 | Acknowledgments that keep arriving, with or without a ping every 250 ms | 12-20 |
 | The fix | 4 |
 
+The gap between acknowledgments does not count while that relay announces an incast of its own. Behind it a round trip takes 2 s and most packets are lost, so in 3 of 18 placebos of
+recovery case 435 a session had no acknowledgment for 2.8 s, although the server's packets and the relay's reports kept arriving. With the exception, none of 18 failed a stream.
+
 **What stays open.** A route that drops only large packets looks like the overflow of that queue, so its streams fail after up to 6.4 s.
 The second and third rows would fix that, at the cost that they show. The error can also be late if the route fails beyond its first
-relay while acknowledgments take over 1.3 s to return.
+relay while acknowledgments take over 1.3 s to return, or during that relay's own incast.
 
 **Tests.** `OverloadedPeerTest.UploadQueueDoesNotDelayUnreachable` failed without the fix. `...IfOnlySmallPacketsPass` is an expected failure.

@@ -109,3 +109,32 @@ About ten of the 62 take a longer route, several because overflow at a 3 ms acce
 second once the capacity has repeated (kept), 1.28 for a threshold of 1 ms, and 1.29 for cruises of 24 s, all at the same goodput.
 
 **A burst limit that never recovered.** Bursts of random loss slowed its growth to 0.3% per flight without lowering it. Two more in a row then held a home at 2 Mbit/s, and `short_buffer` at 1.85 instead of 1.21.
+
+## A third attempt
+
+Of seeds 50001-50175, 18 missed. By their slowest requests:
+
+| Cause | Meshes |
+|---|---|
+| A buffer that holds one reply or less overflows, and the retransmission is late or overflows too | 8 |
+| The same at a home that relays | 2 |
+| Replies overlap each other and bulk on a slow downlink, within 7% of the limit unless one is retransmitted | 5 |
+| A home relay is at its limit for requests, and no other route is fast enough | 2 |
+| The first push through a token bucket queues 200 ms | 1 |
+
+Screening used the 142 of seeds 51001-52399 whose homes total under 60 Mbit/s and have a buffer of under 38 KB. They were chosen by those properties, and not by their results.
+
+| Each row adds to the last kept one | Misses | Lossless | Lossy | Goodput ratio | Kept |
+|---|---|---|---|---|---|
+| Before | 26 | 0.855 | 0.692 | 0.856 | |
+| [Faster ramps](ramp_of_a_relayed_pull.md) | 26 | 0.851 | 0.675 | 0.860 | Yes |
+| A small packet after each flight, which passes a full buffer and shows a lost tail at once | 27 | 0.853 | 0.678 | 0.858 | No, but it is in the next two rows |
+| A policer's capacity that repeats after its expiry lasts 2 minutes | 25 | 0.851 | 0.660 | 0.859 | Yes |
+| A flight that overflows limits bursts to the downlink's capacity | 23 | 0.854 | 0.653 | 0.858 | Yes |
+| Without the small packet | 22 | 0.849 | 0.662 | 0.860 | |
+| No threefold burst rate under 25 Mbit/s | 21 | 0.849 | 0.663 | 0.860 | No |
+| `nearest_last_hop` | 20 | 0.838 | 0.662 | 0.861 | No: not confirmed on fresh meshes, and it spends the offices' uplinks |
+
+A policer's capacity was meant to last four times as long after each agreeing measurement. But the limit prevents the overflow that measures it, and the lifetime began again after
+each expiry, so the policer was emptied every 9 s. The small packet saves 8-16 ms per retransmission, which rarely decides. Looking for a queue in the second half of an ordinary probe
+did not help the first push: the probe before the step from 8 to 32 Mbit/s still passed the bucket. That change was also in the last five rows.

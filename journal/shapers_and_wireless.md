@@ -101,6 +101,22 @@ from the median delay instead of the second highest was no better. None was kept
 `wireless` as a whole, on 8 fresh seeds: `varying` has 1.25 times its unloaded p99 (1.50 before), `wifi`
 1.46 times (1.50), at a goodput ratio of 0.63 (0.57).
 
+### A bound for any pacer
+
+That oracle still had Vantage's acknowledgments and repair. A second one models only the hop: exponential channel access of 2.5 ms, opportunities of 4 ms at 45 Mbit/s,
+40 requests a second with replies of 5 KB, and a round trip of 50 ms. Bulk arrives evenly spaced, and nothing is lost. Feedback cannot improve on that, because the queue
+comes from access waits that are independent and over long before a sender 25 ms away hears of them. Cells are multiples of the p99 without bulk, over 4,000 requests.
+
+| Goodput ratio | 0.45 | 0.56 | 0.63 | 0.71 | 0.78 |
+|---|---|---|---|---|---|
+| No acknowledgments at all | 1.22 | 1.28 | 1.35 | 1.40 | 1.52 |
+| One per 25 ms | 1.22 | 1.29 | 1.36 | 1.45 | 1.82 |
+| One per 10 ms, and one per reply | 1.25 | 1.30 | 1.41 | 1.71 | 3.36 |
+
+So 1.3 times allows the Wi-Fi home about 0.57. It has 26.1 of the scenario's 45.5 Mbit/s, so a total of 0.72 would need 0.92 on the varying link, where a sender that
+extrapolates perfectly has 0.86 before headers. The bound for both is about 0.68, and the target of 1.3 times at 0.72 is not attainable.
+The controller has 1.6 times at 0.61 on that home (seed 1), where the last row has about 1.38. That gap is open.
+
 ## The generators
 
 | Seeds | Before | After |
