@@ -4,12 +4,11 @@
 #include <utility>
 
 #include "base/token_bucket.h"
+#include "wire/priority.h"
 
 namespace vantage {
 namespace {
 
-// Smaller packets hardly fill a buffer.
-constexpr size_t kMinPacketSize = 600;
 // The packets of a 10 KB reply. A longer flight is judged in parts of this length.
 constexpr int kFlightLength = 8;
 constexpr int kMinFlightLength = 4;
@@ -37,7 +36,7 @@ constexpr Duration kOverflowMemory = 20s;
 
 void BurstLimit::AddFeedback(const PacketFeedback& feedback, const PathProperties& measured_path,
                              Bandwidth downlink_capacity) {
-  if (!feedback.mark.is_interactive || feedback.sample.size < kMinPacketSize) {
+  if (!feedback.mark.is_interactive || feedback.sample.size < kLargePacketSize) {
     return;
   }
   PathProperties path = measured_path;

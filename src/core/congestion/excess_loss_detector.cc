@@ -15,8 +15,6 @@ constexpr Duration kMinInterval = 30ms;
 constexpr double kBackgroundPacketCount = 20'000;
 constexpr double kUnresolvedReduction = 0.93;
 constexpr double kBackgroundRateFraction = 0.8;
-// Behind a longer queue, loss is overflow whoever causes it.
-constexpr Duration kMaxBackgroundDelay = 10ms;
 constexpr double kMaxBackgroundRate = 0.15;
 
 }  // namespace
@@ -76,7 +74,7 @@ Bandwidth ExcessLossDetector::ComputeDeliveredRate(Instant now, const PacketFeed
   const bool is_unresolved = resolved_packet_count_ < excursion_.packets;
   first_delivered_rate_ =
       is_unresolved ? std::max(first_delivered_rate_, delivered_rate) : delivered_rate;
-  if (is_unresolved && last.queue_delay < kMaxBackgroundDelay &&
+  if (is_unresolved && last.queue_delay < kStandingDelay &&
       send_rate < first_delivered_rate_ * kBackgroundRateFraction) {
     const double rate = std::min(kMaxBackgroundRate, (background_.GetLossRate() + loss_rate) / 2);
     const double packets = std::min(background_.packets, 1000.0);

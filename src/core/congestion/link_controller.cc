@@ -88,12 +88,11 @@ Bandwidth LinkController::GetUnlimitedBurstRate() const {
   if (!path_.bandwidth.mean) {
     return Bandwidth::Unlimited();
   }
-  const Bandwidth bandwidth = std::max(
-      {GetRate(), *path_.bandwidth.mean,
-       path_.buffer_depth ? Bandwidth() : path_.bandwidth.upper_bound * kBurstBoundFraction});
+  const Bandwidth mean = std::max(GetRate(), *path_.bandwidth.mean);
   if (path_.buffer_depth) {
-    return bandwidth;
+    return mean;
   }
+  const Bandwidth bandwidth = std::max(mean, path_.bandwidth.upper_bound * kBurstBoundFraction);
   // Where other links fill the receiver's downlink, a faster burst gets ahead of more of their
   // packets.
   return receiver_limit_ < bandwidth / 2 ? bandwidth * kSharedBurstGain

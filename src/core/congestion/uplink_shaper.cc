@@ -11,7 +11,6 @@ constexpr size_t kMinDataSize = 400;
 constexpr double kMinDataFraction = 0.1;
 constexpr Duration kMaxFeedbackAge = 400ms;
 constexpr Duration kMaxDebtDuration = 60ms;
-constexpr double kMinDebtLimit = 48 * 1024;
 // Among many links, one link's bulk may overdraw the budget by this much, which is eight packets
 // at 200 Mbit/s, unless a queue stands. Packets that leave together share a system call and an
 // acknowledgment.
@@ -34,7 +33,7 @@ void UplinkShaper::Refill(Instant now) {
       is_enabled_ ? std::min(estimator_.GetProvisionalLimit(), interactive_.GetMeasuredLimit(now))
                   : Bandwidth::Unlimited();
   budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
-  budget_.LimitDebt(std::max(kMinDebtLimit, limit.GetBytesIn(kMaxDebtDuration)));
+  budget_.LimitDebt(std::max(kBurstAllowance, limit.GetBytesIn(kMaxDebtDuration)));
 
   const Bandwidth reserved_rate =
       std::clamp(Bandwidth::FromBytes(static_cast<double>(waiting_link_count_) * kFullPacketSize,
