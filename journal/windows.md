@@ -111,3 +111,7 @@ complications with ccache and clang-tidy. The build and the tests run beside the
 
 Wine's own traps: a second `wineboot` starts a second service manager, which does not know the first one's services. Its installer does not wait for a service to stop.
 A UDP socket on any address of 127/8 sends from 127.0.0.1, and a closed UDP port was never reported to the daemon. ext4 reuses inode numbers, which NTFS does not, so the test of overlapping `get`s uses tmpfs.
+
+Once, `vantage status` exited with 1 and no output, for which the program has no path; 1,200 further starts did not repeat it. Debian's Wine has no preloader, and its heap
+lands anywhere in a range of 1 GB that includes the fixed page of shared user data, so about one start in several thousand should fail like that. The tests now turn address
+randomization off and show that error. The cause is inferred, not observed.

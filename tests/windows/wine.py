@@ -24,14 +24,16 @@ class Wine:
         directory.mkdir()
         self.drive = directory / "drive_c"
         self._environment = os.environ | {
-            "WINEPREFIX": str(directory), "WINEDEBUG": "-all", "LC_ALL": "C.UTF-8",
+            "WINEPREFIX": str(directory), "WINEDEBUG": "-all,err+virtual", "LC_ALL": "C.UTF-8",
             "WINEDLLOVERRIDES": "mscoree,mshtml,winemenubuilder.exe="}
         self._control_server("--persistent")
         # This also creates the prefix. A further wineboot would start a second service manager.
         self.run("winecfg", "-v", "win10")
 
     def start(self, *command: object, **options: Any) -> subprocess.Popen[Any]:
-        return subprocess.Popen(["wine", *map(str, command)], env=self._environment, **options)
+        # A random heap can cover an address that Wine needs, which then exits at once with 1.
+        return subprocess.Popen(["setarch", "--addr-no-randomize", "wine", *map(str, command)],
+                                env=self._environment, **options)
 
     def run(self, *command: object, expected_code: int | None = 0, input: str = "",
             cwd: Path | None = None) -> subprocess.CompletedProcess[str]:
