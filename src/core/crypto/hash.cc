@@ -5,6 +5,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "base/error.h"
 #include "crypto/gcrypt_setup.h"
@@ -18,6 +19,26 @@ gcry_md_hd_t OpenSha256() {
   gcry_md_hd_t context = nullptr;
   CheckInvariant(gcry_md_open(&context, GCRY_MD_SHA256, 0) == 0, "libgcrypt provides SHA-256");
   return context;
+}
+
+// Computes an HMAC unless `key` is empty.
+Sha256Digest HashParts(ByteView key, std::initializer_list<ByteView> parts) {
+  InitializeGcrypt();
+  boost::container::small_vector<gcry_buffer_t, 4> buffers;
+  const auto add_buffer = [&](ByteView bytes) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): libgcrypt only reads it.
+    buffers.push_back({.len = bytes.size(), .data = const_cast<uint8_t*>(bytes.data())});
+  };
+  if (!key.empty()) {
+    add_buffer(key);
+  }
+  std::ranges::for_each(parts, add_buffer);
+  Sha256Digest digest{};
+  CheckInvariant(
+      gcry_md_hash_buffers(GCRY_MD_SHA256, key.empty() ? 0 : GCRY_MD_FLAG_HMAC, digest.data(),
+                           buffers.data(), static_cast<int>(buffers.size())) == 0,
+      "libgcrypt provides SHA-256");
+  return digest;
 }
 
 }  // namespace
@@ -39,23 +60,10 @@ Sha256Digest ComputeSha256(ByteView bytes) {
   return ComputeSha256(std::initializer_list<ByteView>{bytes});
 }
 
-Sha256Digest ComputeSha256(std::initializer_list<ByteView> parts) {
-  Sha256Hasher hasher;
-  for (const ByteView part : parts) {
-    hasher.Update(part);
-  }
-  return hasher.Finish();
-}
+Sha256Digest ComputeSha256(std::initializer_list<ByteView> parts) { return HashParts({}, parts); }
 
 Sha256Digest ComputeHmac(const Secret& key, std::initializer_list<ByteView> parts) {
-  crypto_auth_hmacsha256_state state;
-  crypto_auth_hmacsha256_init(&state, key.data(), key.size());
-  for (const ByteView part : parts) {
-    crypto_auth_hmacsha256_update(&state, part.data(), part.size());
-  }
-  Sha256Digest digest{};
-  crypto_auth_hmacsha256_final(&state, digest.data());
-  return digest;
+  return HashParts(key, parts);
 }
 
 Bytes PrependLabel(std::string_view label, ByteView message) {
