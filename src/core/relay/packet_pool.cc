@@ -23,6 +23,9 @@ RelayedPacket* PacketPool::AcquirePacket(Priority priority) {
   }
   RelayedPacket* packet = &free_packets_.front();
   free_packets_.pop_front();
+  if (!free_packets_.empty()) {
+    free_packets_.front().StartPrefetch();
+  }
   return packet;
 }
 

@@ -12,6 +12,13 @@
 namespace vantage {
 
 struct RelayedPacket : boost::intrusive::slist_base_hook<> {
+  // A long queue exceeds the CPU's cache. Unlike PrefetchObject(), this does not wait.
+  void StartPrefetch() const {
+    for (size_t offset = 0; offset < sizeof(*this); offset += 64) {
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset);
+    }
+  }
+
   Instant enqueue_time;
   // Accumulated before this node. Bulk priority only.
   std::optional<Duration> queue_delay;

@@ -166,6 +166,9 @@ void RelayQueue::PopPacket() {
   RelayedPacket& packet = packets_.front();
   packets_.pop_front();
   resources_.pool_.ReleasePacket(packet);
+  if (!packets_.empty()) {
+    packets_.front().StartPrefetch();
+  }
 }
 
 }  // namespace vantage
