@@ -63,6 +63,29 @@ TEST_F(EventLoopTest, BatchingLimitsTheTurnsAndStillReportsEvents) {
   EXPECT_EQ(events, std::vector{kWritable});
 }
 
+TEST_F(EventLoopTest, AnotherThreadHandlesEventsWhileTheSleepingLoopIsStalled) {
+  if (GetStageThreadCount() == 0) {
+    GTEST_SKIP() << "a single core has no standby";
+  }
+  loop.SetBatchInterval(1ms, kDistantFuture);
+  const auto old_handler = std::signal(SIGUSR1, [](int) { std::this_thread::sleep_for(30ms); });
+  std::jthread staller([loop_thread = pthread_self()](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      pthread_kill(loop_thread, SIGUSR1);
+      std::this_thread::sleep_for(50ms);
+    }
+  });
+  const std::thread::id loop_id = std::this_thread::get_id();
+
+  EXPECT_TRUE(RunLoopUntil(loop, [&] {
+    socket->Wait(kWritable);
+    return !std::exchange(events, {}).empty() && std::this_thread::get_id() != loop_id;
+  }));
+
+  staller = {};
+  std::signal(SIGUSR1, old_handler);
+}
+
 TEST_F(EventLoopTest, WaitIsOneShotAndLevelTriggered) {
   ASSERT_EQ(write(peer.Get(), "x", 1), 1);
   for (size_t count = 1; count <= 2; ++count) {
