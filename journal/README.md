@@ -65,6 +65,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Batching bulk when CPU time is short](bulk_batching.md)
 - [Interactive overload (P5)](overload.md) (0.1.0)
 - [CPU time per packet and per wake-up](cpu_per_packet.md)
+- [The cache misses of a large office](cache_misses.md) (0.3.0)
 - [An office on 10 Gbit/s](data_plane.md)
 - [The CPU time of a large office](large_office.md)
 - [CPU cost and the host's share of latency](cpu.md)

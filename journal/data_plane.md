@@ -107,3 +107,15 @@ A fast office also keeps up to 128 ms of each pull unsent instead of 5, at most 
   may have arrived must not be repeated.
 - The uplink still idles while the loop stalls. Threads could send paced bulk ahead, but a link's packets are numbered in
   order, so a reply would then wait behind that bulk or be reported as reordered.
+
+## Uploads
+
+`cpu/fast_office_uploads` reverses the direction: 0.53 Gbit/s with 1.2 cores and a lookup p99 of 115 ms, on the idle machine on
+which pulls reached 8.9 Gbit/s (one run each). On a loaded machine 0.2.1 and this version were equal, at 0.44 and 0.39.
+
+Threads would not close that gap. Each home sends 2.6 Mbit/s, so its packets arrive one by one, and the office spends about 20 us on
+each: in a profile, 22% on writes to the service and 15% on sending acknowledgments. As with pulls, the turns must get longer first.
+
+We let a home take long turns towards a shared peer, by the path's bandwidth. On four loaded cores it carried 0.28 and 0.26 Gbit/s
+against 0.41 and 0.46, with twice the steal time in both pairs. That decides nothing, and it was not kept. Sharding by peer is still
+not built.

@@ -106,3 +106,33 @@ throughput varied by 0.25. We did not trace that run.
 - Simulated `shared_core` has two modes, with and without these changes. In the worse one, a home's
   downlink counts as dominant on the shared path, and its link takes four times its share. Ten seeds gave
   1.16 at 0.880, and 1.14 at 0.884 with the changes reverted. 6ef0ec6 had 1.12 at 0.886.
+
+## An office's uplink while its event loop stalls
+
+A link cannot make up for idle time, so something must send during the stall.
+
+| Option | Outcome |
+|---|---|
+| A standing queue in the modem | Bridges a stall of its own length, and delays every request by as much |
+| Departure times that the kernel keeps (`SO_TXTIME`) | Needs the `fq` or `etf` qdisc, which is not the default. Bulk that is numbered already would also be overtaken by replies |
+| A thread that sends prepared bulk | The same reordering, and requests still wait |
+| **A thread that runs the loop's turns** | Chosen |
+
+Two real-time threads on two virtual cores of a busy host woke every millisecond, and one then worked for 0.4 ms. In 15 s the worker
+was 2 ms or more late for 762 ms at its wake-ups, and lost 716 ms in the middle of its work. The other thread was late for 1,402 ms,
+but only for 139 of the worker's 762. So cores stall almost independently, and the other core can cover a late wake-up.
+
+`StandbyThread` checks every 2 ms, from another core, whether the loop's thread has overslept, and then runs its turns. It starts
+after one late wake-up and pauses 30 s after the last. An event loop with that work and no node, beside the old one for 20 s on a
+host with 7% of steal time, and again with the cores exchanged:
+
+| | Time beyond the pacing credit | p95 wait, ms | p99 wait, ms |
+|---|---|---|---|
+| Without | 8.1%, 5.4% | 3.2, 2.6 | 9.0, 6.8 |
+| With the standby | 3.9%, 4.2% | 2.3, 2.4 | 8.3, 6.9 |
+
+Its gain on a whole office was not measured, because the test bed stalls too.
+
+**What no implementation can cover.** A stall of all cores leaves nothing to run. A stall in the middle of a turn leaves the node's
+state half changed, and packet numbers possibly used, so no other thread may continue from it. The longest stalls of this
+test remained, which is why its p99 did not move. Only a shorter turn lowers that share.

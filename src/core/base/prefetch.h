@@ -5,7 +5,7 @@
 #include "base/ring_queue.h"
 
 // At a node with thousands of peers, each packet finds its peer's state in no CPU cache. These
-// functions start such loads together, so that they overlap. See journal/large_office.md.
+// functions start such loads together, so that they overlap. See journal/cache_misses.md.
 namespace vantage {
 
 // The bytes must be readable. Unlike prefetch instructions, a burst of loads is never dropped.
