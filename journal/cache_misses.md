@@ -4,7 +4,8 @@
 
 The busiest office should take two thirds of the CPU time of 0.2.1. It takes about the same: 0.577, 0.599 and 0.626 cores against
 0.594, 0.597 and 0.640, alternated. The runs with almost no steal time had 0.577 against 0.594 and 0.597. Half of the time is in the
-kernel, so the target would need the core's own time cut by two thirds. We cut it by a ninth.
+kernel, so the target would need the core's own time cut by two thirds. We cut it by a ninth. The measured build also had
+the pacer's single refill, the cancelled accept timer and the cached secret, which were dropped afterwards, and lacked the relay's prefetch.
 
 Earlier series ([large_office.md](large_office.md), [cpu_per_packet.md](cpu_per_packet.md)) dropped several changes as noise,
 because one run of `vantage-office-load` repeats only within 5%, and fails on a loaded machine.
