@@ -89,7 +89,15 @@ Of the 46 that concern transfers, 38 passed on 0.2.1 and 36 pass now. Four were 
 | `stale_hash_cache_after_disconnect` | Setup fails, as before | The sender syncs a file before it caches its hashes |
 
 With a new tree staged inside its destination, four of those that failed in their setup pass: `resume_after_writeback_error`, `retry_timeout_ignores_stalled_attempt`, `waiting_put_overwrites_later_put` and
-`get_overwrites_later_put_after_state_restore`. `resume_after_write_error` now gets further, but ext4 aborts its journal when an extent block misses the full pool. That happened in every run, and in one of six on 0.2.1.
+`get_overwrites_later_put_after_state_restore`. `resume_after_write_error` now gets further, but ext4 aborts its journal when an extent block misses the full pool. That happened in every run, and in one of six on 0.2.1, and [is fixed](bug_tree_sync_aborted_ext4_journal.md).
+
+Three scripts of the 58 about lost data cannot complete their setup, because each needs a state that the product no longer allows:
+
+| Script | Needs | A copy with another trigger |
+|---|---|---|
+| `resumed_put_overwrites_later_file` | Files of a new tree that appear before its commit. It also asserts an order by start time | |
+| `unrelated_put_clears_incomplete_marker` | The same | Kills the `put` after 5 MB are staged. A `get` reports `is incomplete`. After the second `put`, whose source has that directory with every file excluded, a `get` returns it empty. The script calls that its bug, but it is the second `put`'s version and has nothing of the first, which never committed |
+| `stale_hash_cache_after_disconnect` | Hashes that are cached while the data is not on the disk. The sync that prevents this is the fix of 0.2.1, and a test requires it | Changes the block on the unmounted device instead, and passes |
 
 A second review of the deleted tests found five promises that had lost theirs: a transfer that only waits creates nothing, waiting transfers keep their order, cancelled ones do not count
 as a stalled share, a long refusal makes a `put` late, and a destination that is renamed during an outage is an error. All five held, and have tests again.

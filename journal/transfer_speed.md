@@ -71,13 +71,99 @@ A lone file went from 26 syncs to 20, and from 28-31 ms to 24-31 ms; 0.2.1 takes
 
 | Idea | Estimated gain | Why not |
 |---|---|---|
-| Send data during the first scan | The scan's time: about 1 s for each GB of small files, and 0.5 s for large ones | The version is known only at the scan's end. Until then a receiver cannot tell what peers, old files or duplicates would supply, so it needs a second, speculative way to stage files |
 | Stage the files of a new directory under their names | One rename for each file, 0.9 s for 40,000 | Names that a file system folds would collide while they are staged, and partial data would have two layouts |
 | Fewer inodes for each stage | A third of a commit over many directories | The fence needs a directory inside the lock, and recovery needs the list of names |
 | `fallocate` for staged files | Fewer extents | Tried against a journal abort on a full thin volume, and had no effect there |
 
+## Sending during the first scan
+
+A cold tree of 40,000 files took 12.2 s on a link that rsync fills in 9.2 s. The link was idle for the scan, for the manifest and its plan, and for the commit.
+
+| Option | Why not, or result |
+|---|---|
+| Stream the manifest, and let the receiver request as entries arrive | Both ends must interleave the manifest with chunks, the shared snapshot grows while it is read, and the choice between origin and peers needs the version |
+| Push hashed chunks into a spool that is one more `ChunkSource` | Writes the data twice, so it needs a cap, which a 40 GB build exceeds at once |
+| **Push raw files, which the receiver stages as partial data** | Independent of the scanner, and verified by the code that resumes a transfer. 150 lines |
+
+Partial data used to be evicted and read from the disk, in case an earlier process had missed a write error. That would have cost more than the gain, and is needless for files that
+this transaction wrote: its directory's handle is older, so the commit's `syncfs()` reports their errors. Skipping the first 64 MiB replaces a timer: a small tree never sends early data,
+however slow the machine, and the requests for those files keep the link busy while the rest is verified.
+
+The receiver also hashes old files while the manifest arrives, and sends its requests in batches. Three alternating runs on eight quiet cores, beside another benchmark on the other 24:
+
+| 1 GB in 40,000 files at 1 Gbit/s | Before | After | rsync |
+|---|---|---|---|
+| Cold source, which only early data should change | 12.2-12.5 s | 11.0-11.1 s | 9.2-9.3 s |
+| Unchanged, which only the earlier hashing and SQLite's statistics should change | 1.9-2.4 s | 1.7-2.0 s | |
+
+The changes were not timed one by one, and the second row's ranges overlap. By the profile, the remaining 1.8 s are the commit (40,000 renames, a check of each staged file and three syncs) and the manifest with its plan.
+
+## The office's CPU
+
+`bench.many_readers` has 200 gets of 2,000 files (60 MB) from an office on three cores, without peers. On a quiet machine that takes 6.9-7.8 CPU s/GB, of which 3.7-4.2 are in the saturated event loop, and no lookup of 27,000 failed.
+The earlier 12.6 s/GB and its failed lookups came from a machine with a load of 60.
+
+A profile with the office on one core, where the total was 8.6 s/GB:
+
+| Part | Share | Could go |
+|---|---|---|
+| The transport: `sendmmsg()` 14%, encryption 6%, copies 6%, and a flat rest of pacing, acknowledgements and the lookups | 61% | Only with longer trains |
+| The local socket: its calls, three copies, and wake-ups | About 22% | With streams that bypass it inside the daemon |
+| Reading, SQLite, the sample for compression, one copy | About 17% | A quarter |
+
+Reading a byte from the page cache, encrypting it and passing it to UDP cost about a quarter of this, which is the roofline. Even with no local socket and no transfer code, the transport alone would exceed the aim of 3.2 s/GB.
+
+All gets share one local connection, from which a turn of the loop took one socket buffer of 208 KB, however many streams were waiting. A larger buffer, read up to 2 MB in each turn,
+gave 7.6 and 8.1 s/GB against 9.3 and 9.0, alternately with 24 gets on one core of a busy machine. Returning credit in halves of the window would halve the wake-ups; it was not measured.
+
+## A lone file
+
+A `put` of 10 KB that replaces a file still takes 26-35 ms. Of its 27 syncs, eight write data (`record` three times, `observed` twice, the file, `names` and `expected`), and it frees seven blocks, for each of which
+ext4 without a journal waits for a discard. Appending to `record` and `observed` would save an estimated 3 ms. It was rejected: the simulation lets a power loss destroy any file with an unsynced write,
+and an append is safe only under a weaker model. The directory syncs that could go cost 0.1-0.2 ms each.
+
+## Trees that nobody tuned to
+
+The rows for compression and `--reuse` were repeated with trees from the machine and the project's own builds, cold, beside `rsync -z --link-dest`. The quiet runs are three; the others one, at a load of 90-120.
+
+| Tree | Link, Mbit/s | `get` | rsync |
+|---|---|---|---|
+| A JVM's libraries, 95 MB, quiet | 200 | 1.6-1.8 s | 1.3-1.4 s |
+| The same | 20 | 14.6 s, 25.1 MB | 11.6 s; 27.0 MB in one zstd stream |
+| Rust's standard library, 186 MB | 50 | 11.5 and 12.8 s, 53.4 MB | 8.9 and 9.1 s; 49.8 MB in one stream |
+| Python's library, 307 MB | 50 | 16.3 s | 18.8 s |
+| Perl's library, 21 MB | 20 | 2.8 s | 5.2 s |
+| Objects and libraries beside those of an earlier commit, quiet | 200 | 0.56-0.61 s | 0.54-0.63 s |
+| Five programs beside earlier builds, 27 MB | 20 | 6.2 and 7.7 s, 10.0 MB | 4.3 s, 9.6 MB of payload |
+| Python 3.9's tests beside those of 3.8 | 20 | 6.7 s | 6.1 s |
+| Two whole build directories | 50 | 22.1 s | 13.2 s |
+| Control: 20 MB of random bytes | 20 | 10.1 s | 8.6 s |
+
+So "faster than rsync" holds for trees with many small or repeated files, and not for large binaries. The bytes on the link are within 7%. On the busy machine the control loses 17% too, because daemons wait for a core and
+the kernel's TCP does not. That does not explain all of the gap, and the quiet run loses 0.3 s as well, probably to the scan, the start and the commit.
+
 ## Size
 
-The aim was a third less than the 10,499 lines of 0.2.1. It was not reached. Removing the second staging rule, the table of file nodes and the separate path for large files saved about
-as much as the placeholder added. Compression, duplicates and the shared scan added 700 lines. What remains is mostly promises that each have a test: retention, full disks, folded names, read-only directories,
-old markers. A third less would mean withdrawing some of them.
+The aim was a third less than the 10,499 lines of 0.2.1. It was not reached: the directory has about 14,000 without tests, and `FileSystem` with its Linux side 1,100 more.
+
+| Part | Lines |
+|---|---|
+| Transactions: locks, plan, commit, recovery, staging, history | 4,500 |
+| Manifest, hashing and their cache | 1,750 |
+| Protocol, chunk sources and deltas | 2,650 |
+| Commands, server, share roots, paths and excludes | 2,400 |
+| **What 0.2.1 also did** | **11,300** |
+| Compression, duplicates, `--reuse`, `any:`, rate limits, `transfers`, shared and parallel scans, early data | 1,650 |
+| Peers | 1,050 |
+
+One codec for all structs, one resolver of share paths, one test for containment and two layers less in the receiver removed about as much as portability and early data added.
+These merges were considered and save nothing, or lose a property:
+
+| Merge | Why not |
+|---|---|
+| Maps instead of temporary SQLite tables | A peer's manifest could exhaust the office's memory |
+| Early data instead of the pushed lone file | An unchanged file would be staged and synced |
+| `observed` as `expected` | A retry updates the first, and must keep the second |
+| One recursion for all tree operations | Each needs its own treatment of errors, and the callback is as long as the loop |
+
+What remains is promises that each have a test: retention, full disks, folded names, read-only directories, old markers, waiting for a turn. A third less would mean withdrawing several.
