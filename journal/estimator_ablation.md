@@ -3,7 +3,7 @@
 **Problem.** `src/core/congestion` had a rule for each trace that anyone had read, and nobody had measured the older rules again after newer ones arrived.
 
 **The count.** Lines are those of the `.h` and `.cc` files directly in the directory, without `*_test.cc` and `test_*.h`. Constants are the lines among them that match
-`constexpr [^(=]*\bk[A-Z]\w* *[={]`. Release 0.2.1 has 7,338 and 475. This work began at 7,583 and 483, and ends at SIZE.
+`constexpr [^(=]*\bk[A-Z]\w* *[={]`. Release 0.2.1 has 7,338 and 475. This work began at 7,583 and 483, and ends at 7,333 and 472.
 
 **Method.** Each of 41 rules got a switch. They were turned off in groups, and a group that did worse was split. The judges were the tests, 30 scenarios on 4 seeds (half with late and
 stalled hosts), 60 wide meshes, and 12 seeds of the shaper scenarios where four did not decide. A rule with a recorded gain on real daemons stayed, whatever the simulator said.
@@ -31,6 +31,10 @@ With 35 rules off at once, only two of 314 simulation tests failed, one of them 
 
 The deletions together made `cases/token_bucket` worse: a p99 ratio of 2 on five of twelve seeds instead of one, and on two with the two rules back. A policer was left alone for 30 s only if its
 capacity had repeated within 1.1%, which a measurement from loss does by chance. It now needs the usual 4%, and none of the twelve is above 1.1.
+
+**Possible cost.** Each deletion is within the noise, but their sum may not be. An intermediate version, with three more rules deleted, had a goodput ratio of 0.841 against 0.848 on the wide meshes.
+In generated mesh 70176, a home behind a shaper of 6 Mbit/s, a late overshoot raises the p99 above twice the round trip in 5 of 100 placebos, against 1-2 before. Removing only the correction by
+the cycle's mean rate also gives 5, so that is the first rule to try again.
 
 ## Merges
 

@@ -87,4 +87,4 @@ The two symptoms have separate causes. The goodput goes to a third repair packet
 copies did not cover that, and it granted all of a packet's copies or none. So some requests had two copies and others none, at 2% loss. Now a second copy needs a half-full budget.
 
 "Both of the last two" is in. At first it made `FailoverTest.OverloadOfOwnDownlinkDoesNotMoveTheSession` fail on its own seed, through a rare weakness of `DegradationDetector`
-(2 of 1,200 placebos before, 0 with the change), so the limit of 7% waited for that fix.
+(2 of 1,200 placebos before, 0 with the change), so the limit of 7% waited for that fix. On fresh seeds 9501-9548 no p99 is above 1.04, at a goodput ratio of 0.884.

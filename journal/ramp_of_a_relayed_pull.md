@@ -19,7 +19,7 @@ of 5. In `RouteAndRateReturn…`, a relayed pull needed over 4 s to use a downli
 | Both of the last two | 6; 0.89 | 0.77; 0.881 |
 | **Both, but such a probe is one of three attempts** | | **0.73; 0.879** |
 
-The unbounded form would keep a link that waits for its node's uplink in startup, sending mostly probes. Six attempts were no better than three.
+With the last row, `RouteAndRateReturn…` fails in none of 54 placebo runs. The unbounded form would keep a link that waits for its node's uplink in startup, sending mostly probes. Six attempts were no better than three.
 
 **Wrong guess.** The relay received bursts, so smoother pacing seemed the remedy. It starved the probes further.
 
@@ -30,6 +30,7 @@ The unbounded form would keep a link that waits for its node's uplink in startup
 | `DistantPullsMove…` | The limits of 0.2.1, on each of five seeds |
 | `PullsThatShareANarrowPath…` | As in 0.2.1. Its rise from 32 to 45 ms was noise: on 30 seeds the median is 40 ms here and in 0.2.1, and 1 seed exceeds the limit against 3 |
 | `RequestsOnALinkDoNotCount…` | The queue's limit holds at each of 80 instants instead of one. The total rate is a mean, because each probe exceeds the capacity by design |
+| `SixfoldOverloadTest/Direct` | Unchanged. Its 2 failures in 30 placebos did not recur: none of 30, before or after |
 | `test_latency_promise_check…` | Scenario 2 again |
 | `test_deep_drop_of_a_relay_rate…`, case 435 | Required again, after [a fix](bug_incast_delayed_unreachable.md) |
 

@@ -138,3 +138,7 @@ Screening used the 142 of seeds 51001-52399 whose homes total under 60 Mbit/s an
 A policer's capacity was meant to last four times as long after each agreeing measurement. But the limit prevents the overflow that measures it, and the lifetime began again after
 each expiry, so the policer was emptied every 9 s. The small packet saves 8-16 ms per retransmission, which rarely decides. Looking for a queue in the second half of an ordinary probe
 did not help the first push: the probe before the step from 8 to 32 Mbit/s still passed the bucket. That change was also in the last five rows.
+
+**Fresh meshes do not miss less often.** On seeds 70001-70200, with one set of limits for both, 23 miss after these changes, the [deletions](estimator_ablation.md) and concurrent changes of routing,
+against 16 before. The p90 is 1.63 against 1.59, and the mean goodput ratio 0.874 against 0.876. Paired, the lossless p99 is unchanged (+0.1%, standard error 0.7%) and the lossy one
+is 3.7% higher (1.9%). No placebo ran on the whole set. Of five of the worst new misses, four are as slow in placebos of the earlier version; the fifth is 70176.

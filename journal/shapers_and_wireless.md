@@ -115,7 +115,8 @@ comes from access waits that are independent and over long before a sender 25 ms
 
 So 1.3 times allows the Wi-Fi home about 0.57. It has 26.1 of the scenario's 45.5 Mbit/s, so a total of 0.72 would need 0.92 on the varying link, where a sender that
 extrapolates perfectly has 0.86 before headers. The bound for both is about 0.68, and the target of 1.3 times at 0.72 is not attainable.
-The controller has 1.6 times at 0.61 on that home (seed 1), where the last row has about 1.38. That gap is open.
+The controller has 1.6 times at 0.61 on that home (seed 1), where the last row has about 1.38. That gap is open, and may have grown:
+on seeds 301-306 the medians are 1.69 times for `wifi` and 1.11 for `varying`, at a goodput ratio of 0.67.
 
 ## The generators
 
