@@ -555,3 +555,17 @@ and include that traffic. The smaller run is `--scale 0.1`.
 A home's state and mean traffic are flat, except for one record per office. An office's records and
 replication traffic grow with the mesh. Above 65 offices it gets some records only by anti-entropy,
 which had not finished when this run ended.
+
+## Protocol 3 at full scale
+
+**Questions, written before the runs.** The membership log, the latency map, peer distribution and protocol 3 have never run with
+more than 1,003 real daemons. 32 cores hold no more, and at that size an office has a sixth of its sessions and a home
+7 offices instead of 40. The simulator has all 6,040 nodes, but no sockets, handshake threads or scheduler.
+
+1. Do 6,040 daemons become ready, and what do the three regimes give with two-core offices?
+2. Which limit refuses streams in a cold start: the handshake threads, or the event loop's queue?
+3. Does the history checker find a wrong answer when relays and whole machines fail?
+4. Does one origin and its tracker serve 6,000 readers, and is every copy right?
+
+**Size.** Each office needs a two-core machine of its own, which is the target's condition. At 6874b62, 29 homes kept 0.7 to 1.1 cores
+busy, so fewer than 210 two-core machines for the homes would measure their queues. That makes 250.

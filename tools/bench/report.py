@@ -132,10 +132,13 @@ def format_machines(report: Json) -> str:
         daemons = [daemon for machine in machines for daemon in machine["daemons"]
                    if daemon["role"] == role]
         if daemons:
-            cores, rss_mb = ([daemon[key] for daemon in daemons] for key in ("cores", "rss_mb"))
+            cores, rss_mb, waits = ([daemon[key] for daemon in daemons]
+                                    for key in ("cores", "rss_mb", "run_queue_wait_fraction"))
             lines.append(f"{role} daemons: {len(daemons)}, cores median "
                          f"{statistics.median(cores):.3f} max {max(cores):.3f}, RSS median "
-                         f"{statistics.median(rss_mb):.0f} MB max {max(rss_mb):.0f} MB")
+                         f"{statistics.median(rss_mb):.0f} MB max {max(rss_mb):.0f} MB, "
+                         f"run queue wait median {statistics.median(waits):.1%} "
+                         f"max {max(waits):.1%}")
     lines += [f"EXITED: {name}; its log ends with:\n{log}"
               for machine in machines for name, log in machine["exited_daemons"].items()]
     return "\n".join(lines)

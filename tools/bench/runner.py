@@ -17,7 +17,7 @@ from bench.release import Release
 from bench.systems import System
 from bench.usage import ProcessSnapshot, Usage, read_idle_and_steal_s, read_tcp_memory_fraction
 
-RESULT_VERSION = 3
+RESULT_VERSION = 4
 # Added to the settle time for each local node, so that the last daemon to start gets all of it.
 NODE_START_S = 0.01
 # Machines agree on an event's nodes this long before it is due, so a lost machine cannot delay it.
@@ -121,6 +121,9 @@ def describe_machine(network: Network, first: UsageSample, last: UsageSample) ->
             (last.load_generators.cpu_s - first.load_generators.cpu_s) / interval_s,
         "daemons": [{"node": node, "role": network.scenario.nodes[node].role,
                      "cores": (usage.cpu_s - first.daemons[node].cpu_s) / interval_s,
+                     "run_queue_wait_fraction": max(
+                         0, usage.run_queue_wait_s - first.daemons[node].run_queue_wait_s)
+                     / interval_s,
                      "rss_mb": usage.rss_mb} for node, usage in last.daemons.items()],
         "exited_daemons": {
             f"{node}/{daemon.log_file.stem}": daemon.log_file.read_text(errors="replace")[-1000:]

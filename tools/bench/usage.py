@@ -14,9 +14,12 @@ PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 class Usage:
     cpu_s: float = 0
     rss_mb: float = 0
+    # How long the main threads have been runnable without a core.
+    run_queue_wait_s: float = 0
 
     def __add__(self, other: "Usage") -> "Usage":
-        return Usage(self.cpu_s + other.cpu_s, self.rss_mb + other.rss_mb)
+        return Usage(self.cpu_s + other.cpu_s, self.rss_mb + other.rss_mb,
+                     self.run_queue_wait_s + other.run_queue_wait_s)
 
 
 class ProcessSnapshot:
@@ -37,7 +40,8 @@ class ProcessSnapshot:
                 self._children[int(fields[1])].append(int(directory.name))
                 self._usage[int(directory.name)] = Usage(
                     sum(map(int, fields[11:15])) / TICKS_PER_SECOND,
-                    int(fields[21]) * PAGE_BYTES / 1e6)
+                    int(fields[21]) * PAGE_BYTES / 1e6,
+                    int((directory / "schedstat").read_bytes().split()[1]) / 1e9)
 
     def get_tree_usage(self, pid: int) -> Usage:
         """Return the sum over the process and its descendants."""

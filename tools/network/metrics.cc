@@ -24,6 +24,8 @@ constexpr Duration kOutageMargin = 1s;
 // A request meets the stalls within this many floors of its start. With its own duration instead,
 // requests that are slow for any other reason would be left out more often than fast ones.
 constexpr double kStallWindowFloors = 2;
+// Shorter stalls are so frequent that only the requests with the shortest floors would meet none.
+constexpr double kMinStallFloors = 0.05;
 
 struct BandAxis {
   std::string_view name;
@@ -139,10 +141,12 @@ std::vector<const MachineResult*> IndexMachines(const RawResults& results, size_
 
 bool MeetsStall(const std::vector<const MachineResult*>& machines, const Observation& observation,
                 Duration start) {
-  const Duration end = start + FromMilliseconds(kStallWindowFloors * observation.sample.floor_ms);
+  const Duration floor = FromMilliseconds(observation.sample.floor_ms);
+  const Duration end = start + Scale(floor, kStallWindowFloors);
   return std::ranges::any_of(
       std::array{observation.client, observation.server}, [&](NodeIndex node) {
-        return machines[node] != nullptr && machines[node]->HasStall(start, end);
+        return machines[node] != nullptr &&
+               machines[node]->FindLongestStall(start, end) > Scale(floor, kMinStallFloors);
       });
 }
 

@@ -168,6 +168,18 @@ TEST(MetricsTest, RequestsThatMetNoStallAreReportedBesideAll) {
   EXPECT_NE(FormatTextReport(metrics).find("96 met no stall"), std::string::npos);
 }
 
+TEST(MetricsTest, StallsOfUnderATwentiethOfTheFloorExcuseNoRequest) {
+  const Scenario scenario = MakeTestScenario(FormatDetour(16) + FormatLookups());
+  const WorkloadPlan plan = PlanWorkload(scenario);
+  RawResults results = CompleteRequests(plan, 110ms);
+  const Duration start = plan.requests[20].start;
+  results.machines = {
+      {.nodes = {0}, .stalls = {{start + 1ms, start + 5ms}, {start + 6ms, start + 10ms}}}};
+  EXPECT_EQ(ComputeMetrics(scenario, plan, results).labels.at(0).stall_free_floor_ratio.count, 100);
+  results.machines[0].stalls[1].end += 2ms;
+  EXPECT_EQ(ComputeMetrics(scenario, plan, results).labels.at(0).stall_free_floor_ratio.count, 98);
+}
+
 TEST(RawResultsTest, OverlappingStallsAreJoined) {
   std::vector<Stall> stalls;
   for (const Stall stall : {Stall{1s, 2s}, Stall{4s, 5s}, Stall{6s, 7s}, Stall{3s, 8s}}) {

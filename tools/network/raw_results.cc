@@ -33,9 +33,13 @@ void AppendStall(Stall stall, std::vector<Stall>& stalls) {
   stalls.push_back(stall);
 }
 
-bool MachineResult::HasStall(Duration begin, Duration end) const {
-  const auto next = std::ranges::upper_bound(stalls, begin, {}, &Stall::end);
-  return next != stalls.end() && next->begin < end;
+Duration MachineResult::FindLongestStall(Duration begin, Duration end) const {
+  Duration longest{};
+  for (auto stall = std::ranges::upper_bound(stalls, begin, {}, &Stall::end);
+       stall != stalls.end() && stall->begin < end; ++stall) {
+    longest = std::max(longest, stall->end - stall->begin);
+  }
+  return longest;
 }
 
 void RawResults::Merge(const RawResults& other) {

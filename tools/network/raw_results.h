@@ -53,7 +53,8 @@ struct MachineResult {
   std::vector<NodeIndex> nodes;
   std::vector<Stall> stalls;  // Disjoint and in order.
 
-  bool HasStall(Duration begin, Duration end) const;
+  // Of the stalls that overlap the interval; zero if none does.
+  Duration FindLongestStall(Duration begin, Duration end) const;
 };
 
 // What a run, or one machine's share of it, observed.
