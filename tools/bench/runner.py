@@ -178,9 +178,11 @@ def play_timeline(network: Network, load: Load, history: HistoryRecorder | None,
     if release:
         def is_release_finished() -> bool:
             assert release
+            # Rounds that wait for a slow machine fall behind their schedule.
+            is_overdue = time.monotonic_ns() - origin_ns > scenario.duration_s * 1e9
+            has_pending_events = events is not None and events.has_pending_events()
             return network.cluster.combine_values(
-                release.is_finished(events is not None and events.has_pending_events()), all,
-                DRAIN_ROUND_TIMEOUT_S)
+                is_overdue or release.is_finished(has_pending_events), all, DRAIN_ROUND_TIMEOUT_S)
 
         poll_count = int((scenario.duration_s - scenario.warmup_s) / RELEASE_POLL_INTERVAL_S)
         steps += [(scenario.warmup_s + index * RELEASE_POLL_INTERVAL_S, is_release_finished)

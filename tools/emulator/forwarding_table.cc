@@ -12,6 +12,10 @@ constexpr size_t kMinForwarderCount = 16;
 // A more urgent packet has time for only one transit.
 constexpr Duration kMinForwardingSlack = 14ms;
 constexpr Duration kMaxForwarderSilence = 80ms;
+// A longer stall makes forwarded packets late. The hypervisor withholds a machine's cores for many
+// seconds on end, so one stall predicts the next.
+constexpr Duration kMaxForwarderLateness = 12ms;
+constexpr Duration kLatenessHoldTime = 2s;
 
 struct Host {
   std::optional<SiteIndex> site;  // Of one of its nodes.
@@ -90,6 +94,12 @@ ForwardingTable::ForwardingTable(const Scenario& scenario, const std::vector<uin
   const Grid grid(scenario, placement, host_count);
   for (size_t destination = 0; destination < host_count; ++destination) {
     next_hops_.push_back(is_enabled ? grid.FindNextHop(host_index, destination) : destination);
+  }
+}
+
+void ForwardingTable::RecordLateness(Instant now, Duration lateness) {
+  if (lateness > kMaxForwarderLateness) {
+    late_until_ = now + kLatenessHoldTime;
   }
 }
 

@@ -22,13 +22,21 @@ class ForwardingTable {
 
   // Records that a datagram arrived from the host. Only a host that was heard recently forwards, so
   // the loss of a machine takes few packets of other machines' nodes with it.
-  void RecordArrival(size_t host_index, Instant now) { last_arrivals_[host_index] = now; }
+  // `can_forward` is that host's CanForward().
+  void RecordArrival(size_t host_index, Instant now, bool can_forward = true) {
+    last_arrivals_[host_index] = can_forward ? now : kDistantPast;
+  }
+  // Call for each iteration of this machine's emulator, with how late it ended.
+  void RecordLateness(Instant now, Duration lateness);
+  // False after a stall, so that a starved machine delays only the packets of its own nodes.
+  bool CanForward(Instant now) const { return now >= late_until_; }
   // `due` is when the packet must be at the host `destination`.
   size_t ChooseNextHop(size_t destination, Instant due, Instant now) const;
 
  private:
   std::vector<size_t> next_hops_;  // By destination.
   std::vector<Instant> last_arrivals_;
+  Instant late_until_ = kDistantPast;
 };
 
 }  // namespace vantage::testbed

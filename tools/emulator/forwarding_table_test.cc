@@ -75,5 +75,21 @@ TEST(ForwardingTableTest, SilentMachineDoesNotForward) {
   EXPECT_EQ(CountNextHops(tables, 0, 50ms, kNow + 100ms), tables.size());
 }
 
+TEST(ForwardingTableTest, StalledMachineIsBypassedUntilItHasRunOnTime) {
+  std::vector<ForwardingTable> tables = MakeTables(210);
+  const size_t destination = tables.size() - 1;
+  const size_t forwarder = tables[0].ChooseNextHop(destination, kNow + 50ms, kNow);
+  ASSERT_NE(forwarder, destination);
+  const auto choose_next_hop = [&](Instant now, Duration lateness) {
+    tables[forwarder].RecordLateness(now, lateness);
+    tables[0].RecordArrival(forwarder, now, tables[forwarder].CanForward(now));
+    return tables[0].ChooseNextHop(destination, now + 50ms, now);
+  };
+  EXPECT_EQ(choose_next_hop(kNow, 2ms), forwarder);
+  EXPECT_EQ(choose_next_hop(kNow + 10ms, 30ms), destination);
+  EXPECT_EQ(choose_next_hop(kNow + 1s, 0ms), destination);
+  EXPECT_EQ(choose_next_hop(kNow + 3s, 0ms), forwarder);
+}
+
 }  // namespace
 }  // namespace vantage::testbed

@@ -56,9 +56,10 @@ void Shard::Run(const std::stop_token& stop_token) {
     const Instant wake_time = ComputeWakeTime();
     context_.mailboxes[index_].TakeContents(wake_time, input_);
     const Duration start_time = ReadScenarioTime();
-    CheckLateness(wake_time - origin_, start_time);
     RunIteration();
-    busy_time_ += ReadScenarioTime() - start_time;
+    const Duration end_time = ReadScenarioTime();
+    CheckLateness(wake_time - origin_, end_time);
+    busy_time_ += end_time - start_time;
     SampleStatistics();
     for (std::packaged_task<void()>& task : input_.tasks) {
       task();
@@ -178,7 +179,6 @@ void Shard::RoutePacket(NetworkPacket packet) {
   // The model would drop a packet that is later than its downlink's buffer is deep.
   if (const Duration lateness = model_time_ - packet.time; lateness > kMaxLateness) {
     timing_.error.AddSample(lateness);
-    CheckLateness(packet.time, ReadScenarioTime());
     packet.time += lateness - kMaxLateness;
   }
   model_->Receive(std::move(packet));
@@ -200,9 +200,7 @@ void Shard::DeliverPacket(NetworkPacket& packet) {
   if (packet.corruption != 0) {
     CorruptPayload(packet.data, packet.corruption);
   }
-  const Duration now = ReadScenarioTime();
-  timing_.error.AddSample(now - packet.time);
-  CheckLateness(packet.time, now);
+  timing_.error.AddSample(ReadScenarioTime() - packet.time);
   // This runs the destination's network stack and wakes its program, which is most of the work.
   const int tun = devices_[packet.destination]->node_namespace.GetTunDescriptor();
   if (write(tun, packet.data.data(), packet.data.size()) < 0) {
@@ -211,6 +209,9 @@ void Shard::DeliverPacket(NetworkPacket& packet) {
 }
 
 void Shard::CheckLateness(Duration due_time, Duration now) {
+  if (tunnel_ != nullptr) {
+    tunnel_->RecordLateness(origin_ + now, now - due_time);
+  }
   if (now - due_time > std::max(kMinStallDuration, 2 * context_.tick) && now > scenario_.warmup &&
       due_time < scenario_.duration + kDrainTimeout) {
     AppendStall({.begin = due_time, .end = now}, stalls_);

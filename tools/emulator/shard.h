@@ -80,7 +80,8 @@ class Shard {
   // Runs the model up to `time`, unless it is past that, and delivers the packets that leave it.
   void AdvanceModel(Duration time);
   void DeliverPacket(NetworkPacket& packet);
-  // Records a stall if work that was due at `due_time` is done too late at `now`.
+  // Records a stall if an iteration that was due at `due_time` ends too late at `now`. A packet
+  // that arrives late from another machine is no stall of this one.
   void CheckLateness(Duration due_time, Duration now);
   void SampleStatistics();
 

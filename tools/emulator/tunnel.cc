@@ -16,8 +16,8 @@
 namespace vantage::testbed {
 namespace {
 
-constexpr uint8_t kVersion = 3;
-constexpr size_t kHeaderSize = 4;
+constexpr uint8_t kVersion = 4;
+constexpr size_t kHeaderSize = 5;
 
 using RecordBuffer = std::array<uint8_t, kEmulatedMtu + 32>;
 
@@ -120,8 +120,9 @@ void Tunnel::ReceivePackets(const PacketHandler& handle_packet) {
 void Tunnel::HandleDatagram(const sockaddr_in& sender, ByteReader& reader,
                             const PacketHandler& handle_packet) {
   const auto type = static_cast<DatagramType>(reader.ReadU8());
-  if (const size_t host_index = reader.ReadU16(); host_index < hosts_.size()) {
-    forwarding_table_.RecordArrival(host_index, ReadMachineClock());
+  const size_t host_index = reader.ReadU16();
+  if (const bool can_forward = reader.ReadU8() != 0; host_index < hosts_.size()) {
+    forwarding_table_.RecordArrival(host_index, ReadMachineClock(), can_forward);
   }
   if (type == DatagramType::kBatch) {
     HandleBatch(reader, handle_packet);
@@ -212,6 +213,7 @@ void Tunnel::SendDatagram(const sockaddr_in& address, DatagramType type, ByteVie
   Bytes datagram = {kVersion, static_cast<uint8_t>(type)};
   ByteWriter writer(datagram);
   writer.WriteU16(static_cast<uint16_t>(machine_.host_index));
+  writer.WriteU8(forwarding_table_.CanForward(ReadMachineClock()) ? 1 : 0);
   writer.WriteBytes(body);
   // A failure is a lost datagram, which the sent and received counts expose.
   sendto(socket_.Get(), datagram.data(), datagram.size(), 0,

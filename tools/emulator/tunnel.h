@@ -45,6 +45,10 @@ class Tunnel {
   void ReceivePackets(const PacketHandler& handle_packet);
   // Sends the packets, clock requests and keepalives that are due.
   void SendDueDatagrams(Instant now);
+  // See ForwardingTable.
+  void RecordLateness(Instant now, Duration lateness) {
+    forwarding_table_.RecordLateness(now, lateness);
+  }
 
   bool IsSynchronized() const;
   const ClockEstimator& GetClock() const { return clock_; }
@@ -56,8 +60,8 @@ class Tunnel {
   uint64_t GetBatchCount() const { return batch_count_; }
 
  private:
-  // A datagram is a version, a type, the sender's host index in 2 bytes and a body. Times are
-  // nanoseconds in 8 bytes.
+  // A datagram is a version, a type, the sender's host index in 2 bytes, 1 if it can forward and
+  // otherwise 0, and a body. Times are nanoseconds in 8 bytes.
   enum class DatagramType : uint8_t {
     kBatch,         // Per packet: reference time, corruption, source, destination, IP packet blob.
     kClockRequest,  // Sender's time.
