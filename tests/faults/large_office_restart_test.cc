@@ -54,7 +54,11 @@ TEST(LargeOfficeRestartTest, WaitingHomesDoNotOverloadTheNextProcess) {
   EXPECT_EQ(CountRestartFailures(90us), 0);
 }
 
-// Known bug: the new links and sessions alone need more CPU time than a stream may wait.
+TEST(LargeOfficeRestartTest, RequestsWaitWhileTheNextProcessDefersSessions) {
+  EXPECT_EQ(CountRestartFailures(110us), 0);
+}
+
+// Known bug: the handshakes and the lookups that have waited for them overload the next process.
 TEST(LargeOfficeRestartTest, RequestsWaitForHandshakesThatTakeSeconds) {
   const size_t failure_count = CountRestartFailures(200us);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");

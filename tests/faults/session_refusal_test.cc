@@ -8,8 +8,8 @@ constexpr NodeIndex kClientCount = 150;
 constexpr NodeIndex kSlowServer = kClientCount;
 
 // The clients have links to nearer offices, so most also need a link to the server. The checker
-// fails the test if the server's application sees a refused stream.
-TEST(SessionRefusalTest, SessionsBeyondTheHandshakeBacklogAreRefusedAndARetrySucceeds) {
+// fails the test if the server's application sees a stream of a rejected session too.
+TEST(SessionRefusalTest, SessionsBeyondTheHandshakeBacklogAreDeferredAndNoStreamFails) {
   FaultHarness harness(fmt::format(R"(
     name = "star"
     settle_s = 20
@@ -39,9 +39,8 @@ TEST(SessionRefusalTest, SessionsBeyondTheHandshakeBacklogAreRefusedAndARetrySuc
   }
   const checker::Verdict verdict = ExpectNoViolation(harness);
   EXPECT_GT(linkless_refusal_count, 0);
-  EXPECT_GT(verdict.completed_count, kClientCount);
-  ASSERT_EQ(verdict.opener_error_counts.size(), 1);
-  EXPECT_EQ(verdict.opener_error_counts.begin()->first, "overloaded");
+  EXPECT_EQ(verdict.completed_count, 2 * kClientCount);
+  EXPECT_TRUE(verdict.opener_error_counts.empty());
 }
 
 }  // namespace

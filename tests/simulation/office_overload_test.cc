@@ -60,6 +60,18 @@ TEST(OfficeOverloadTest, SimultaneousSessionsAreServedOrRefused) {
   EXPECT_LT(GetLabel(metrics, "after").floor_ratio.p99, 1.5);
 }
 
+// The handshakes alone need 3.4 s of CPU time.
+TEST(OfficeOverloadTest, SessionsWaitForTheirHandshakesIfTheirStreamsFit) {
+  const Metrics metrics =
+      RunSlowOffice(FormatLookups("start", 30, 0, 8) +
+                        FormatTraffic("idle", "home-*", "office",
+                                      "streams = 1\nstart_s = [0, 1]\nstop_s = [8, 12]"),
+                    12);
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_EQ(GetLabel(metrics, "start").failed_count, 0);
+  EXPECT_EQ(metrics.idle_failed_count, 0);
+}
+
 class OfficeLoadTest : public testing::TestWithParam<int> {};
 
 Metrics RunOverload(int rate_per_s, uint64_t seed) {

@@ -310,6 +310,10 @@ bool OfficeSelector::IsSilentAlone(NodeId office) {
   return now >= first_answer_time + kMaxResumeTime;
 }
 
+std::optional<Instant> OfficeSelector::GetSessionRetryTime(NodeId peer) const {
+  return context_.neighbors.GetSessionRetryTime(peer);
+}
+
 void OfficeSelector::HandleAccept(NodeId peer, const std::string& service) {
   health_.RecordAnswer(peer);
   // An accept does not show that a UDP server is up.

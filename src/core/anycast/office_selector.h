@@ -47,6 +47,7 @@ class OfficeSelector final : public DestinationPolicy {
                       bool has_failed) override;
   bool HasFailureReport(NodeId peer) const override { return health_.HasFailureReport(peer); }
   bool IsAwaitingListeners(NodeId peer) const override { return health_.IsAwaitingListeners(peer); }
+  std::optional<Instant> GetSessionRetryTime(NodeId peer) const override;
   void HandleAccept(NodeId peer, const std::string& service) override;
   void HandleFailure(NodeId peer, const std::string& service, ErrorCode code,
                      bool is_refusal) override;

@@ -27,6 +27,10 @@ constexpr size_t kMaxLinkBacklogCount = 1024;
 constexpr size_t kMinBacklogCount = 32;
 // The time per handshake is the mean of about 256.
 constexpr double kServiceTimeDecay = 1 - (1.0 / 256);
+// Keeps three threads busy between two iterations of a batching event loop.
+constexpr size_t kMaxSubmittedCount = 16;
+constexpr Duration kMinServiceTime = 100us;
+constexpr double kMinDeferringOpenFraction = 0.5;
 // At most 12 MB.
 constexpr size_t kMaxDeferredPacketCount = 8192;
 
@@ -98,10 +102,24 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
   busy_until_ = deferred_packets_.empty() ? context_.runtime.GetNow() : busy_until_;
   deferred_packets_.try_emplace(computation->request.id);
   context_.load.HandleBackgroundWait(context_.runtime.GetNow(), PredictWait());
-  executor_.Submit([computation, &members = members_] { computation->Run(members); },
-                   [this, computation, callback = std::move(callback)] {
-                     FinishPending(*computation, callback);
-                   });
+  unsubmitted_.emplace_back(computation, std::move(callback));
+  SubmitComputations();
+}
+
+// The threads compete with the event loop for a core. While events wait, they get one handshake per
+// iteration of the loop, so handshakes use only the CPU time that established sessions leave.
+void HandshakeService::SubmitComputations() {
+  const size_t max_count =
+      context_.load.GetLatestDelay() < LoadMonitor::kMinLateness ? kMaxSubmittedCount : 1;
+  while (!unsubmitted_.empty() && deferred_packets_.size() - unsubmitted_.size() < max_count) {
+    auto [computation, callback] = std::move(unsubmitted_.front());
+    unsubmitted_.pop_front();
+    executor_.Submit([computation, &members = members_] { computation->Run(members); },
+                     [this, computation, callback = std::move(callback)] {
+                       FinishPending(*computation, callback);
+                       SubmitComputations();
+                     });
+  }
 }
 
 Duration HandshakeService::PredictWait() const {
@@ -112,11 +130,23 @@ Duration HandshakeService::PredictWait() const {
 
 bool HandshakeService::AdmitHandshake(HandshakeKind kind) {
   const int factor = kind == HandshakeKind::kLink ? 1 : 2;
-  const bool is_admitted = context_.shedder.AdmitRequest(context_.runtime.GetNow()) &&
-                           deferred_packets_.size() < factor * kMaxLinkBacklogCount &&
-                           PredictWait() <= factor * kMaxLinkWait;
+  const bool has_backlog = deferred_packets_.size() >= kMinBacklogCount;
+  const bool is_admitted =
+      context_.shedder.AdmitHandshake(context_.runtime.GetNow(), has_backlog) &&
+      deferred_packets_.size() < factor * kMaxLinkBacklogCount &&
+      PredictWait() <= factor * kMaxLinkWait;
   context_.counters.handshakes_refused += is_admitted ? 0 : 1;
   return is_admitted;
+}
+
+Duration HandshakeService::ScheduleRetry(int handshake_count) {
+  const Instant now = context_.runtime.GetNow();
+  // The session's streams would only be refused later.
+  if (context_.shedder.GetOpenFraction(now) < kMinDeferringOpenFraction) {
+    return {};
+  }
+  const Duration service_time = std::max(Scale(busy_time_, 1 / finished_count_), kMinServiceTime);
+  return retry_schedule_.Reserve(now, handshake_count * service_time);
 }
 
 Error HandshakeService::MakeBacklogError() const {

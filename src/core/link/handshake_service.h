@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -15,6 +16,7 @@
 #include "link/link_context.h"
 #include "membership/member_store.h"
 #include "membership/setup_key_ring.h"
+#include "overload/retry_schedule.h"
 
 namespace vantage {
 
@@ -56,6 +58,9 @@ class HandshakeService {
   // session may wait longer than a link, which is wasted without it.
   enum class HandshakeKind : uint8_t { kLink, kSession };
   bool AdmitHandshake(HandshakeKind kind);
+  // Returns the delay after which the opener of a session that was not admitted should try again,
+  // when it will need `handshake_count` handshakes. Zero if it should refuse its streams instead.
+  Duration ScheduleRetry(int handshake_count);
   Error MakeBacklogError() const;
   // True from Accept() until just before its callback.
   bool IsPending(const HandshakeId& id) const { return deferred_packets_.contains(id); }
@@ -78,6 +83,7 @@ class HandshakeService {
   struct Computation;
 
   Result<Acceptance> Authorize(Computation& computation);
+  void SubmitComputations();
   void FinishPending(Computation& computation, const AcceptCallback& callback);
   Duration PredictWait() const;
   bool TryConsume(double cost);
@@ -94,11 +100,14 @@ class HandshakeService {
   // Has an entry for each pending handshake.
   std::map<HandshakeId, std::vector<std::function<void()>>> deferred_packets_;
   size_t deferred_packet_count_ = 0;
+  // The pending handshakes that the executor does not have yet.
+  std::deque<std::pair<std::shared_ptr<Computation>, AcceptCallback>> unsubmitted_;
   // Exponential moving sums of the background handshakes and of the time during which any was
   // pending, up to `busy_until_`.
   double finished_count_ = 1;
   Duration busy_time_{};
   Instant busy_until_;
+  RetrySchedule retry_schedule_;
 };
 
 }  // namespace vantage

@@ -614,6 +614,11 @@ Duration LinkTable::GetPeerLateness(NodeId peer) const {
 
 bool LinkTable::IsPeerLate(NodeId peer) const { return PeerLoad::IsLate(GetPeerLateness(peer)); }
 
+std::optional<Instant> LinkTable::GetSessionRetryTime(NodeId peer) const {
+  Neighbor* neighbor = FindNeighbor(peer);
+  return neighbor != nullptr ? neighbor->GetPeerLoad().GetSessionRetryTime() : std::nullopt;
+}
+
 bool LinkTable::HasPeerAnnouncedOverload(NodeId peer) const {
   const auto neighbor = neighbors_.find(peer);
   return neighbor != neighbors_.end() &&

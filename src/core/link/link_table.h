@@ -64,6 +64,7 @@ class LinkTable final : public Neighbors {
   AccessMetrics GetAccessMetrics() const override;
   void HandlePathFault() override;
   bool IsPeerLate(NodeId peer) const override;
+  std::optional<Instant> GetSessionRetryTime(NodeId peer) const override;
   bool HasPeerAnnouncedOverload(NodeId peer) const override;
   bool IsPeerTimingOutAllRoutes(NodeId peer) const override;
   bool IsSharedOffice(NodeId peer) const override;

@@ -354,7 +354,7 @@ void Neighbor::HandleUnknownAtPeer(Link& link, bool is_dropping_hellos) {
   if (link.IsAwaitingPeer()) {
     // Otherwise the hello was lost or overtaken.
     if (is_dropping_hellos) {
-      peer_load_.AssumeLate();
+      peer_load_.HandleDroppedHello();
     }
     return;
   }

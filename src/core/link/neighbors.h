@@ -128,6 +128,7 @@ class Neighbors {
 
   // See PeerLoad.
   virtual bool IsPeerLate(NodeId peer) const = 0;
+  virtual std::optional<Instant> GetSessionRetryTime(NodeId peer) const = 0;
   virtual bool HasPeerAnnouncedOverload(NodeId peer) const = 0;
   virtual bool IsPeerTimingOutAllRoutes(NodeId peer) const = 0;
   virtual bool IsSharedOffice(NodeId peer) const = 0;

@@ -143,7 +143,7 @@ class Node::Components final : public CircuitHandler {
   }
 
   std::optional<Bytes> RefuseSession(const CircuitHeader& header) override {
-    return sessions.RefuseSession(header.circuit_id, header.setup.value());
+    return sessions.RefuseSession(header.circuit_id, header.setup.value(), /*has_link=*/false);
   }
 
   NodeConfig config;

@@ -40,6 +40,10 @@ Duration LoadShedder::GetMaxWait(Instant now) const {
     // Refusals empty the queue often, and it stands again only after two windows of LoadMonitor.
     return has_queue || GetOpenFraction(now) < 1 ? kMaxOverloadedWait : kMaxWait;
   }
+  // Handshakes explain the queue, and it ends by itself once they have given way.
+  if (now - deferral_time_ < kMaxTransientDuration) {
+    return kMaxTransientWait;
+  }
   const bool is_surge = recent_arrival_rate_.GetRate(arrival_time_) >
                         (usual_arrival_rate_.GetRate(arrival_time_) * kSurgeFactor) + kSurgeMargin;
   if (is_surge || now - queue_start_time_ > kMaxTransientDuration) {
@@ -60,6 +64,18 @@ bool LoadShedder::AdmitRequest(Instant now) {
   RecordRefusal(now);
   load_.HandleRefusals(now);
   return false;
+}
+
+bool LoadShedder::AdmitHandshake(Instant now, bool has_backlog) {
+  const bool is_admitted = !load_.HasManyLinks() || load_.GetLatestDelay() <= kMaxOverloadedWait ||
+                           load_.GetDelay(now) < LoadMonitor::kMinLateness;
+  if (!is_admitted || has_backlog) {
+    deferral_time_ = now;
+  }
+  if (!is_admitted) {
+    load_.HandleRefusals(now);
+  }
+  return is_admitted;
 }
 
 void LoadShedder::RecordRefusal(Instant now) {

@@ -82,6 +82,16 @@ TEST_F(LoadShedderTest, QueueOfAStallCausesNoRefusal) {
   EXPECT_EQ(OfferRequests(2s, 1500us), 0);
 }
 
+TEST_F(LoadShedderTest, HandshakesGiveWayBeforeStreams) {
+  OfferRequests(5s, 2ms);
+  EXPECT_TRUE(shedder_.AdmitHandshake(now_, /*has_backlog=*/false));
+  EXPECT_EQ(OfferRequests(200ms, 800us), 0);
+  EXPECT_FALSE(shedder_.AdmitHandshake(now_, /*has_backlog=*/false));
+  EXPECT_EQ(OfferRequests(100ms, 500us), 0);
+  EXPECT_GT(max_wait_, 100ms);
+  EXPECT_EQ(shedder_.GetOpenFraction(now_), 1);
+}
+
 TEST_F(LoadShedderTest, NodeWithFewLinksShedsNothing) {
   EXPECT_TRUE(shedder_.IsStale(now_, now_ - 1s));
   monitor_.SetLinkCount(40);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "overload/retry_schedule.h"
+
 namespace vantage {
 namespace {
 
@@ -75,8 +77,18 @@ void PeerLoad::AssumeLate() {
   expiry_ = runtime_.GetNow() + kLoadLifetime;
 }
 
-void PeerLoad::HandleSessionRefusal() {
-  session_backoff_end_ = runtime_.GetNow() + runtime_.GetRandom().DrawInterval(kSessionBackoff);
+void PeerLoad::HandleSessionRefusal(Duration retry_delay) {
+  has_retry_delay_ = retry_delay > Duration::zero();
+  session_backoff_end_ =
+      runtime_.GetNow() +
+      (has_retry_delay_ ? retry_delay : runtime_.GetRandom().DrawInterval(kSessionBackoff));
+}
+
+void PeerLoad::HandleDroppedHello() {
+  AssumeLate();
+  if (!IsRefusingSessions()) {
+    HandleSessionRefusal(RetrySchedule::kMinDelay);
+  }
 }
 
 bool PeerLoad::IsTimingOutAllRoutes() const {

@@ -31,9 +31,17 @@ class PeerLoad {
   void AssumeLate();
   // Counts the peer as shared until its first packet.
   void AssumeShared() { load_.is_shared = load_.is_shared || !is_known_; }
-  // The peer has refused a session. This node then refuses new ones itself for a random time.
-  void HandleSessionRefusal();
+  // The peer has refused a session. This node then refuses new ones itself: for `retry_delay`, or
+  // for a random time if that is zero.
+  void HandleSessionRefusal(Duration retry_delay);
+  // The peer has no CPU time for a link. It counts as late, and as having deferred a session.
+  void HandleDroppedHello();
   bool IsRefusingSessions() const { return runtime_.GetNow() < session_backoff_end_; }
+  // The end of that `retry_delay`, if it is in the future.
+  std::optional<Instant> GetSessionRetryTime() const {
+    return has_retry_delay_ && IsRefusingSessions() ? std::optional(session_backoff_end_)
+                                                    : std::nullopt;
+  }
 
   // As the peer last announced, or the queue that explains recent timeouts. Zero after a silence
   // that shows a failure rather than an overload.
@@ -91,6 +99,7 @@ class PeerLoad {
   const LoadMonitor& own_load_;
   CpuLoad load_;
   bool is_known_ = false;
+  bool has_retry_delay_ = false;
   Instant expiry_ = kDistantPast;
   Duration session_lateness_{};
   Instant session_expiry_ = kDistantPast;

@@ -56,6 +56,8 @@ class DestinationPolicy {
   virtual bool HasFailureReport(NodeId peer) const = 0;
   // True if `peer` has restarted so recently that a service which it lacks may yet return.
   virtual bool IsAwaitingListeners(NodeId peer) const = 0;
+  // The future time until which `peer` has deferred a session, if it has.
+  virtual std::optional<Instant> GetSessionRetryTime(NodeId peer) const = 0;
 
   virtual void HandleAccept(NodeId peer, const std::string& service) = 0;
   // A stream failed before `peer` accepted it. `is_refusal` is true if `peer` sent the error.

@@ -19,6 +19,8 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kEarlyRetrySpacing = 20ms;
 // For a closed stream whose restarted peer is overloaded by the streams that have waited for it.
 constexpr Duration kClosedRetryTimeout = 60s;
+// From the application's open to the last attempt. As long as a stream may stall by default.
+constexpr Duration kMaxDeferralTime = 10s;
 constexpr size_t kMaxWaitingCount = 16'384;
 // A move costs a round trip. A refusal by this end of the session costs none.
 constexpr int kMaxMoveCount = 3;
@@ -89,6 +91,14 @@ Result<Stream*> StreamDispatcher::OpenStream(NodeId destination, const std::stri
   }
   Result<Stream*> stream =
       state ? OpenAtSelectedPeer(*state, service) : host_.OpenAtPeer(destination, service);
+  if (!stream && stream.error().code == ErrorCode::kOverloaded) {
+    DispatchState deferred =
+        state.value_or(DispatchState{.request = {destination, waiting_.GetNow()}});
+    if (TryDefer(deferred)) {
+      state = std::move(deferred);
+      stream = nullptr;
+    }
+  }
   if (stream && *stream == nullptr) {
     stream = CheckWaitingCount().and_then([&] { return waiting_.OpenStream(service); });
     timer_.ArmNoLaterThan(waiting_.GetNow() + kPollInterval);
@@ -180,7 +190,9 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   DispatchState state = entry != states_.end()
                             ? entry->second
                             : DispatchState{.request = {peer, stream.wait_start_time}};
-  if (is_refusal && CheckWaitingCount() && TryScheduleRetry(stream, error, state)) {
+  const bool lacks_session = stream.id == 0 && error.code == ErrorCode::kOverloaded;
+  if (CheckWaitingCount() && ((lacks_session && TryDefer(state)) ||
+                              (is_refusal && TryScheduleRetry(stream, error, state)))) {
     states_[stream.handle] = std::move(state);
     RequeueStream(stream, waiting_.GetNow());
     return true;
@@ -225,6 +237,23 @@ bool StreamDispatcher::TryScheduleRetry(const Stream& stream, const Error& error
   state = {.request = {state.request.destination, state.request.open_time},
            .retry_time = retry_time,
            .restart_phase = state.restart_phase};
+  return true;
+}
+
+bool StreamDispatcher::TryDefer(DispatchState& state) const {
+  const DispatchRequest& request = state.request;
+  Instant retry_time = policy_.GetSessionRetryTime(request.destination).value_or(kDistantFuture);
+  for (const Refusal& refusal : request.refusals) {
+    retry_time =
+        std::min(retry_time, policy_.GetSessionRetryTime(refusal.peer).value_or(retry_time));
+  }
+  if (retry_time > request.open_time + kMaxDeferralTime) {
+    return false;
+  }
+  state = {.request = {request.destination, request.open_time},
+           .retry_time = retry_time,
+           .restart_phase = state.restart_phase,
+           .was_deferred = true};
   return true;
 }
 
@@ -277,7 +306,11 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
   DispatchState& state = states_.at(stream.handle);
   const Instant open_time = stream.attempt->open_time;
   Result<Stream*> opened = OpenAtSelectedPeer(state, stream.service);
-  if (!opened && TryScheduleRetry(stream, opened.error(), state)) {
+  // A stream that waits for a restart needs the session too, for its health check.
+  const bool lacks_session =
+      opened ? *opened == nullptr : opened.error().code == ErrorCode::kOverloaded;
+  if ((lacks_session && TryDefer(state)) ||
+      (!opened && TryScheduleRetry(stream, opened.error(), state))) {
     return false;
   }
   const Duration wait_time = waiting_.GetNow() - state.request.open_time;
@@ -285,7 +318,8 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
   if (opened && *opened == nullptr) {
     state.restart_phase =
         std::max(state.restart_phase, policy_.GetRestartPhase(state.request, stream.service));
-    has_timed_out = waiting_.GetNow() >= open_time + kWaitTimeout &&
+    const Instant start_time = state.was_deferred ? state.retry_time : open_time;
+    has_timed_out = waiting_.GetNow() >= start_time + kWaitTimeout &&
                     wait_time >= GetMinWaitTime(state.restart_phase);
   }
   if (has_timed_out) {
@@ -300,8 +334,8 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
   } else if (Stream* target = *opened) {
     CopyOutput(stream, *target, table_);
     target->send.SetRetention(true);
-    // A wait for a restart can leave less than the round trips that the new session needs.
-    if (state.restart_phase == RestartPhase::kNone) {
+    // Either wait can leave less than the round trips that the new session needs.
+    if (state.restart_phase == RestartPhase::kNone && !state.was_deferred) {
       target->multiplexer->SetOpenTime(*target, open_time);
     }
     target->multiplexer->HandleWritten(*target, target->send.GetWrittenOffset());

@@ -44,6 +44,7 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
     Instant retry_time = kDistantPast;
     // The highest while the stream has waited.
     RestartPhase restart_phase = RestartPhase::kNone;
+    bool was_deferred = false;
     // The stream's error if no peer takes it. Never a wrong guess.
     std::optional<Error> first_refusal;
 
@@ -60,6 +61,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   // Returns true, and resets `state` for a later attempt, if the refusal `error` is a temporary
   // effect of a restart.
   bool TryScheduleRetry(const Stream& stream, const Error& error, DispatchState& state);
+  // The same if the stream's destination, or a peer that has refused it, has deferred its session.
+  bool TryDefer(DispatchState& state) const;
   void RequeueStream(Stream& stream, Instant open_time);
   void DispatchWaitingStreams();
   // Returns false if the stream was refused and waits for a retry.

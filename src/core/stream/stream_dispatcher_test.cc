@@ -28,6 +28,7 @@ struct RestartPolicy final : DestinationPolicy {
   }
   bool HasFailureReport(NodeId /*peer*/) const override { return false; }
   bool IsAwaitingListeners(NodeId /*peer*/) const override { return false; }
+  std::optional<Instant> GetSessionRetryTime(NodeId /*peer*/) const override { return {}; }
   void HandleAccept(NodeId /*peer*/, const std::string& /*service*/) override {}
   void HandleFailure(NodeId /*peer*/, const std::string& /*service*/, ErrorCode /*code*/,
                      bool /*is_refusal*/) override {}

@@ -139,7 +139,7 @@ bool OpenerSession::HandleRejection(const Circuit& circuit, ByteView body) {
     // This refusal is final, so no data was accepted. Restarted streams record that.
     std::unique_ptr<StreamMultiplexer> refused = std::exchange(streams_, CreateMultiplexer());
     refused->MoveStreams(*streams_, kDistantPast, error);
-    GetPeerLoad().HandleSessionRefusal();
+    GetPeerLoad().HandleSessionRefusal(rejection.retry_delay);
   }
   Close(error);
   return true;

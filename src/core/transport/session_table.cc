@@ -203,7 +203,7 @@ ResponderSession* SessionTable::FindEarlySession(Neighbor& from, const IncomingP
   }
   if (context_.handshakes.GetSetupKeys().IsRefused(SetupKeyHint{setup.key_hint}, digest) ||
       !context_.handshakes.AdmitHandshake(HandshakeService::HandshakeKind::kSession)) {
-    if (const std::optional<Bytes> refusal = RefuseSession(id, setup)) {
+    if (const std::optional<Bytes> refusal = RefuseSession(id, setup, /*has_link=*/true)) {
       from.SendPayload(PayloadKind::kCircuit, *refusal);
     }
     return nullptr;
@@ -223,7 +223,8 @@ ResponderSession* SessionTable::FindEarlySession(Neighbor& from, const IncomingP
   return nullptr;
 }
 
-std::optional<Bytes> SessionTable::RefuseSession(CircuitId id, const CircuitSetup& setup) {
+std::optional<Bytes> SessionTable::RefuseSession(CircuitId id, const CircuitSetup& setup,
+                                                 bool has_link) {
   const Sha256Digest digest = ComputeSha256(setup.initiation);
   if (setup.responder != context_.own_id || context_.handshakes.IsPending(digest)) {
     return std::nullopt;
@@ -233,7 +234,10 @@ std::optional<Bytes> SessionTable::RefuseSession(CircuitId id, const CircuitSetu
   if (copy_count % kCopiesPerRefusal != 1) {
     return std::nullopt;
   }
-  return BuildRejection(id, setup, context_.handshakes.MakeBacklogError(), {});
+  // The first copy has reserved the time.
+  const int handshake_count = has_link ? 1 : 2;
+  return BuildRejection(id, setup, context_.handshakes.MakeBacklogError(), {},
+                        context_.handshakes.ScheduleRetry(copy_count == 1 ? handshake_count : 0));
 }
 
 ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,
@@ -320,7 +324,8 @@ void SessionTable::SendRejection(Neighbor& to, CircuitId id, const CircuitSetup&
 }
 
 std::optional<Bytes> SessionTable::BuildRejection(CircuitId id, const CircuitSetup& setup,
-                                                  const Error& error, Duration unusable_duration) {
+                                                  const Error& error, Duration unusable_duration,
+                                                  Duration retry_delay) {
   if (!context_.handshakes.TryConsumeBudget(HandshakeService::SignatureOperation::kSign)) {
     return std::nullopt;
   }
@@ -331,7 +336,7 @@ std::optional<Bytes> SessionTable::BuildRejection(CircuitId id, const CircuitSet
   const size_t header_size = writer.GetSize();
   WriteSessionRejection(
       {error.code, unusable_duration, setup_keys.GetCurrentKey().GetPublicKey().bytes,
-       std::string_view(error.message).substr(0, kMaxRejectionMessageSize)},
+       std::string_view(error.message).substr(0, kMaxRejectionMessageSize), retry_delay},
       writer);
   writer.WriteBytes(setup_keys.GetIdentity().signing_key.SignMessage(
       kRejectionLabel, BuildRejectionTranscript(ByteView(packet).subspan(header_size), setup)));

@@ -39,7 +39,7 @@ class SessionTable {
   void HandleNotice(const Neighbor& from, const CircuitNotice& notice);
   // Refuses an early `setup` without its handshake. Returns the circuit packet that says so, unless
   // the refusal would not be final or an earlier copy of the setup was answered.
-  std::optional<Bytes> RefuseSession(CircuitId id, const CircuitSetup& setup);
+  std::optional<Bytes> RefuseSession(CircuitId id, const CircuitSetup& setup, bool has_link);
 
   // Appends the sessions of one of 256 partitions, over which they are spread evenly.
   void ListSessions(uint8_t partition, std::vector<SessionMetrics>& sessions) const;
@@ -73,7 +73,7 @@ class SessionTable {
                      Duration unusable_duration);
   // Returns nothing if the budget for signatures is spent.
   std::optional<Bytes> BuildRejection(CircuitId id, const CircuitSetup& setup, const Error& error,
-                                      Duration unusable_duration);
+                                      Duration unusable_duration, Duration retry_delay = {});
 
   void CheckAuthorizations();
   void ScheduleExpiryCheck(const Certificate& certificate);

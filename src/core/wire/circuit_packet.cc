@@ -224,6 +224,7 @@ void WriteSessionRejection(const SessionRejection& rejection, ByteWriter& writer
       static_cast<uint64_t>(std::min(rejection.unusable_duration, kMaxUnusableDuration) / 1ms));
   writer.WriteBytes(rejection.setup_key);
   writer.WriteText(rejection.message);
+  writer.WriteU16(static_cast<uint16_t>(rejection.retry_delay / 1ms));
 }
 
 SessionRejection ReadSessionRejection(ByteReader& reader) {
@@ -241,6 +242,7 @@ SessionRejection ReadSessionRejection(ByteReader& reader) {
   rejection.unusable_duration = static_cast<int64_t>(milliseconds) * 1ms;
   rejection.setup_key = reader.ReadArray<sizeof(rejection.setup_key)>();
   rejection.message = reader.ReadText();
+  rejection.retry_delay = reader.ReadU16() * 1ms;
   return rejection;
 }
 

@@ -116,6 +116,9 @@ struct SessionRejection {
   Duration unusable_duration{};
   std::array<uint8_t, 32> setup_key{};
   std::string_view message;
+  // With kOverloaded, when the responder expects to have time for a new setup. Zero refuses the
+  // streams instead. Whole milliseconds, below 65,536.
+  Duration retry_delay{};
 
   // The responder lacks the setup key or the session, and `code` says why. Otherwise it refuses.
   bool IsSessionLost() const {

@@ -183,7 +183,8 @@ TEST(CircuitPacketTest, RejectionRoundTripsAndNeverOverstatesItsDuration) {
         .code = static_cast<ErrorCode>(1 + values.DrawBelow(static_cast<int>(kLastErrorCode))),
         .unusable_duration = Duration(values.DrawInteger(62)),
         .setup_key = {values.DrawInteger<uint8_t>()},
-        .message = AsText(message)};
+        .message = AsText(message),
+        .retry_delay = values.DrawInteger<uint16_t>() * 1ms};
     Bytes encoded = EncodeWith(WriteSessionRejection, rejection);
     ByteReader reader(encoded);
     const SessionRejection parsed = ReadSessionRejection(reader);
@@ -191,6 +192,7 @@ TEST(CircuitPacketTest, RejectionRoundTripsAndNeverOverstatesItsDuration) {
     EXPECT_TRUE(reader.IsComplete());
     EXPECT_EQ(std::tie(parsed.code, parsed.setup_key, parsed.message),
               std::tie(rejection.code, rejection.setup_key, rejection.message));
+    EXPECT_EQ(parsed.retry_delay, rejection.retry_delay);
     EXPECT_LE(parsed.unusable_duration, rejection.unusable_duration);
     EXPECT_GT(parsed.unusable_duration + 1ms, std::min<Duration>(rejection.unusable_duration, 24h));
     ExpectPrefixesInvalid(encoded, ReadSessionRejection);
