@@ -569,3 +569,9 @@ more than 1,003 real daemons. 32 cores hold no more, and at that size an office 
 
 **Size.** Each office needs a two-core machine of its own, which is the target's condition. At 6874b62, 29 homes kept 0.7 to 1.1 cores
 busy, so fewer than 210 two-core machines for the homes would measure their queues. That makes 250.
+
+**Questions for a second series, written before it.** The first one left these, which again need 6,000 sessions at an office with real sockets:
+
+1. Do [deferred sessions](cold_start.md) end the refusals of a cold start on real daemons?
+2. Does a release finish, now that readers retry and cost their origin less? No copy of the first run was verified.
+3. What do the three regimes give once stalled machines no longer forward other machines' packets?
