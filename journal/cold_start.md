@@ -1,0 +1,58 @@
+# Deferring sessions in a cold start
+
+**Problem.** When 6,000 homes connect within seconds, a two-core office refused up to a tenth of their streams, and 17% on
+[slower machines](scale.md#protocol-3-at-full-scale). About half of the logged refusals were of handshakes, and half of streams.
+
+In the first three seconds, the second busiest office's handshake threads ran for 0.53 cores. Its event loop ran for 0.44 to 0.54, and
+waited for a core for another 0.39 to 0.46. From second 10 the loop alone took 0.67. So the work fits, but not at once, and not in that order:
+
+1. Three threads at 5 more `nice` weigh as much as the loop, so handshakes took time that established sessions needed.
+2. `LoadShedder` judged handshakes and streams alike. One refused handshake lowered the limit for streams to 20 ms, and throttled all openers.
+3. A rejected session failed its streams, and all later ones for 1.5 s.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| A longer queue at the office | Without a link it cannot say that it is alive, so openers retry and race routes. That was [the collapse](office_collapse.md) |
+| Handshake threads at idle priority | Any other busy program would starve them. Not built |
+| Openers retry after a random backoff | The rejections grow with the number that wait: 6,000 at 1.2 s would take about half a core. Not built |
+| Openers also hold refused streams | A queue of streams need not end, which P5 forbids. A queue of sessions is bounded by the members |
+| The rejection names a time, spaced at the handshakes' speed | Chosen. The office keeps one timestamp, and retries arrive no faster than it can serve them |
+
+An opener that returns has no priority over a new one, because that needs a ticket in the hello. It can be deferred again.
+
+## Each step
+
+Simulated: one office with 600 homes and the busiest office's share of `cold_start`, `--single-core --start-spread 20`. A datagram's
+cost is ten times the real one, for a tenth of the homes. Cells are failed streams of about 6,000, by seed.
+
+| Cumulative | 100 us | 140 us | 200 us |
+|---|---|---|---|
+| Before | 451, 422 | 961, 1,115 | 2,192, 2,339 |
+| Retry times; a rejected handshake throttles no stream | 303, 390 | 1,008, 1,046 | 2,049, 2,090 |
+| One handshake per iteration while events wait * | 0, 340 | 0, 749 | 1,489, 1,395 |
+| Streams may wait 300 ms while handshakes are rejected * | 0, 0, 0, 0 | 0, 0, 0, 0 | 1,489, 506, 1,651, 851 |
+
+The marked rows ran for 14 s instead of 30. At 100 us, nothing failed after second 4 in the one longer run that we traced. With 2,000 homes the last row had
+no failure at 30 and 42 us, and 1,469 to 2,270 at 60 us.
+
+**Wrong guess.** We expected the retry times to be the fix. Alone they gained nothing: the refusals moved from handshakes to streams, because
+the threads still starved the loop. The third row is bistable, since one stream that waits 80 ms starts 2 s of throttling.
+
+**Cost.** The slowest first request takes 4 s at 100 us and 8 s at 140 us, where it was refused within 0.5 s. A refusal can come after 10 s.
+
+## A graceful restart
+
+Failed lookups of 1,200 in `LargeOfficeRestartTest`, in three placebos.
+
+| Cumulative | 110 us | 130 us | 160 us |
+|---|---|---|---|
+| The steps above, but with no retry time | 35, 41, 53 | 317, 296, 305 | 512, 517, 519 |
+| Retry times | 1, 1, 2 | 222, 219, 360 | 509, 490, 423 |
+| A stream that waits for a health check is deferred with that check's session | 1, 1, 2 | 35, 26, 240 | 481, 333, 385 |
+| A dropped hello counts as a retry time of 0.2 s | 0, 0, 0 | 0, 0, 265 | 444, 274, 363 |
+
+That version failed the existing test at 90 us in 3 of 19 runs, against none of 18 before. `LoadShedder` starts at the 193rd link, and no longer counted
+handshakes as arrivals, so it saw the first streams as a surge. Streams now also get 300 ms while 32 handshakes queue. Then none of 18 runs failed
+at 90 or 110 us, and 11 at 130 us. Beyond that, the lookups that have waited overload the office by themselves, which stays a known issue.
