@@ -16,8 +16,8 @@ constexpr size_t kMaxSampleSize = 4;
 // A handshake and a query on the longest supported path.
 constexpr Duration kLoadQueryTimeout = 700ms;
 // The spare capacity, relative to the session's rate, for which a relay is worth a circuit. A home
-// must offer more, because its owner pays for the traffic.
-constexpr double kMinOfficeOffer = 0.1;
+// that is the only addition must offer more.
+constexpr double kMinOffer = 0.1;
 constexpr double kMinHomeOffer = 0.3;
 // Covers the headers that a relay's rate includes and the session's does not, and some noise.
 constexpr double kMinFairRateGain = 1.15;
@@ -93,38 +93,31 @@ std::vector<BulkCandidates::Offer> BulkCandidates::TakeOffers(const BulkDemand& 
   return offers;
 }
 
-// In the order of the cost to other members: offices with spare capacity and the direct path, else
-// one such home, else one full office. In a large mesh, the offices' uplinks limit the total rate,
-// so a home comes before them.
+// In the order of the cost to other members: offices with spare capacity, the direct path, such
+// homes, else one full office. Only a trial shows which routes share a narrow path, and it takes
+// seconds, so all are added together. In a large mesh, the offices' uplinks limit the total rate,
+// and many sessions want the same homes: one home replaces the offices.
 std::vector<RouteCandidate> BulkCandidates::FinishLoadQuery(const BulkDemand& demand,
                                                             const std::vector<Route>& used_routes,
                                                             size_t free_count) {
-  std::vector<Offer> offers = TakeOffers(demand);
-  // A route with a penalty is the last resort.
-  const auto has_penalty = [this](const Route& route) {
-    return ranker_.GetCostModel().GetPenalty(ranker_.IsCollocated(route) ? Route() : route) >
-           Duration::zero();
-  };
-  const bool has_good_offer = std::ranges::any_of(offers, [&](const Offer& offer) {
-    return !has_penalty(offer.candidate.route) && offer.spare_rate > demand.rate * kMinHomeOffer;
-  });
-  std::erase_if(offers, [&](const Offer& offer) {
-    return has_good_offer && has_penalty(offer.candidate.route);
-  });
+  const std::vector<Offer> offers = TakeOffers(demand);
   const auto home = std::ranges::find_if(offers, [&](const Offer& offer) {
     return offer.candidate.has_home_relay && offer.spare_rate > demand.rate * kMinHomeOffer;
   });
-  const bool prefers_home =
-      home != offers.end() && !home->candidate.is_collocated && context_.IsSharedOffice(peer_);
+  const bool is_shared = context_.IsSharedOffice(peer_);
+  const bool prefers_home = is_shared && home != offers.end() && !home->candidate.is_collocated;
   std::vector<RouteCandidate> chosen;
-  for (const Offer& offer : offers) {
-    if (!prefers_home && chosen.size() < std::max<size_t>(free_count, 1) &&
-        !offer.candidate.has_home_relay && offer.spare_rate > demand.rate * kMinOfficeOffer) {
-      chosen.push_back(offer.candidate);
+  const auto choose = [&](bool is_home, size_t max_count) {
+    for (const Offer& offer : offers) {
+      if (chosen.size() < max_count && offer.candidate.has_home_relay == is_home &&
+          !offer.candidate.is_collocated && offer.spare_rate > demand.rate * kMinOffer &&
+          std::ranges::count(chosen, offer.candidate.route, &RouteCandidate::route) == 0) {
+        chosen.push_back(offer.candidate);
+      }
     }
-  }
-  if (const auto direct = FindDirectPath(used_routes);
-      direct && chosen.size() < free_count && !(has_good_offer && has_penalty({}))) {
+  };
+  choose(/*is_home=*/false, prefers_home ? 0 : std::max<size_t>(free_count, 1));
+  if (const auto direct = FindDirectPath(used_routes); direct && chosen.size() < free_count) {
     chosen.push_back(*direct);
   }
   if (home != offers.end() && (chosen.empty() || (prefers_home && chosen.size() < free_count))) {
@@ -134,6 +127,7 @@ std::vector<RouteCandidate> BulkCandidates::FinishLoadQuery(const BulkDemand& de
         LinkQuery{.scope = LinkQuery::Scope::kLoadOnly, .reserved_rate = demand.rate});
     chosen.push_back(home->candidate);
   }
+  choose(/*is_home=*/true, is_shared ? 0 : free_count);
   // The chance of moving grows with the gain. Sessions that query the same relay at the same time
   // therefore move in about the number that evens out the rates.
   const double draw = context_.control.runtime.GetRandom().DrawFraction();

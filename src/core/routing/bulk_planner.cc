@@ -76,8 +76,11 @@ void BulkPlanner::Update(const Route& interactive_route) {
     start_time_ = now;
   }
   rtt_ = circuits_.Find(interactive_route)->base_rtt;
-  // The longer mean lags behind a transfer that has just started.
-  demand_ = {.rate = std::max(rates_.GetRate(kBulkRateWindow), rates_.GetRate(kBulkRateWindow / 2)),
+  // The longer mean lags behind a start or a drop, and a trial would be judged against it.
+  const Bandwidth mean_rate = rates_.GetRate(kBulkRateWindow);
+  const Bandwidth recent_rate = rates_.GetRate(kBulkRateWindow / 2);
+  const bool has_changed = recent_rate > mean_rate || recent_rate < mean_rate * kMinSteadyFraction;
+  demand_ = {.rate = has_changed ? recent_rate : mean_rate,
              .stream_count = routes_.GetStreamCount()};
   preferred_route_ =
       nearest_route_.value_or(PrefersDirectPath(interactive_route) ? Route() : interactive_route);
@@ -401,12 +404,6 @@ void BulkPlanner::EvaluateTrial() {
   if (is_success) {
     next_decision_time_ = now;
   } else {
-    for (const Route& route : routes_.ListUsed()) {
-      if ((ranker_.HasHomeRelay(route) || (trial.NeedsLargeEffect() && !route.empty())) &&
-          !Contains(trial.GetPreviousRoutes(), route)) {
-        ranker_.RecordBulkLimit(route);
-      }
-    }
     routes_.Assign(trial.GetPreviousRoutes());
   }
   if (is_success == trial.IsRemoval()) {

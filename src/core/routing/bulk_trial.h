@@ -33,7 +33,6 @@ class BulkTrial {
   // `rate` is the mean over kBulkRateWindow.
   Outcome Evaluate(Instant now, Bandwidth rate) const;
 
-  bool NeedsLargeEffect() const { return needs_large_effect_; }
   bool IsRemoval() const { return kind_ == Kind::kRemoval; }
   Bandwidth GetPreviousRate() const { return previous_rate_; }
   const std::vector<Route>& GetPreviousRoutes() const { return previous_routes_; }
