@@ -63,6 +63,25 @@ TEST(SaturatedRouteTest, RequestsReturnAfterTheirDemandHasFallen) {
   EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
 }
 
+// A penalty of 200 ms against a detour of 6 ms.
+TEST(SaturatedRouteTest, SmallGainDoesNotRiskARelapseAtOnce) {
+  FaultHarness harness(std::string(kHeader) + FormatNode("home", 50, 50) +
+                       FormatNode("server", 100, 100) + FormatNode("relay", 100, 100) +
+                       FormatPath("*", "*", 23) + FormatPath("home", "server", 40));
+  Simulator& simulator = harness.GetSimulator();
+  const std::vector<NodeSpec>& nodes = simulator.GetScenario().nodes;
+  for (const Duration rtt : {40ms, 240ms, 40ms}) {
+    simulator.ApplyEvent({.action = EventAction::kSetPath,
+                          .site_pairs = {{nodes[kClient].site, nodes[kServer].site}},
+                          .rtt = rtt});
+    CountFailures(harness, kLookup, 100ms, 2s);
+  }
+  CountFailures(harness, kLookup, 100ms, 12s);
+  EXPECT_NE(harness.FindInteractiveRoute(kClient, kServer), Route());
+  CountFailures(harness, kLookup, 200ms, 55s);
+  EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
+}
+
 // The requests take half of the home's downlink, which so has no room for their copies.
 TEST(SaturatedRouteTest, RequestsThatCannotBeMirroredReturnAfterThePathHasRecovered) {
   FaultHarness harness(std::string(kHeader) + FormatNode("home", 10, 10) +

@@ -47,5 +47,35 @@ TEST(NarrowPathTest, RequestsAndPullsLeaveARegionsPathsWithinThreeSeconds) {
   }
 }
 
+// The lookups take 8 Mbit/s. The other site's relay adds a fifth to their round trip.
+TEST(NarrowPathTest, SessionsLeaveAllRelaysBehindANarrowPath) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 50, "buffer_ms = 100\ncount = 10") + FormatNode("office", 100, 100) +
+          FormatNode("home-relay", 100, 100) + FormatPath("*", "*", 48, "loss_percent = 0.5") +
+          FormatTraffic("interactive", "home-[0-9]*", "office",
+                        "rate_per_s = 10\nrequest_bytes = 200\nresponse_bytes = 10000") +
+          FormatNode("home-near", 100, 100, "buffer_ms = 100\ncount = 4") +
+          FormatPath("home-near", "*", 40) + FormatPath("home", "office", 240) +
+          FormatEvent(3, "set_path",
+                      "between = ['home', 'home-near']\nrate_mbit = 7\nbuffer_ms = 80"),
+      "settle_s = 15\nduration_s = 16\nwarmup_s = 6");
+  const Metrics metrics = WorkloadRunner(scenario).Run();
+  SCOPED_TRACE(FormatTextReport(metrics));
+  ExpectNoFailure(metrics);
+  EXPECT_LT(metrics.labels.at(0).floor_ratio.p99, 2);
+}
+
+TEST(NarrowPathTest, PullSpreadsOverSeveralHomesWithinSixSeconds) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 200) + FormatNode("office", 200, 200) +
+          FormatNode("home-relay", 20, 20, "buffer_ms = 100\ncount = 4") +
+          FormatPath("*", "*", 40) +
+          FormatPath("home", "office", 40, "rate_mbit = 60\nbuffer_ms = 50") +
+          FormatTraffic("bulk", "home", "office") +
+          FormatEvent(12, "set_path", "between = ['home', 'office']\nrate_mbit = 5"),
+      "settle_s = 15\nduration_s = 22\nwarmup_s = 18");
+  EXPECT_GT(WorkloadRunner(scenario).Run().bulk.goodput_mbit, 50);
+}
+
 }  // namespace
 }  // namespace vantage::testbed

@@ -71,6 +71,7 @@ void HopTable::ChargePenalty(Instant now, const Hop& hop, Duration delay) {
   HopState& state = states_.at(hop);
   state.penalty = std::max(state.GetPenalty(now), delay);
   state.penalty_time = now;
+  state.max_wait = random_.DrawInterval(kMaxBackoff);
 }
 
 void HopTable::ClearPenalty(const Hop& hop) {

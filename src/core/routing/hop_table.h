@@ -44,6 +44,8 @@ struct HopState {
   // The delay that requests met at `penalty_time`.
   Duration penalty{};
   Instant penalty_time = kDistantPast;
+  // From then to the first test. Random, so that the nodes which left together return in turn.
+  Duration max_wait{};
   // Bulk has queued or gained nothing, and avoids the hop until then. Requests do not.
   Instant bulk_retry_time = kDistantPast;
 
@@ -66,6 +68,7 @@ class HopTable {
   uint64_t GetVersion() const { return version_; }
   // Returns the default state for a hop without a recent fault.
   const HopState& GetState(const Hop& hop) const;
+  const std::map<Hop, HopState>& GetStates() const { return states_; }
 
   // Starts a backoff, whose mean is a third of the time since the first fault, within bounds.
   void RecordFault(Instant now, const Hop& hop, HopFault fault, Duration max_backoff = kMaxBackoff);

@@ -63,6 +63,19 @@ const ReportedLink* FindLink(const std::vector<ReportedLink>& links, NodeId peer
   return found != links.end() && found->peer == peer ? &*found : nullptr;
 }
 
+std::optional<Duration> ComputeRowDistance(const std::vector<ReportedLink>& first,
+                                           const std::vector<ReportedLink>& second) {
+  Duration sum{};
+  int64_t count = 0;
+  JoinLinks(first, second, [&](const ReportedLink& left, const ReportedLink& right) {
+    if (left.is_office) {
+      sum += std::chrono::abs(left.rtt - right.rtt);
+      ++count;
+    }
+  });
+  return count > 0 ? std::optional(sum / count) : std::nullopt;
+}
+
 void LinkMap::RecordProbe(NodeId peer, std::optional<Duration> rtt) {
   // Queues only add to a sample, so the lowest of those taken close together is the best.
   if (const Measurement* previous = FindMeasurement(peer);
@@ -161,8 +174,14 @@ const LinkMap::Measurement* LinkMap::FindMeasurement(NodeId peer) const {
 bool LinkMap::ShareSite(NodeId first, NodeId second) const {
   const Measurement* left = FindMeasurement(first);
   const Measurement* right = FindMeasurement(second);
-  return left != nullptr && right != nullptr &&
-         std::chrono::abs(left->link.rtt - right->link.rtt) < kSiteRadius;
+  if (left == nullptr || right == nullptr ||
+      std::chrono::abs(left->link.rtt - right->link.rtt) >= kSiteRadius) {
+    return false;
+  }
+  const Report* left_row = FindReport(first);
+  const Report* right_row = FindReport(second);
+  return left_row == nullptr || right_row == nullptr ||
+         ComputeRowDistance(left_row->links, right_row->links) < kSiteRadius;
 }
 
 std::vector<ReportedLink> LinkMap::ListOwnRelayLinks() const {

@@ -49,6 +49,10 @@ void JoinLinks(const std::vector<ReportedLink>& left, const std::vector<Reported
   }
 }
 
+// The mean difference of the round trips to the offices that both have. Both are sorted by peer.
+std::optional<Duration> ComputeRowDistance(const std::vector<ReportedLink>& first,
+                                           const std::vector<ReportedLink>& second);
+
 // The part of the mesh's graph that this node knows: its own measurements, the reports of its
 // neighbours and session peers, and rows of the latency map. Both tables have a fixed bound. A
 // change of a table invalidates pointers into it.
@@ -92,7 +96,7 @@ class LinkMap {
     return measurements_;
   }
   const Measurement* FindMeasurement(NodeId peer) const;
-  // True if the two are equally far from this node, as the homes of one site are.
+  // True if the two are equally far from this node and, as far as known, from each office.
   bool ShareSite(NodeId first, NodeId second) const;
   // The reachable members that relay, sorted by peer.
   std::vector<ReportedLink> ListOwnRelayLinks() const;

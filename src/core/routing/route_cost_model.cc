@@ -66,7 +66,22 @@ Duration RouteCostModel::ComputePathCost(const Route& route, Duration rtt, doubl
 }
 
 Duration RouteCostModel::ComputeLoadCost(const Route& route) const {
-  return ComputeHomeCost(route) + ComputeImpairmentCost(route);
+  return ComputeHomeCost(route) + ComputeImpairmentCost(route) + GetSitePenalty(route);
+}
+
+// The relays of one site share their paths to both endpoints, but not their access links.
+Duration RouteCostModel::GetSitePenalty(const Route& route) const {
+  Duration penalty{};
+  for (const auto& [hop, state] : context_.hops.GetStates()) {
+    const bool is_first_hop = hop.from == context_.control.self;
+    if (context_.GetNow() < state.penalty_time + HopTable::kMaxBackoff && route.size() == 1 &&
+        is_first_hop != (hop.to == peer_) &&
+        context_.links.ShareSite(is_first_hop ? hop.to : hop.from, route.front())) {
+      penalty = std::max(penalty, state.GetPenalty(context_.GetNow()));
+    }
+  }
+  return penalty > Duration::zero() && GetPenalty(route) == Duration::zero() ? penalty / 2
+                                                                             : Duration();
 }
 
 Duration RouteCostModel::ComputeImpairmentCost(const Route& route) const {

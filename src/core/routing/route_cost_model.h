@@ -42,6 +42,8 @@ class RouteCostModel {
  private:
   std::optional<Duration> FindDirectRtt() const;
   Duration ComputeHomeCost(const Route& route) const;
+  // Half of the recent penalty of another relay of the site, if `route` has none of its own.
+  Duration GetSitePenalty(const Route& route) const;
 
   const RoutingContext& context_;
   NodeId peer_;

@@ -17,12 +17,33 @@ constexpr Duration kMaxStateTime = 4s;
 constexpr Duration kUnmirroredTestDelay = 2min;
 // One probe may wait behind a few copies by chance.
 constexpr int kAveragedProbeCount = 2;
+// A relapse is expected to cost the penalty for this part of the longest wait.
+constexpr double kRelapseFraction = 0.075;
 
 }  // namespace
+
+// A mirror shows what this session adds to a route, and not what the others will that have left it
+// too. So a session risks a relapse only once its detour has cost as much.
+bool RouteTester::IsWorthARelapse(const Route& route, Duration gain) const {
+  return std::ranges::all_of(ranker_.ListHops(route), [&](const Hop& hop) {
+    const HopState& state = context_.hops.GetState(hop);
+    if (context_.GetNow() >= state.penalty_time + state.max_wait) {
+      return true;
+    }
+    const double cost =
+        (ToSeconds(context_.GetNow() - state.penalty_time) * ToSeconds(gain)) + excess_sum_;
+    return cost >= ToSeconds(state.penalty) * ToSeconds(state.max_wait) * kRelapseFraction;
+  });
+}
 
 // The route whose backoff ended first goes first, so that one that stays impaired hides no other.
 void RouteTester::Start(const TrackedCircuit& current,
                         const std::function<Duration(const Route&)>& get_limit) {
+  const Duration elapsed = context_.GetNow() - std::exchange(update_time_, context_.GetNow());
+  excess_sum_ = std::exchange(current_number_, current.number) == current.number
+                    ? excess_sum_ + (ToSeconds(current.excess_delay) *
+                                     ToSeconds(std::min(elapsed, kMinMirrorTime)))
+                    : 0;
   std::optional<RouteCandidate> best;
   const auto consider = [&](const RouteCandidate& candidate, bool is_lost) {
     const Route& route = candidate.route;
@@ -35,7 +56,8 @@ void RouteTester::Start(const TrackedCircuit& current,
     const bool needs_test = is_lost || ranker_.NeedsTest(route) || impairment > Duration::zero() ||
                             (circuit != nullptr && circuit->HasOwnExcess(current));
     if (needs_test && candidate.cost - impairment < get_limit(route) &&
-        (!best || candidate.retry_time < best->retry_time) && !circuits_.SharesFailedRelay(route)) {
+        (!best || candidate.retry_time < best->retry_time) && !circuits_.SharesFailedRelay(route) &&
+        IsWorthARelapse(route, current.cost + impairment - candidate.cost)) {
       best = candidate;
     }
   };

@@ -38,6 +38,8 @@ class RouteTester {
     kMirroring,
   };
 
+  // `gain` is what `route` would save each request.
+  bool IsWorthARelapse(const Route& route, Duration gain) const;
   void SetState(State state, const TrackedCircuit& circuit);
   Duration ComputeCost(const TrackedCircuit& circuit, Duration excess) const;
   bool AdvanceMirror(const TrackedCircuit& circuit, Duration excess, Duration limit);
@@ -46,6 +48,10 @@ class RouteTester {
   const RoutingContext& context_;
   CircuitTable& circuits_;
   RouteRanker& ranker_;
+  // The interactive circuit as of the last Start(), and the integral of its excess delay in s².
+  std::optional<CircuitNumber> current_number_;
+  Instant update_time_{};
+  double excess_sum_ = 0;
   State state_ = State::kIdle;
   Route route_;
   // The access links can carry the copies.

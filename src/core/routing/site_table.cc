@@ -15,23 +15,15 @@ constexpr size_t kMaxSiteCount = 128;
 // of a relay together cause it under 1% of its capacity.
 constexpr Bandwidth kCapacityPerHome = Bandwidth::FromMbps(0.05);
 
-Duration ComputeDistance(const SiteTable::Relay& first, const SiteTable::Relay& second) {
-  Duration sum{};
-  int64_t count = 0;
-  JoinLinks(first.links, second.links, [&](const ReportedLink& left, const ReportedLink& right) {
-    sum += std::chrono::abs(left.rtt - right.rtt);
-    ++count;
-  });
-  return count > 0 ? sum / count : Duration::max();
-}
-
 }  // namespace
 
 std::list<SiteTable::Site>::iterator SiteTable::FindSite(const Relay& relay) {
   auto nearest = sites_.begin();
   Duration min_distance = Duration::max();
   for (auto site = sites_.begin(); site != sites_.end(); ++site) {
-    if (const Duration distance = ComputeDistance(relay, *site->front()); distance < min_distance) {
+    if (const Duration distance =
+            ComputeRowDistance(relay.links, site->front()->links).value_or(Duration::max());
+        distance < min_distance) {
       std::tie(nearest, min_distance) = std::pair(site, distance);
     }
   }

@@ -17,7 +17,8 @@ class SiteTableTest : public testing::Test {
     table_.Store({NodeId{(1000 * site) + index},
                   Bandwidth::FromMbps(capacity_mbit),
                   is_behind_nat,
-                  {{NodeId{1}, rtt}, {NodeId{2}, 1s - rtt}}});
+                  {{.peer = NodeId{1}, .rtt = rtt, .is_office = true},
+                   {.peer = NodeId{2}, .rtt = 1s - rtt, .is_office = true}}});
   }
 
   std::vector<uint64_t> SelectIds(NodeId home, size_t max_count) const {
@@ -86,7 +87,10 @@ TEST_F(SiteTableTest, RelayBehindNatComesLastAndNoHomeGetsItself) {
 
 TEST_F(SiteTableTest, MemberHasOneRowHoweverOftenItReports) {
   for (int rtt_ms = 1; rtt_ms < 3000; rtt_ms += 10) {
-    table_.Store({NodeId{7}, Bandwidth::FromMbps(1e5), false, {{NodeId{1}, 1ms * rtt_ms}}});
+    table_.Store({NodeId{7},
+                  Bandwidth::FromMbps(1e5),
+                  false,
+                  {{.peer = NodeId{1}, .rtt = 1ms * rtt_ms, .is_office = true}}});
   }
   Store(1, 0, 10);
   EXPECT_EQ(SelectIds(kHome, 8).size(), 2);
