@@ -304,25 +304,41 @@ def test_edited_holder_sends_no_other_bytes(cluster, office, home, reader, build
     assert get_served_bytes(home) == 0
 
 
-def offer_other_content(node, version, path):
+def offer_other_content(node, version, path, flags=os.O_RDONLY):
     """Speaks the command's protocol, and offers the bytes of `path` as every piece of `version`."""
     def send(frame_type, payload=b"", descriptors=()):
         socket.send_fds(connection, [struct.pack(">I", frame_type << 24 | len(payload)) + payload],
                         descriptors)
 
     directory = os.open(node.state_directory, os.O_PATH)
-    with socket.socket(socket.AF_UNIX) as connection, path.open("rb") as file:
+    with socket.socket(socket.AF_UNIX) as connection, open(os.open(path, flags), "rb") as file:
         connection.connect(f"/proc/self/fd/{directory}/vantage.peers.sock")
         os.close(directory)
         send(1, b"\x01\x06london\x06builds" + bytes.fromhex(version) + b"\x01\x01\x01\x00")
         assert connection.recv(5) == b"\x0a\x00\x00\x01\x01"
-        content = file.read()
+        content = path.read_bytes()
         send(2, 120 * (struct.pack(">I", len(content)) + hashlib.sha256(content).digest()
                        + bytes(5)))
         send(3)
         send(4, b"\x00", [file.fileno()])
         send(5, bytes(120))
         send(9, b"\x01")
+
+
+@pytest.mark.parametrize("flags", [os.O_PATH, os.O_WRONLY, os.O_RDONLY],
+                         ids=["path", "write_only", "changed"])
+def test_restarted_daemon_opens_no_file_that_a_command_may_not_read(cluster, home, flags):
+    cluster.start()
+    path = write_random_file(cluster.directory / "private-file", 65_536)
+    offer_other_content(home, "00" * 32, path, flags)
+    wait_until(lambda: list_records(home), "the daemon has recorded the version")
+    home.stop(signal.SIGKILL)
+    if flags == os.O_RDONLY:
+        path.chmod(0o600)
+    home.start()
+    wait_until(lambda: get_version_count(home) or not list_records(home),
+               "the daemon has read its record")
+    assert list_open_files(home, path.name) == []
 
 
 def test_corrupt_holder_costs_only_time(cluster, office, home, reader, build):

@@ -1,6 +1,7 @@
 #include "peer_distribution/holding_record.h"
 
 #include <algorithm>
+#include <array>
 
 #include "file_system/native_file_system.h"
 #include "io/durable_file.h"
@@ -26,10 +27,27 @@ Result<transfer::FilePointer> ReopenFile(const HoldingRecord::File& file) {
       transfer::FilePointer handle,
       root->OpenFile(path.relative_path().generic_string(), transfer::OpenMode::kRead));
   ASSIGN_OR_RETURN(const transfer::FileStatus status, handle->GetStatus());
-  if (status.type != transfer::FileType::kFile || status.inode != file.inode) {
-    return MakeError(ErrorCode::kIo, "the file has been replaced");
+  if (status.type != transfer::FileType::kFile || status.inode != file.inode ||
+      status.change_time != file.change_time) {
+    return MakeError(ErrorCode::kIo, "the file has changed");
   }
   return handle;
+}
+
+// A record lends the daemon's rights, so it may name only a file that `passed_file` can read. That
+// descriptor can be O_PATH, or have a path of another mount namespace.
+Result<HoldingRecord::File> DescribeFile(uint32_t index, const transfer::File& passed_file) {
+  ASSIGN_OR_RETURN(const transfer::FileStatus status, passed_file.GetStatus());
+  ASSIGN_OR_RETURN(std::string path, passed_file.ResolvePath());
+  std::array<uint8_t, 1> byte{};
+  RETURN_IF_ERROR(passed_file.Read(0, byte));
+  HoldingRecord::File file{index, std::move(path), status.inode, status.change_time};
+  ASSIGN_OR_RETURN(const transfer::FilePointer handle, ReopenFile(file));
+  ASSIGN_OR_RETURN(const transfer::FileStatus reopened_status, handle->GetStatus());
+  if (!reopened_status.IsSameInode(status)) {
+    return MakeError(ErrorCode::kIo, "the path leads to another file");
+  }
+  return file;
 }
 
 Result<RestoredHolding> RestoreHolding(const fs::path& path, size_t max_file_count) {
@@ -66,7 +84,10 @@ Result<HoldingRecord> HoldingRecord::Decode(ByteView payload) {
   HoldingRecord record{reader.ReadArray<sizeof(swarm::SwarmId)>(), NodeId{reader.ReadU64()},
                        reader.ReadU64(), CopyBytes(reader.ReadBlob())};
   while (!reader.IsEmpty()) {
-    record.files.push_back({reader.ReadU32(), std::string(reader.ReadText()), reader.ReadU64()});
+    record.files.push_back({reader.ReadU32(),
+                            std::string(reader.ReadText()),
+                            reader.ReadU64(),
+                            {static_cast<int64_t>(reader.ReadU64()), reader.ReadU32()}});
   }
   if (!reader.IsValid() || format_version != kFormatVersion) {
     return MakeError(ErrorCode::kIo, "malformed record of a served version");
@@ -86,6 +107,8 @@ Bytes HoldingRecord::Encode() const {
     writer.WriteU32(file.index);
     writer.WriteText(file.path);
     writer.WriteU64(file.inode);
+    writer.WriteU64(file.change_time.seconds);
+    writer.WriteU32(file.change_time.nanoseconds);
   }
   return payload;
 }
@@ -100,9 +123,8 @@ void HoldingFile::Write(HoldingRecord record, const transfer::PieceLayout& layou
                         const PassedFiles& files) const {
   record.chunks = transfer::EncodeChunks(layout.GetChunks());
   files.VisitFiles([&](uint32_t index, const transfer::File& file) {
-    const Result<transfer::FileStatus> status = file.GetStatus();
-    if (const Result<std::string> path = file.ResolvePath(); path && status) {
-      record.files.push_back({index, *path, status->inode});
+    if (Result<HoldingRecord::File> described = DescribeFile(index, file)) {
+      record.files.push_back(std::move(*described));
     }
   });
   static_cast<void>(WriteDurableFile(path_, record.Encode(), ExistingFile::kReplace));

@@ -19,6 +19,8 @@ struct HoldingRecord {
     // Absolute, and without symlinks.
     std::string path;
     uint64_t inode = 0;
+    // A later file can have the same inode number.
+    transfer::FileTime change_time;
 
     bool operator==(const File&) const = default;
   };
@@ -65,8 +67,8 @@ struct RestoredHolding {
 };
 
 // Opens the files of the records at `paths` with the daemon's own rights, newest record first, and
-// at most `max_file_count` in all. Accepts only the inodes that commands have passed. Deletes the
-// records that are older than `max_age` or have no file left. Blocks.
+// at most `max_file_count` in all. Accepts only the unchanged files that commands have passed.
+// Deletes the records that are older than `max_age` or have no file left. Blocks.
 void RestoreHoldings(std::vector<std::filesystem::path> paths, Duration max_age,
                      size_t max_file_count,
                      const std::function<void(std::shared_ptr<RestoredHolding> holding)>& visit);
