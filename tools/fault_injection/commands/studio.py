@@ -71,7 +71,8 @@ class Studio:
                 stdout, stderr = process.communicate(timeout=timeout_s)
             except subprocess.TimeoutExpired:
                 process.kill()
-                stdout, stderr = "", f"killed: timeout_s={timeout_s}"
+                # It may have just exited with 0.
+                stdout, stderr = process.communicate()[0], f"killed: timeout_s={timeout_s}"
             operation.succeeded = process.returncode == 0
         operation.end_time = time.monotonic()
         operation.message = stderr.strip()
