@@ -114,3 +114,10 @@ together. The refusals that were traced end within 4 s of the onset. No change t
 | Times a random 1-3, for refused streams | 4 | 1,107 |
 | A random 0-4 times its lateness is added | 7 | 806 |
 | A random 0-2 times its lateness beyond 50 ms is added | 10 | 1,442 |
+
+## A closed stream between a refusal and a paused office
+
+A reproducer lost 1 of 120 closed messages on a machine with a load of 120, and passed 18 reruns. Its status showed no failure, so the loss looked silent. Pausing each daemon
+for 0.05-1.2 s about every 3 s lost 142 of 3,600, and the openers' logs had `not_delivered` for them: the near office refused, and the far one was reported as down and missed its check.
+Failing early is right for an application that can retry, but a closed stream has none. It now waits the 2.5 s of any stream that finds no office, and the same runs lost 0 of 3,600.
+Waiting for every refused stream would have delayed `connection_refused` by that time wherever one office is down.

@@ -137,6 +137,27 @@ TEST(AnycastRecoveryTest, ClientsWithAShortTimeoutLeaveAnOfficeThatAcceptsNothin
   EXPECT_LE(listener.streams.size(), 5);
 }
 
+TEST(AnycastRecoveryTest, RefusedClosedStreamWaitsForAnOfficeThatIsPaused) {
+  RecordingListener listener;
+  FaultHarness harness(MakeScenario());
+  Simulator& simulator = harness.GetSimulator();
+  SetStreamLimit(harness, kNear, 0);
+  SetStreamLimit(harness, kFar, 0);
+  StreamHost& acceptor = simulator.WakeNode(kMiddle)->GetStreams();
+  acceptor.StopListening(ScriptedApplication::kService);
+  ASSERT_TRUE(acceptor.Listen(ScriptedApplication::kService, listener));
+  harness.InjectFault(kMiddle, Fault::kPause, 2s);
+  simulator.RunFor(1s);
+
+  StreamHost& opener = simulator.WakeNode(kHome)->GetStreams();
+  const StreamHandle stream =
+      opener.Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
+  ASSERT_TRUE(opener.Write(stream, Bytes(100)));
+  opener.Close(stream);
+  simulator.RunFor(4s);
+  EXPECT_EQ(listener.streams.size(), 1);
+}
+
 TEST(AnycastRecoveryTest, OneStreamAtATimeTriesAnOfficeWhoseServerWasUnreachable) {
   RecordingListener listener;
   FaultHarness harness(MakeScenario());

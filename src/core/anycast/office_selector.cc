@@ -118,7 +118,8 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
   // A refused stream is safe to retry, which it would no longer be after a move to a dead office.
   const Candidate& best = candidates.front();
   const bool is_usable = best.rank < (is_refused ? Rank::kUnverified : Rank::kUnavailable);
-  bool is_waiting = !is_usable && (!is_refused || best.rank == Rank::kUnverified);
+  bool is_waiting =
+      !is_usable && (!is_refused || request.is_closed || best.rank == Rank::kUnverified);
   for (const Candidate& candidate : candidates) {
     if (best.rank == Rank::kServing && candidate.cost > best.cost) {
       continue;

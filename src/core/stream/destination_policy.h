@@ -24,6 +24,8 @@ struct DispatchRequest {
   // When the application opened the stream, or a stopping peer returned it from a backlog.
   Instant open_time;
   std::vector<Refusal> refusals;
+  // The application has closed the stream, so it could not retry after an error.
+  bool is_closed = false;
 };
 
 // In ascending order of the time for which a stream waits.

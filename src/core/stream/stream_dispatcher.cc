@@ -305,6 +305,7 @@ void StreamDispatcher::DispatchWaitingStreams() {
 bool StreamDispatcher::DispatchStream(Stream& stream) {
   DispatchState& state = states_.at(stream.handle);
   const Instant open_time = stream.attempt->open_time;
+  state.request.is_closed = stream.is_released;
   Result<Stream*> opened = OpenAtSelectedPeer(state, stream.service);
   // A stream that waits for a restart needs the session too, for its health check.
   const bool lacks_session =
