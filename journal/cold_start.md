@@ -56,3 +56,25 @@ Failed lookups of 1,200 in `LargeOfficeRestartTest`, in three placebos.
 That version failed the existing test at 90 us in 3 of 19 runs, against none of 18 before. `LoadShedder` starts at the 193rd link, and no longer counted
 handshakes as arrivals, so it saw the first streams as a surge. Streams now also get 300 ms while 32 handshakes queue. Then none of 18 runs failed
 at 90 or 110 us, and 11 at 130 us. Beyond that, the lookups that have waited overload the office by themselves, which stays a known issue.
+
+## Real daemons
+
+`cold_start` with 6,040 daemons, one run each on the same 250 machines. The builds differ by other commits too, and the hypervisor starved other machines in each run.
+
+| | c2b542a6, seed 414 | 60e8fbd0 with this change, seed 414 | 310b54b6, seed 424 |
+|---|---|---|---|
+| Machines that lost over half a core | 32 | 51 | 54 |
+| Failed idle streams, of 282,000 | 53,735 | 24,576 | 29,005 |
+| Failed pulls | 1,478 | 621 | 215 |
+| Failed requests before second 36 | 23,004 | 10,589 | 8,321 |
+| Offices with over 50 of those | 16 | 5 | 7 |
+| Failed requests from second 12, nearly all after 36 in the first two | 1,634 | 8,749 | 18,996 |
+| Offices whose socket overflowed | 0 | 2 | 6 |
+
+The target of no refusal is missed. The busiest office's machine was 84 to 98% busy in the first seconds, and its handshakes got 0.1 to 0.3 cores.
+
+**The end of the run got worse.** Up to five of the busiest offices collapse when the idle streams end. There are three candidates, which no run has separated:
+
+- More of those offices' idle streams survive the start, so more end.
+- The hypervisor withheld more.
+- A flaw of this change. One rejected hello allowed streams a wait of 300 ms, and a large office always receives a few. So the onset of any overload could exceed the peers' timeouts.

@@ -575,3 +575,169 @@ busy, so fewer than 210 two-core machines for the homes would measure their queu
 1. Do [deferred sessions](cold_start.md) end the refusals of a cold start on real daemons?
 2. Does a release finish, now that readers retry and cost their origin less? No copy of the first run was verified.
 3. What do the three regimes give once stalled machines no longer forward other machines' packets?
+
+### The first series
+
+Commit c2b542a6. The hypervisor withheld over half a core from 30 to 37 of the 250 machines, and the set changed from run to run.
+
+| Run, seed | p99 / floor at goodput ratio | Failed requests | Failed idle streams | Timing error p99, median machine |
+|---|---|---|---|---|
+| `all_pull`, 401 | infinite at 0.71 | 1.4% | 6,630 | 52 ms |
+| The same with `--no-forwarding` | infinite at 0.49 | 3.5% | 12,779 | 10 ms |
+| `cold_start`, 404 | infinite at 0.70 | 2.0% | 47,976 | 52 ms |
+| `mass_failure`, 405, `--no-forwarding` | infinite at 0.41 | 7.9% | 35,271 | 8 ms |
+
+- **Starved machines forwarded for healthy ones**, which made every machine late. Without forwarding, the tunnel took twice the CPU time at an office, which
+  then limited its bulk. Leaving out the slow machines would not have worked, since they change. So a machine now says in each datagram whether it has
+  stalled, and is bypassed. On the second series' machines, with no less steal, the median error was 3 to 8 ms.
+- **Under 1% of the requests met no stall**, because one late packet marked its receiver's whole machine. Only a machine's own lateness counts now, and only
+  beyond a twentieth of the request's floor. That leaves 57 to 70%.
+- **The same office collapsed in the first three runs**, on a machine whose emulator and tunnel took about twice the usual CPU time. Its loop waited for a core half of the time. In the
+  first run its socket dropped 314,000 datagrams, and it counted 11,800 failovers.
+- The checker found 854 violations in 10,304 streams, all of availability or time.
+- **The release** of 20 MB failed 683 of 5,971 `get` commands with `unreachable`, before their first byte. 5,143 finished, all after 164 to 205 s and at about 120 KB/s, while a profiled
+  home machine was 60% idle. The origin's loop was saturated, so we infer that its limit on bulk paced the whole swarm. No copy was verified: the runner polled
+  540 times, waited for slow machines in each round, and outlasted our timeout. It now ends at the scenario's.
+
+### The second series
+
+[The manual](../docs/internals/scale.md) has most runs, and [cold_start.md](cold_start.md#real-daemons) the comparison of cold starts. `all_pull` at 60e8fbd0 with bee5b757 and seed 411
+gave 3.72 at 0.73, and 1.63 without stalls; one machine's results are missing from it. No `get` of the release failed, and its median fell from 168 to 104 s.
+
+p99 / floor in `few_pull`, by the longest stall that a request's two machines had:
+
+| None | Under 2 ms | 2-4 ms | 4-8 ms | Longer |
+|---|---|---|---|---|
+| 1.26 | 1.29 | 1.49 | 2.84 | Over 1% refused |
+
+Even without a stall, the median request took 3.6 ms more than its floor, and 5.6 ms in `all_pull`, against under 1 ms in a simulation of 1,003 nodes. The emulator's tick, an office's
+batch interval and a run queue wait of 10 to 30% of its loop's time are the candidates. They were not separated.
+
+### What was not answered
+
+- **1,000 daemons on 32 cores.** We planned runs without `BulkThrottle`, without bulk, with idle loops and with fewer emulator threads. The hypervisor withheld 11 to 15 of the
+  32 cores during them, so the unchanged build gave 4.7 at 0.20, and they say nothing about the gap. Without the throttle, goodput rose to 0.37 and 1,817 streams failed.
+- **`consumer_studio` in the simulator at full scale** reached second 27 of 60 in 118 CPU-minutes on a loaded machine, and then our timeout. Allow five CPU-hours.
+
+## The figures of 6874b62
+
+The method was that of [the manual](../docs/internals/scale.md). Cores are daemons / emulator / load generators / everything else.
+
+### Two-core offices
+
+The target is a p99 ratio of 1.5 at a goodput ratio of 0.85, with no refusal and no pull under half its share.
+
+| | `few_pull` | `all_pull` | `degraded` |
+|---|---|---|---|
+| Seed | 302 | 301 | 303 |
+| p99 ratio | 1.40 | 1.75 | 2.18 |
+| Goodput ratio | 0.82 | 0.83 | 0.76 |
+| Requests refused or failed | 0 | 0 | 0 |
+| p99 ratio of those not refused | 1.40 | 1.75 | 2.18 |
+| Slowest refusal, beyond the round trip |  |  |  |
+| Idle streams that failed, of 282,000 | 160 | 238 | 572 |
+| Pulls that failed | 0 of 200 | 4 of 6,000 | 0 of 1,200 |
+| Lowest bulk share | 0.47 | 0.45 | 0.14 |
+| Longest bulk stall | 0.9 s | 1.6 s | 1.8 s |
+| Cores, median office machine | 0.42 / 0.18 / 0.10 / 0.00 | 0.38 / 0.17 / 0.06 / 0.18 | 0.39 / 0.18 / 0.06 / 0.15 |
+| Cores, median home machine | 0.32 / 0.11 / 0.04 / 0.23 | 0.39 / 0.15 / 0.06 / 0.25 | 0.46 / 0.18 / 0.03 / 0.30 |
+| Timing error p99, median and worst machine | 0.7, 72 ms | 1.3, 83 ms | 2.4, 90 ms |
+
+Short paths set the p99 ratio. In `all_pull` it is 3.0 to 3.2 for round trips under 50 ms, and 1.3 to 1.5 for those
+over 175 ms. The median home daemon there takes 0.013 cores and 16 MB. The median office takes 0.40 cores and
+150 MB, and the largest 188 MB.
+
+With a ramp of 8 s, every later time in the scenarios is 20 s earlier:
+
+| | `few_pull` | `all_pull` | `degraded` |
+|---|---|---|---|
+| Seed | 312 | 311 | 313 |
+| p99 ratio | 1.48 | 1.74 | 2.45 |
+| Goodput ratio | 0.79 | 0.82 | 0.74 |
+| Requests refused or failed | 0 | 0 | 0 |
+| p99 ratio of those not refused | 1.48 | 1.74 | 2.45 |
+| Slowest refusal, beyond the round trip |  |  |  |
+| Idle streams that failed, of 282,000 | 7,111 | 10,374 | 11,482 |
+| Pulls that failed | 6 of 200 | 223 of 6,000 | 45 of 1,200 |
+| Lowest bulk share | 0.43 | 0.40 | 0.11 |
+| Longest bulk stall | 0.9 s | 1.5 s | 1.6 s |
+| Cores, median office machine | 0.43 / 0.19 / 0.09 / 0.07 | 0.48 / 0.21 / 0.11 / 0.05 | 0.41 / 0.18 / 0.06 / 0.18 |
+| Cores, median home machine | 0.30 / 0.13 / 0.04 / 0.26 | 0.39 / 0.15 / 0.05 / 0.23 | 0.45 / 0.18 / 0.03 / 0.29 |
+| Timing error p99, median and worst machine | 0.7, 28 ms | 0.8, 24 ms | 2.0, 87 ms |
+
+### Four-core offices
+
+The target is a p99 ratio of 1.25, and otherwise the same. The goodput ratio of `few_pull` is 0.845.
+
+| | `few_pull` | `all_pull` | `degraded` |
+|---|---|---|---|
+| Seed | 302 | 301 | 303 |
+| p99 ratio | 1.20 | 1.30 | 1.97 |
+| Goodput ratio | 0.85 | 0.86 | 0.80 |
+| Requests refused or failed | 0 | 0 | 0 |
+| p99 ratio of those not refused | 1.20 | 1.30 | 1.97 |
+| Slowest refusal, beyond the round trip |  |  |  |
+| Idle streams that failed, of 282,000 | 0 | 0 | 0 |
+| Pulls that failed | 0 of 200 | 0 of 6,000 | 0 of 1,200 |
+| Lowest bulk share | 0.44 | 0.57 | 0.09 |
+| Longest bulk stall | 1.0 s | 1.1 s | 1.6 s |
+| Cores, median office machine | 0.34 / 0.15 / 0.06 / 0.13 | 0.44 / 0.21 / 0.07 / 0.00 | 0.43 / 0.19 / 0.06 / 0.05 |
+| Cores, median home machine | 0.28 / 0.11 / 0.04 / 0.26 | 0.40 / 0.15 / 0.07 / 0.24 | 0.45 / 0.18 / 0.03 / 0.31 |
+| Timing error p99, median and worst machine | 0.7, 16 ms | 0.7, 20 ms | 1.3, 100 ms |
+
+### Cold start and mass failure
+
+Offices have two cores. In `cold_start`, requests begin at their full rate, pulls start within 4 s and idle streams
+open within 8 s. Statistics cover seconds 12 to 40, and all idle streams end in the last 4 s. Every stream should open
+or be refused within 100 ms beyond its round trip, and the p99 ratio should hold from second 18.
+
+In `mass_failure`, a tenth of the relays in use are killed at 34 s, paused at 41 s and cut off at 48 s, each
+time for 4 s. At about 39 s, five machines with one office and about 115 homes lose power, and their daemons
+stay down. Traffic whose own endpoint is down is left out. The target is 2.0 at 0.75, with no stall of 3 s.
+
+| | `cold_start` | `cold_start` | `mass_failure` | `mass_failure` |
+|---|---|---|---|---|
+| Seed | 304 | 314 | 305 | 315 |
+| p99 ratio | 5.75 | infinite | 2.95 | 3.01 |
+| Goodput ratio | 0.80 | 0.79 | 0.67 | 0.67 |
+| Requests refused or failed | 2,153 (0.43%) | 3,422 (0.68%) | 0 | 0 |
+| p99 ratio of those not refused | 2.72 | 3.35 | 2.95 | 3.01 |
+| Slowest refusal, beyond the round trip | 2.11 s | 0.78 s |  |  |
+| Idle streams that failed, of 282,000 | 24,650 | 29,002 | 620 | 665 |
+| Pulls that failed | 896 of 6,000 | 938 of 6,000 | 3 of 1,173 | 5 of 1,180 |
+| Lowest bulk share | 0.39 | 0.12 | 0.12 | 0.10 |
+| Longest bulk stall | 2.4 s | 2.8 s | 1.7 s | 1.7 s |
+| Cores, median office machine | 0.52 / 0.23 / 0.08 / 0.13 | 0.64 / 0.25 / 0.14 / 0.08 | 0.45 / 0.20 / 0.05 / 0.15 | 0.43 / 0.20 / 0.06 / 0.21 |
+| Cores, median home machine | 0.46 / 0.18 / 0.08 / 0.27 | 0.46 / 0.18 / 0.07 / 0.31 | 0.49 / 0.18 / 0.03 / 0.35 | 0.44 / 0.17 / 0.03 / 0.43 |
+| Timing error p99, median and worst machine | 0.8, 100 ms | 1.0, 20 ms | 4.8, 100 ms | 2.9, 100 ms |
+
+In `cold_start`, no request fails from second 10 to 34, and the p99 ratio of each second from 18 to 34 is 1.35 to 3.03.
+The failures in the table come as the idle streams end.
+
+With seed 305, the history checker judged 10,830 more streams (`--history-clients 200`). It found 16 that failed
+with `overloaded` or `reset` although a route existed, all in the first 6 s, and no other violation.
+
+### A slow office and a failed one
+
+In the first column, `taskset` confines each office's daemon to one core, which other programs may use too. Bulk
+should slow down and then streams be refused, within 100 ms beyond the round trip and with no stall of 3 s.
+
+In `office_failure`, lookups go to `SERVICE.any`, 600 more homes are idle until 41 s, and the busiest office is killed
+at 40 s. Requests that start 1 s later should succeed, at a p99 ratio of 1.5. Their floor is that of the nearest office,
+and their p99 time is 127 to 138 ms.
+
+| | `all_pull`, daemon on one core | `office_failure` |
+|---|---|---|
+| Seed | 306 | 307 |
+| p99 ratio | 7.68 | 3.34 |
+| Goodput ratio | 0.80 | 0.80 |
+| Requests refused or failed | 2,332 (0.54%) | 0 |
+| p99 ratio of those not refused | 3.40 | 3.34 |
+| Slowest refusal, beyond the round trip | 0.88 s |  |
+| Idle streams that failed, of 282,000 | 2,882 | 196 |
+| Pulls that failed | 54 of 6,000 | 6 of 6,000 |
+| Lowest bulk share | 0.07 | 0.30 |
+| Longest bulk stall | 2.6 s | 1.1 s |
+| Cores, median office machine | 0.38 / 0.17 / 0.06 / 0.15 | 0.38 / 0.18 / 0.05 / 0.21 |
+| Cores, median home machine | 0.35 / 0.14 / 0.05 / 0.31 | 0.41 / 0.16 / 0.06 / 0.32 |
+| Timing error p99, median and worst machine | 0.7, 51 ms | 1.2, 28 ms |
