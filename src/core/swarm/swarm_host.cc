@@ -10,6 +10,10 @@ namespace vantage::swarm {
 namespace {
 
 constexpr Duration kAnnouncementTimeout = 10s;
+// Joining, serving and downloading usually begin within this time, and share one announcement.
+constexpr Duration kSetupDelay = 50ms;
+// Readers that lack sources exceed the tracker's intended load by at most this factor.
+constexpr int kMaxAnnouncementSpeedup = 8;
 constexpr Duration kMinRetryDelay = 500ms;
 constexpr Duration kMaxReaderRetryDelay = 4s;
 constexpr Duration kMaxHolderRetryDelay = 5min;
@@ -38,7 +42,7 @@ Participant::Participant(SwarmHost& host, const SwarmId& swarm, NodeId origin,
       origin_(origin),
       count_callback_(std::move(count_callback)),
       timer_(host.runtime_, [this] { Announce(); }) {
-  RequestAnnouncement();
+  RequestAnnouncement(kSetupDelay);
 }
 
 Participant::~Participant() {
@@ -56,7 +60,7 @@ void Participant::StartServing(std::shared_ptr<PieceStore> store, size_t piece_c
   host_.server_.AddOffer(swarm_, {.store = std::move(store),
                                   .pieces = PieceSet(piece_count),
                                   .reader_callback = handle_reader});
-  RequestAnnouncement();
+  RequestAnnouncement(kSetupDelay);
 }
 
 void Participant::AddPiece(PieceIndex index) { host_.server_.AddPiece(swarm_, index); }
@@ -81,10 +85,10 @@ void Participant::FinishReading() {
   RequestAnnouncement();
 }
 
-void Participant::RequestAnnouncement() {
+void Participant::RequestAnnouncement(Duration delay) {
   has_changed_ = true;
   if (!is_announcing_) {
-    timer_.ArmAfter(Duration::zero());
+    timer_.ArmNoLaterThan(host_.runtime_.GetNow() + delay);
   }
 }
 
@@ -132,7 +136,8 @@ void Participant::HandleReply(const std::optional<TrackerReply>& reply) {
                                   is_reading_ ? kMaxReaderRetryDelay : kMaxHolderRetryDelay);
   Duration delay = std::max(is_accepted ? reply->interval : retry_delay_, kMinRetryDelay);
   if (download_ && is_accepted) {
-    delay = std::min(delay, download_->GetMaxAnnouncementDelay());
+    delay =
+        std::clamp(download_->GetMaxAnnouncementDelay(), delay / kMaxAnnouncementSpeedup, delay);
   }
   timer_.ArmAfter(has_changed_ ? Duration() : host_.runtime_.GetRandom().DrawInterval(delay, 0.25));
   if (is_accepted && count_callback_) {

@@ -41,8 +41,8 @@ class Participant {
  private:
   void Announce();
   void HandleReply(const std::optional<TrackerReply>& reply);
-  // Announces as soon as no announcement is outstanding.
-  void RequestAnnouncement();
+  // Announces within `delay`, or right after an outstanding announcement.
+  void RequestAnnouncement(Duration delay = {});
 
   SwarmHost& host_;
   const SwarmId swarm_;
