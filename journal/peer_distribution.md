@@ -94,12 +94,71 @@ The last solves both problems, and is a version with one file to everything but 
 The remaining misses are homes at 20 ms from the office, whose requests wait 5-9 ms in their own uplink's queue or 5-7 ms in the office's. No scheduler setting moved that.
 
 On real daemons the change took lookups from 1.49-2.79 to 1.40-1.54 and one 2.03, and the last home from 1.31-1.36 to 1.29-1.34 (six and four seeds, run alternately; other changes lie between the two commits).
-So real daemons miss the goal of 1.3 by about 0.2 more than the simulator does. That gap, and the 2.03, are not explained.
+So real daemons miss the goal of 1.3 by about 0.2 more than the simulator does. The next section explains that gap.
+
+## The gap between real daemons and the simulator
+
+Only the ten homes at 20 ms matter: their floor is 21.5 ms, so 1.3 allows 6.5 ms, at about their 96th percentile. A list of every request, for seeds 201 to 203 on 12 to 16 cores, gave:
+
+| Their time above the floor, ms | p10 | p50 | p90 | p96 | Lookups, p99 / floor |
+|---|---|---|---|---|---|
+| Simulated | 1.5-1.6 | 2.7-2.8 | 4.3-4.8 | 5.5-6.2 | 1.27, 1.27, 1.44 |
+| Real, with the emulator's cores kept awake | 3.0-3.2 | 4.4-4.8 | 6.7-7.5 | 8.1-9.2 | 1.40-1.43 |
+
+The gap has two parts. The first is **about 1.8 ms at every quantile**, also at 230 ms, which is 0.08 of the floor. That fits a cost of each request in the daemons and the test bed, and not occasional stalls
+from hashing or the disk. How the daemons and the test bed share it was not measured. With eight cores for each of four simultaneous runs, on a later commit, it was 3 to 4 ms.
+
+The second is **the first seconds of serving**, and `--timing-error-us 50 --wakeup-us 100` reproduces it. With twice that error a home queued up to 113 ms in its own modem. Until its first queue, an uplink
+is limited to the fastest train of any link. A new link has one or two trains, and one late packet makes it read several times too high, so a home with a dozen new links has no useful limit. Each later probe adds 4 to 7 ms for 0.3 s,
+because the uplink's model waits for the feedback of distant readers.
+
+The median of the links' rates is steady within about 1% on a home's uplink. Simulated with that noise and with more lookups, on one to four of seeds 301 to 304:
+
+| Change | p96 before 6 s, ms | p96 later, ms |
+|---|---|---|
+| None | 27 | 6.9 |
+| The first limit follows the median, if most links agree | 12 | 7.1 |
+| Also no probe beyond 98% of it, once a queue has confirmed it | 14 | 6.3 |
+| Also as the bottleneck's service rate | 12 | 6.2 |
+| Also half the wait for feedback, and half the first growth | 9 | 5.7 |
+| A smoothed median, with the ceiling only where links agree within 4% (one seed) | 17 | 6.0 |
+
+The whole test suite then found two costs. Where most links share a narrow path and one avoids it, the median halved the goodput or worse, so a link with three faster trains must veto it. An office with 30 equal
+narrower downlinks stayed at their rate for 3.7 s, so the slower growth had to go. With both repairs it passed the suite. On unused seeds of `release_day`:
+
+| | Last / bound, before | After | Lookups, before | After |
+|---|---|---|---|---|
+| Simulated with that noise, 6 seeds | 1.27-1.31 | 1.26-1.27 | 1.49-2.35 | 1.33-1.51 |
+| Real, 3 seeds, steal under 0.05 of 8 cores | 1.26-1.29 | 1.26-1.27 | 1.55-1.61 | 1.46-1.50 |
+| Real, 3 seeds, steal 0.4 before and 0.1 after | 1.26-1.28 | 1.27, 1.29, **1.49** | 1.62-1.76 | 1.48, 1.58, **2.20** |
+| Real, 3 seeds, steal 0.1 before and 0.24 after | 1.27-1.30 | 1.26-1.31 | 1.50-1.55 | 1.61-1.68 |
+
+**It is not merged.** It does not reach 1.3, it adds about 100 lines, and it has not been tested with the present bandwidth estimator. It is the best next step, after the 1.8 ms.
+The last home at 1.49, whose median was normal, is unexplained. One of six earlier real runs without the change had 1.50.
+
+## A crowd at its origin
+
+With 6,000 real daemons, 20 MB and an origin that got half a core, 11% of the gets failed as `unreachable` before its first answer. The others all took 164 to 205 s, and almost every byte came from peers.
+That is 1 Mbit/s for the first copy, near the least that an overloaded node allows its bulk. Three changes lower the origin's load; their gains were not measured separately:
+
+- A get waits a minute for the first answer of an office whose record lists the share. A wrong name still fails at once.
+- Only the first 256 readers keep their stream. Each stream cost keepalives and a step in every scan of the server's transfers. The origin's log no longer shows how the others ended.
+- Joining, serving and downloading share one announcement. A reader that lacks sources announces at most eight times as often as the tracker asks, where it used to start at 150 ms in any swarm.
+
+## Serving after a restart
+
+| Option | Against |
+|---|---|
+| systemd's descriptor store | Survives no reboot, and exists on no other system |
+| The daemon repeats the `get` | Reads every byte, and needs the origin and write access |
+| **A record of the chunks, paths and inodes** | Chosen. The daemon needs its own permission to read, so it covers mirrors and public trees but no private home directory |
+
+The first version recorded any passed descriptor, even one without read access, which let a local user make the restarted daemon open the daemon's own files. A review found that, and the record now needs a readable descriptor.
 
 ## Not done
 
-- 6,000 homes were not simulated: 600 take an hour of CPU time. Their last homes finish 16 s after the median, which was not investigated. The tracker's 300 bytes for a member are computed, not measured.
+- 6,000 homes were not simulated: with 200 MB each takes 6 to 7 CPU-seconds, and no function has over 5% of that, so the run needs 10 to 12 CPU-hours. 600 take an hour. Their last homes finish 16 s after the median, which was not investigated. The tracker's 300 bytes for a member are computed, not measured.
 - Peers send no deltas. A signature would disclose the reader's old files to any member, and a crowd's update is therefore whole chunks.
 - A source shares its uplink equally among its readers. Sending one piece at a time would shorten each hop, which matters where the origin's uplink is near the bound:
   12 homes and 6 MB take 1.7 times the bound, of which 4 s follow the origin's first copy.
-- Descriptors could survive a restart in systemd's descriptor store.
+- With `any:`, each office has its own swarm. Sharing one needs grants that another office's readers can verify. Forty swarms of 150 homes still use every uplink, so it would help only small crowds.
