@@ -19,7 +19,8 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with contextlib.closing(Cluster(tmp_path)) as instance:
         yield instance
     for node in instance.nodes:
-        locate_volatile_record(node.state_directory).unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            locate_volatile_record(node.state_directory).unlink()
 
 
 @pytest.fixture

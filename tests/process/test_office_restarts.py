@@ -42,3 +42,14 @@ def test_office_waits_for_both_others_after_a_reboot(cluster, office, paris):
         assert not is_ready_after_startup(paris)
         office.stop()
         paris.stop()
+
+
+def test_moved_state_directory_keeps_its_record(cluster, office, paris):
+    """A second record would leave the first one to vouch for a disk that is rolled back."""
+    for node in cluster.nodes:
+        node.stop()
+    paris.state_directory = paris.state_directory.rename(cluster.directory / "moved")
+    paris.config["state_dir"] = "moved"
+    office.start(waits_until_ready=False)
+    paris.start(waits_until_ready=False)
+    assert is_ready_after_startup(paris)

@@ -1,6 +1,5 @@
 """Locates the project's programs and talks to child processes."""
 
-import hashlib
 import json
 import os
 import subprocess
@@ -24,8 +23,8 @@ class BenchError(Exception):
 
 def locate_volatile_record(state_directory: Path) -> Path:
     """Return the file in which an office's daemon outlives its process. A reboot removes it."""
-    digest = hashlib.sha256(bytes(state_directory)).hexdigest()
-    return Path(f"/dev/shm/vantage-{os.geteuid()}-{digest[:32]}")
+    public_key = (state_directory / ".generation-key").read_bytes()
+    return Path(f"/dev/shm/vantage-{os.geteuid()}-{public_key.hex()}")
 
 
 def run_checked(command: Command, input_text: str = "") -> str:

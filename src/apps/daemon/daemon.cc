@@ -104,7 +104,7 @@ class Daemon {
       return result;
     }
     if (identity_.certificate.role == Role::kOffice) {
-      state_store_.TrackContinuity();
+      state_store_.TrackContinuity(identity_.certificate.key.bytes);
     }
     node_.emplace(loop_.GetRuntime(), sockets_.GetSink(), state_store_, handshake_workers_,
                   identity_, std::make_shared<VerificationCache>(), BuildNodeConfig());

@@ -57,15 +57,14 @@ Result<> FileStateStore::WriteValue(std::string_view name, ByteView value) {
   return result;
 }
 
-void FileStateStore::TrackContinuity() {
+void FileStateStore::TrackContinuity(ByteView public_key) {
   is_continuous_ = true;
   for (const std::string_view name : kTracedNames) {
     const Result<TracedFile> file = ReadTracedFile(GetLocation(name), kMaxValueSize);
     is_continuous_ = is_continuous_ && file && file->origin == FileOrigin::kOriginal;
     std::ranges::copy(ComputeSha256(file ? file->content : Bytes()), std::back_inserter(digests_));
   }
-  const Sha256Digest path_digest = ComputeSha256(AsBytes(directory_.string()));
-  digest_record_.emplace(fmt::format("{:02x}", fmt::join(ByteView(path_digest).first(16), "")));
+  digest_record_.emplace(fmt::format("{:02x}", fmt::join(public_key, "")));
   is_continuous_ = is_continuous_ && digest_record_->HasContent(digests_);
   if (!is_continuous_) {
     // The next process must find both files saved again, the log with this one's incarnation.

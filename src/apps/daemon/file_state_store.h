@@ -29,8 +29,9 @@ class FileStateStore final : public StateStore {
   bool IsCopy(std::string_view name) const override { return copied_names_.contains(name); }
   bool IsContinuous() const override { return is_continuous_; }
   // For an office's daemon, before the first load. From now on a VolatileRecord holds the digests
-  // of the last saves of the revocations and the log.
-  void TrackContinuity();
+  // of the last saves of the revocations and the log. `public_key` names it, so that a run from
+  // another path leaves no stale record.
+  void TrackContinuity(ByteView public_key);
   // Records whose state this is. A new identity's files from `vantage ca issue` are not copies,
   // although the directory may still have the generation markers of an earlier identity.
   void AssignToKey(ByteView public_key);
