@@ -209,6 +209,8 @@ def test_office_without_a_record_is_still_awaited(cluster, office, paris):
 
 def test_office_is_ready_once_it_has_revoked_the_only_other(cluster, office, paris):
     cluster.start()
+    # An office is ready slightly before the log names it.
+    wait_until_voting(office, paris)
     for node in (paris, office):
         node.stop()
     office.start(waits_until_ready=False)
