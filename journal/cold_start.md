@@ -42,6 +42,10 @@ the threads still starved the loop. The third row is bistable, since one stream 
 
 **Cost.** The slowest first request takes 4 s at 100 us and 8 s at 140 us, where it was refused within 0.5 s. A refusal can come after 10 s.
 
+An independent, model-run check opened 300 streams of up to 20 KB within 0.9 s in `SessionRefusalTest`'s mesh. At 80 us, 213 completed instead of 165. **A deeper
+overload got worse**: 59 instead of 92 at 240 us, and 49 instead of 75 at 320 us, where 24 instead of 3 failed as `unreachable`. It found no violation of P1 or P3.
+That office has under 192 links, where no throttle of streams ends the deferral, which is the likely cause. It is open.
+
 ## A graceful restart
 
 Failed lookups of 1,200 in `LargeOfficeRestartTest`, in three placebos.
