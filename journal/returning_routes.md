@@ -70,6 +70,16 @@ Three of those changes are not in: the penalty for a failure with loss, the free
 five seeds of `CityFailoverSeedTest` stalled for 3.0 to 5.0 s, although all five had passed with them on an earlier base. They were removed together, because each
 could send more sessions through the homes of a city whose paths are full, and they gained least. Which of them was the cause, if any, was not established.
 
+What remains gains less than the tables above show. Seeds 9001-9060, one run each, both with the faster ramps of relayed links:
+
+| | Degraded | Recovered | Seeds at 1.3; at 0.85; at both | Refusals |
+|---|---|---|---|---|
+| Before | 1.49 at 0.758 | 1.25 at 0.821 | 37; 10; 9 | None |
+| Kept | 1.44 at 0.767 | 1.30 at 0.819 | 36; 15; 12 | 52, all in seed 9046 |
+
+Seven seeds have a p99 that is lower by a factor of 1.2, and four a higher one. No placebo ran beside this pair, and the refusals were not traced. The tests show
+that each rule removes its class, but this distribution does not establish a gain. The slower return costs 0.05 after the recovery.
+
 ## What failed
 
 | Attempt | Result |
