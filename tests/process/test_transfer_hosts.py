@@ -229,6 +229,20 @@ def test_unmounted_disk_inside_a_share_fails_only_the_requests_for_it(share, upl
     download.assert_copied()
 
 
+@requires_root
+@pytest.mark.parametrize("last_byte", [b"", b"x"], ids=["truncated", "altered"])
+def test_damaged_mount_record_is_rebuilt(cluster, office, home, tmp_path, last_byte):
+    with mount_tmpfs(tmp_path / "disk", "1M") as disk:
+        write_texts(add_share(office, disk), {"asset": "asset"})
+        cluster.start()
+        home.run("ls", "london:builds")
+        record = office.state_directory / "share-mounts/builds"
+        content = record.read_bytes()
+        record.write_bytes(content[:-1] + last_byte)
+        assert "asset" in home.run("ls", "london:builds").stdout
+        assert record.read_bytes() == content
+
+
 def test_listing_fails_if_its_server_stalls(cluster, office, home):
     cluster.start()
     with vantage.Client(office.socket_path) as client, ThreadPoolExecutor() as executor:

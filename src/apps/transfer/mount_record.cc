@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "crypto/hash.h"
 #include "io/durable_file.h"
 #include "io/mount_table.h"
+#include "transfer/field_codec.h"
 #include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
 #include "wire/byte_io.h"
@@ -13,6 +15,18 @@ namespace {
 
 constexpr uint8_t kMountRecordVersion = 1;
 constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
+
+Bytes EncodeRecord(const std::string& key, const std::set<std::filesystem::path>& mount_points) {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer.WriteText(key);
+  for (const std::filesystem::path& mount_point : mount_points) {
+    writer.WriteText(mount_point.generic_string());
+  }
+  Bytes record = EncodeFields(kMountRecordVersion, ComputeFingerprint(payload));
+  record.insert(record.end(), payload.begin(), payload.end());
+  return record;
+}
 
 }  // namespace
 
@@ -24,7 +38,12 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
                                                ? Bytes()
                                                : ReadBoundedFile(record_path, kMaxMountRecordSize));
   ByteReader reader(old_record);
-  const bool has_same_key = reader.ReadU8() == kMountRecordVersion && reader.ReadText() == key;
+  const uint8_t format_version = reader.ReadU8();
+  const uint64_t checksum = reader.ReadU64();
+  // A damaged record counts as absent, because it would name a disk that can never be mounted.
+  const bool has_same_key = format_version == kMountRecordVersion &&
+                            checksum == ComputeFingerprint(reader.PeekRemaining()) &&
+                            reader.ReadText() == key;
   std::vector<std::string> unmounted_paths;
   while (has_same_key && !reader.IsEmpty()) {
     const std::string mount_point(reader.ReadText());
@@ -39,13 +58,7 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
       mount_points.insert(mount_point);
     }
   }
-  Bytes record;
-  ByteWriter writer(record);
-  writer.WriteU8(kMountRecordVersion);
-  writer.WriteText(key);
-  for (const std::filesystem::path& mount_point : mount_points) {
-    writer.WriteText(mount_point.generic_string());
-  }
+  const Bytes record = EncodeRecord(key, mount_points);
   // What the record lacks is mounted now, and the next call tries again.
   if (record != old_record && (!old_record.empty() || !mount_points.empty())) {
     static_cast<void>(WriteDurableFile(record_path, record, ExistingFile::kReplace)
