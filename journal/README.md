@@ -114,6 +114,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [An independent check of quorums, policy and host names](administration_check.md)
 - [An independent check of transfers as transactions](transfer_check.md)
 - [An independent check of releases, the data plane and TCP links](release_check.md)
+- [An independent check of the streams' promises](stream_check.md)
 - [The network model and the simulator](simulator.md)
 - [The WAN emulator](emulator.md)
 - [Dividing the emulator among threads](emulator_shards.md)
