@@ -84,3 +84,46 @@ Six tests that had been deleted with the ledger covered code that remains: a hom
 
 Membership ran on loopback, without delay, wrong clocks, power loss or more than seven offices. The 12-hour lease, the 11-minute idle timeout, and P4 and P5
 on real daemons were not run. No member was hostile.
+
+## Early data, continuity, restored serving and Windows
+
+A later check read the changes since c2b542a6 and ran real daemons of aa1c0516 to a7be12dc, on a machine with a load of about 90. It therefore judged safety, not time.
+The scenarios are scripts outside the repository, except those that became tests.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| A local user passes an `O_PATH` or write-only descriptor of a file that it cannot read. After a restart the daemon opens that file with its own rights, to serve the chunks that the user listed. A chunk can be one byte, and the group of the socket can search `state_dir`, so that reaches the node's key | Reading. The reproducer shows the opening, not the disclosure | 93361a6b. A record needs a readable descriptor of the very file at its path, and holds its change time |
+| One damaged byte in `share-mounts/SHARE` fails the share for good. Since 08aff479 a mount point counts even if its directory is missing, and a damaged name always is | The campaign for commands, seed 9109, which never ended | a7be12dc. The record has a checksum |
+| The record in `/dev/shm` was named by the spelling of `state_dir`. Two of three offices run under another path, and are both rolled back: they admit a revoked member, and give a name and a token's use again. With one such office, the log's incarnations prevent it | A matrix of rollbacks | 1d0474d9. The office's key names the record. A run under another user or in another container still leaves a stale one, within the [limit for rollbacks](../docs/internals/membership.md#what-remains-possible) |
+| `test_office_is_ready_once_it_has_revoked_the_only_other` failed once. Continuity was the wrong guess: an office is ready before the log names it | CI. With syncs of 200 ms it fails 2 of 2 runs, at c2b542a6 too | The test waits for the log |
+| A campaign crashed on a successful `ca invite` without output. The likely cause is an exit at the harness's timeout, which discarded the output | The log campaign | The harness keeps it |
+
+The tests of the first three fail without their fixes. No checker is new; the matrix of rollbacks caught the third fault itself.
+
+| Check | Size | Result |
+|---|---|---|
+| A scan is held by a lease while early data arrives. The source is edited, truncated, swapped or relinked, the staged file is altered, or a daemon or the command is killed. Also full disks, excluded files and symlinks that leave the tree | 40 cases of `get` and `put`, on two builds | Exit code 0 always gave one version. An error left no file |
+| Writes that a thin volume loses, with and without early data, a disconnection and a restart | 12 | The disk had the right bytes after a remount. Each `get` reported "may not be durable" and was repeated; without the repetition, the two that were checked were right too |
+| One or two of three offices are rolled back, with a record that is current, cleared, foreign, hard-linked or of another path | 10 | The finding above; nothing else became ready |
+| The log campaign: 3 offices (seeds 9103 and 9113) and 5 (9105) | 55 rounds, 57 rollbacks, 59 reboots, 1,165 joins, 345 revocations | No violation. Neither had the histories of the crashed run and of an interrupted one with 4 offices (1,206 joins) |
+| The campaign for releases, seed 9107 | 76 faults, 216 `get`s, 2,097 reads of mirrors | One `availability`: a `conflict` after 13.7 s. That fits a suspension of 12 s before the observation, which [replaces nothing](../docs/internals/transfer-rules.md) by design, but the history does not record suspensions |
+| The campaign for commands, seed 9109, after the fix | 18 rounds, 64 faults, 1,031 `get`s, 350 `put`s, 109 revocations | No violation |
+| Simulated meshes from seed 91000000, after sessions became deferred | 150, and 60 with `--anycast` | No violation; longest stall 1.5 s |
+| Wine: names that fold together or to the reserved prefix, excluded paths in another case, a full disk, 60 resets during writes, a killed service, early data with escaping names | 24 cases | No escape, lost file, truncation or false clean end |
+
+The re-encoded transaction records exist in no release, and the released partial data still opens.
+
+### Changed tests
+
+| Test | Judgement |
+|---|---|
+| `ARebootDoesNotWaitForAVoterThatFailedEarlier` | Weaker, with the product: of three offices, one down and two rebooted now wait for the third, where a dropped voter let them enrol. Restarts of processes have stricter new tests |
+| `SessionsBeyondTheHandshakeBacklogAreDeferred…` | Stricter on completion. But a refusal may now take 10 s, and no test was found that reaches that limit |
+| The checker's excuse for homes without a lease | It covers streams that open slightly earlier, but loses 300 ms of allowance and catches an early refusal |
+| `ConstantDelayDetectorTest`, `OnlyTheStartOfAQueueShowsAStep` | Deleted with their code |
+| The latency checker's seed | The original again |
+| `DistantPullsMove…` | Five seeds instead of 16, but each must now meet the target |
+| Relay variation, `PullsThatShareANarrowPath…`, `RequestsOnALink…`, the deep drop's seed 435 | As strict or stricter: no median, mean or expected failure |
+
+Reading 84a04bb3, e3c7df89, 09da2d74, d0bd0def, c1274ef3, 4980522b, d4032b5c and ebbe4a63 found no fault.
+Not covered: crowds of over 256 readers, real NTFS, power loss, and new scenarios for mirrors, whose changes were only read and run in the campaign.
