@@ -1,7 +1,7 @@
 # An independent check of the streams' promises
 
 This model-run check of P1 to P5 covered the changes from c2b542a6 to b74d4ffd. Its author wrote none of that code.
-It found no violation of P1 or P3. Other programs kept the machine's load at 30 to 130 on 32 cores, so it did not measure P4.
+It found no violation of P1 or P3. Other programs kept the machine's load at up to 130 on 32 cores, so it did not measure P4.
 
 ## The standby thread
 
@@ -43,9 +43,12 @@ On real daemons, with two campaigns on four cores:
 | b74d4ffd | Default | 9201 | 200 | 30,709 | 2.44 s | None |
 | 7631d275 | `--tcp` | 9101 | 120 | 20,392 | 3.35 s | 7 `resume_time`, in one episode |
 | b74d4ffd | `--tcp` | 9201 | 200 | 31,218 | 3.41 s | 14 `resume_time`, in four episodes; 4 `availability` |
+| b74d4ffd | `--tcp`, at a load under 40 for most of the run | 9201 | 200 | 31,123 | 3.91 s | 8 `resume_time`, in three episodes |
+| b74d4ffd | The same | 9301 | 200 | 31,517 | 5.65 s | 33 `resume_time`, in four episodes; 8 `availability`, at the end of the longest |
 
-The four refusals came from an office that had announced an overload of its CPU, which the load explains. The stalls followed faults of all three
-relays within seconds. Other nodes kept reading in seed 9201, and UDP beside it had no such stall, so **failover over TCP still misses 3 s**.
+The four refusals of seed 9201 came from an office that had announced an overload of its CPU, which the load explains. It does not explain the stalls:
+UDP beside them had none, and less load did not shorten them. **Failover over TCP missed 3 s in all four runs.** In the first two, each stall followed faults of all
+three relays within seconds. Their cause was not traced.
 
 ## Deferred sessions
 
@@ -83,7 +86,8 @@ In one seed at 80 us, the retry delay gave the whole gain (276 against 165), and
 | `OpenerKnowsWhether…` | **Weaker** in its workload, which has wider links, and stricter about the route. The old form passes at 7631d275 |
 | The 300 ms of `--outages` | Gone, but not equivalent. The checker now rejects a refusal that comes early, and excuses a stream that opened before the lease ended if its refusal is 2.5 s after that end. Only errors that are safe to retry qualify |
 
-Since c2b542a6, no other test of the core lost a limit, a seed or a case, and none became an expected failure. `SessionRefusalTest` now requires
+Since c2b542a6, `ARebootDoesNotWaitForAVoter…` has become **weaker**, with the product: it lost its case of three offices.
+No other test of the core lost a limit, a seed or a case, and none became an expected failure. `SessionRefusalTest` now requires
 every stream to complete, so it no longer covers a session whose streams are refused. Three tests went with the code that they tested: two of
 `ConstantDelayDetector`, and `OnlyTheStartOfAQueueShowsAStep`.
 
