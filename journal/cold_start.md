@@ -82,3 +82,5 @@ The target of no refusal is missed. The busiest office's machine was 84 to 98% b
 - More of those offices' idle streams survive the start, so more end.
 - The hypervisor withheld more.
 - A flaw of this change. One rejected hello allowed streams a wait of 300 ms, and a large office always receives a few. So the onset of any overload could exceed the peers' timeouts.
+  The 300 ms now need over one handshake per four streams. Three new simulated seeds at 100 and 140 us still fail no stream, and the restart tests pass 12 placebos.
+  That has not run on real daemons.

@@ -130,11 +130,9 @@ Duration HandshakeService::PredictWait() const {
 
 bool HandshakeService::AdmitHandshake(HandshakeKind kind) {
   const int factor = kind == HandshakeKind::kLink ? 1 : 2;
-  const bool has_backlog = deferred_packets_.size() >= kMinBacklogCount;
-  const bool is_admitted =
-      context_.shedder.AdmitHandshake(context_.runtime.GetNow(), has_backlog) &&
-      deferred_packets_.size() < factor * kMaxLinkBacklogCount &&
-      PredictWait() <= factor * kMaxLinkWait;
+  const bool is_admitted = context_.shedder.AdmitHandshake(context_.runtime.GetNow()) &&
+                           deferred_packets_.size() < factor * kMaxLinkBacklogCount &&
+                           PredictWait() <= factor * kMaxLinkWait;
   context_.counters.handshakes_refused += is_admitted ? 0 : 1;
   return is_admitted;
 }

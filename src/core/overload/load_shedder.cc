@@ -17,6 +17,8 @@ constexpr Duration kMaxTransientWait = 300ms;
 constexpr Duration kMaxTransientDuration = 600ms;
 constexpr double kSurgeFactor = 1.5;
 constexpr Bandwidth kSurgeMargin = Bandwidth::FromBytesPerSecond(100);
+// The same holds at this many handshakes per stream, which take as much CPU time as the streams.
+constexpr double kMinHandshakeFraction = 0.25;
 
 // Openers send this many times the streams that fit, plus the margin per second, until
 // kOverloadHoldTime after the last refusal.
@@ -41,7 +43,7 @@ Duration LoadShedder::GetMaxWait(Instant now) const {
     return has_queue || GetOpenFraction(now) < 1 ? kMaxOverloadedWait : kMaxWait;
   }
   // Handshakes explain the queue, and it ends by itself once they have given way.
-  if (now - deferral_time_ < kMaxTransientDuration) {
+  if (handshake_rate_.GetRate(now) > offered_rate_.GetRate(now) * kMinHandshakeFraction) {
     return kMaxTransientWait;
   }
   const bool is_surge = recent_arrival_rate_.GetRate(arrival_time_) >
@@ -66,12 +68,10 @@ bool LoadShedder::AdmitRequest(Instant now) {
   return false;
 }
 
-bool LoadShedder::AdmitHandshake(Instant now, bool has_backlog) {
+bool LoadShedder::AdmitHandshake(Instant now) {
+  handshake_rate_.Add(now, 1);
   const bool is_admitted = !load_.HasManyLinks() || load_.GetLatestDelay() <= kMaxOverloadedWait ||
                            load_.GetDelay(now) < LoadMonitor::kMinLateness;
-  if (!is_admitted || has_backlog) {
-    deferral_time_ = now;
-  }
   if (!is_admitted) {
     load_.HandleRefusals(now);
   }

@@ -18,8 +18,7 @@ class LoadShedder {
   // Call once for the request for a stream that is being handled. Returns false to refuse it.
   bool AdmitRequest(Instant now);
   // The same for a handshake. Its opener can wait, so it gives way first, and throttles no stream.
-  // `has_backlog` is true if many others wait for their cryptography.
-  bool AdmitHandshake(Instant now, bool has_backlog);
+  bool AdmitHandshake(Instant now);
   // Call for each new stream. It stands for `offered_count`, with those that its opener refused.
   void CountStream(Instant now, double offered_count, bool is_admitted);
   // The part of their streams that openers should send, as in gRPC's adaptive throttling.
@@ -42,8 +41,6 @@ class LoadShedder {
 
   LoadMonitor& load_;
   Instant refusal_time_ = kDistantPast;
-  // When a handshake was last not admitted, or met a backlog.
-  Instant deferral_time_ = kDistantPast;
   // The streams per second that were being admitted at the last refusal.
   double stream_capacity_ = 0;
   // Of the last request that met no standing queue.
@@ -54,6 +51,7 @@ class LoadShedder {
   RateMeter usual_arrival_rate_{2s};
   RateMeter offered_rate_{300ms};
   RateMeter admitted_rate_{300ms};
+  RateMeter handshake_rate_{300ms};
 };
 
 }  // namespace vantage

@@ -84,12 +84,22 @@ TEST_F(LoadShedderTest, QueueOfAStallCausesNoRefusal) {
 
 TEST_F(LoadShedderTest, HandshakesGiveWayBeforeStreams) {
   OfferRequests(5s, 2ms);
-  EXPECT_TRUE(shedder_.AdmitHandshake(now_, /*has_backlog=*/false));
+  EXPECT_TRUE(shedder_.AdmitHandshake(now_));
   EXPECT_EQ(OfferRequests(200ms, 800us), 0);
-  EXPECT_FALSE(shedder_.AdmitHandshake(now_, /*has_backlog=*/false));
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_FALSE(shedder_.AdmitHandshake(now_));
+  }
   EXPECT_EQ(OfferRequests(100ms, 500us), 0);
   EXPECT_GT(max_wait_, 100ms);
   EXPECT_EQ(shedder_.GetOpenFraction(now_), 1);
+}
+
+TEST_F(LoadShedderTest, SingleHandshakeExcusesNoQueueOfStreams) {
+  OfferRequests(5s, 2ms);
+  OfferRequests(200ms, 800us);
+  EXPECT_FALSE(shedder_.AdmitHandshake(now_));
+  EXPECT_GT(OfferRequests(100ms, 500us), 0);
+  EXPECT_LT(max_wait_, 100ms);
 }
 
 TEST_F(LoadShedderTest, NodeWithFewLinksShedsNothing) {
