@@ -84,3 +84,13 @@ The target of no refusal is missed. The busiest office's machine was 84 to 98% b
 - A flaw of this change. One rejected hello allowed streams a wait of 300 ms, and a large office always receives a few. So the onset of any overload could exceed the peers' timeouts.
   The 300 ms now need over one handshake per four streams. Three new simulated seeds at 100 and 140 us still fail no stream, and the restart tests pass 12 placebos.
   That has not run on real daemons.
+
+## Why it is off
+
+Deferral is `Tuning::defer_sessions`, and off by default. It halved the idle streams that failed in a cold start of 6,040 daemons, in single runs on starved hosts. Against that:
+
+- A refusal can come 10 s late, and P5 promises a quick one.
+- An [independent check](stream_check.md#deferred-sessions) of a deep overload found 172 completed streams instead of 252, 75 `unreachable` instead of 8, and 428 refusals after 3 s instead of 57.
+- Two and five offices collapsed with it at full scale, against none without. The fix for the likely cause has not run there.
+
+It could become the default if a node deferred only while the whole backlog fits into P2's 3 s, and if the limit of one handshake per iteration, which costs the completions, gave way in a deep overload.

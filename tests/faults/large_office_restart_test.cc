@@ -26,11 +26,15 @@ void ConfigureNode(NodeIndex node, NodeConfig& config) {
 
 // 300 homes make 100 lookups a second, while the office restarts at once. It has one core, and
 // needs `packet_cost` per datagram. Returns how many lookups fail.
-size_t CountRestartFailures(Duration packet_cost) {
+size_t CountRestartFailures(Duration packet_cost, bool defers_sessions = false) {
   constexpr NodeIndex kHomeCount = 300;
+  const auto configure = [=](NodeIndex node, NodeConfig& config) {
+    ConfigureNode(node, config);
+    config.tuning.defer_sessions = defers_sessions;
+  };
   FaultHarness harness(
       MakeLargeOfficeScenario(kHomeCount),
-      {.configure = ConfigureNode, .packet_cost = packet_cost, .is_single_core = true});
+      {.configure = configure, .packet_cost = packet_cost, .is_single_core = true});
   const auto run_lookups = [&](NodeIndex count, Duration interval) {
     for (NodeIndex index = 0; index < count; ++index) {
       harness.OpenStream(1 + (index % kHomeCount), kOffice, kLookup);
@@ -55,10 +59,10 @@ TEST(LargeOfficeRestartTest, WaitingHomesDoNotOverloadTheNextProcess) {
 }
 
 TEST(LargeOfficeRestartTest, RequestsWaitWhileTheNextProcessDefersSessions) {
-  EXPECT_EQ(CountRestartFailures(110us), 0);
+  EXPECT_EQ(CountRestartFailures(110us, /*defers_sessions=*/true), 0);
 }
 
-// Known bug: the handshakes and the lookups that have waited for them overload the next process.
+// Known bug: the new links and sessions alone need more CPU time than a stream may wait.
 TEST(LargeOfficeRestartTest, RequestsWaitForHandshakesThatTakeSeconds) {
   const size_t failure_count = CountRestartFailures(200us);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");

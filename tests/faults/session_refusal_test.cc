@@ -9,8 +9,9 @@ constexpr NodeIndex kSlowServer = kClientCount;
 
 // The clients have links to nearer offices, so most also need a link to the server. The checker
 // fails the test if the server's application sees a stream of a rejected session too.
-TEST(SessionRefusalTest, SessionsBeyondTheHandshakeBacklogAreDeferredAndNoStreamFails) {
-  FaultHarness harness(fmt::format(R"(
+checker::Verdict OverloadHandshakes(bool defers_sessions) {
+  FaultHarness harness(
+      fmt::format(R"(
     name = "star"
     settle_s = 20
     duration_s = 1
@@ -21,8 +22,11 @@ TEST(SessionRefusalTest, SessionsBeyondTheHandshakeBacklogAreDeferredAndNoStream
       {{name="near", count=12, role="office", site="a", up_mbit=200, down_mbit=200, buffer_ms=100}},
     ]
     path = [{{between=["a", "b"], rtt_ms=200}}])",
-                                   kClientCount),
-                       {.packet_cost = 80us, .is_single_core = true});
+                  kClientCount),
+      {.configure = [=](NodeIndex /*node*/,
+                        NodeConfig& config) { config.tuning.defer_sessions = defers_sessions; },
+       .packet_cost = 80us,
+       .is_single_core = true});
   harness.DeclareOverload(kSlowServer);
   int linkless_refusal_count = 0;
   harness.GetSimulator().SetPacketFilter([&](const NetworkPacket& packet) {
@@ -37,8 +41,20 @@ TEST(SessionRefusalTest, SessionsBeyondTheHandshakeBacklogAreDeferredAndNoStream
     }
     harness.GetSimulator().RunFor(3s);
   }
-  const checker::Verdict verdict = ExpectNoViolation(harness);
+  checker::Verdict verdict = ExpectNoViolation(harness);
   EXPECT_GT(linkless_refusal_count, 0);
+  return verdict;
+}
+
+TEST(SessionRefusalTest, SessionsBeyondTheHandshakeBacklogAreRefusedAndARetrySucceeds) {
+  const checker::Verdict verdict = OverloadHandshakes(/*defers_sessions=*/false);
+  EXPECT_GT(verdict.completed_count, kClientCount);
+  ASSERT_EQ(verdict.opener_error_counts.size(), 1);
+  EXPECT_EQ(verdict.opener_error_counts.begin()->first, "overloaded");
+}
+
+TEST(SessionRefusalTest, DeferredSessionsFailNoStream) {
+  const checker::Verdict verdict = OverloadHandshakes(/*defers_sessions=*/true);
   EXPECT_EQ(verdict.completed_count, 2 * kClientCount);
   EXPECT_TRUE(verdict.opener_error_counts.empty());
 }

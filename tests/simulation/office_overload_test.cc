@@ -31,11 +31,13 @@ const LabelMetrics& GetLabel(const Metrics& metrics, std::string_view label) {
 }
 
 // Expects that every error is a refusal. The office serves about 250 lookups a second.
-Metrics RunSlowOffice(const std::string& traffic, int duration_s, uint64_t seed = 1) {
+Metrics RunSlowOffice(const std::string& traffic, int duration_s, uint64_t seed = 1,
+                      const Tuning& tuning = {}) {
   const Scenario scenario = MakeTestScenario(
       FormatLargeOffice() + traffic,
       fmt::format("settle_s = 30\nwarmup_s = 0\nduration_s = {}", duration_s), {.seed = seed});
-  WorkloadRunner runner(scenario, {.packet_cost = 200us,
+  WorkloadRunner runner(scenario, {.tuning = tuning,
+                                   .packet_cost = 200us,
                                    .is_single_core = true,
                                    .start_spread = 20s,
                                    .configure = [](NodeIndex /*node*/, NodeConfig& config) {
@@ -61,12 +63,12 @@ TEST(OfficeOverloadTest, SimultaneousSessionsAreServedOrRefused) {
 }
 
 // The handshakes alone need 3.4 s of CPU time.
-TEST(OfficeOverloadTest, SessionsWaitForTheirHandshakesIfTheirStreamsFit) {
+TEST(OfficeOverloadTest, DeferredSessionsWaitForTheirHandshakesIfTheirStreamsFit) {
   const Metrics metrics =
       RunSlowOffice(FormatLookups("start", 30, 0, 8) +
                         FormatTraffic("idle", "home-*", "office",
                                       "streams = 1\nstart_s = [0, 1]\nstop_s = [8, 12]"),
-                    12);
+                    12, /*seed=*/1, {.defer_sessions = true});
   SCOPED_TRACE(FormatTextReport(metrics));
   EXPECT_EQ(GetLabel(metrics, "start").failed_count, 0);
   EXPECT_EQ(metrics.idle_failed_count, 0);

@@ -20,6 +20,7 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"hop_repair", &hop_repair},
       {"standby_copy", &standby_copy},
       {"queue_time_admission", &queue_time_admission},
+      {"defer_sessions", &defer_sessions},
       {"large_mesh", &large_mesh},
       {"nearest_last_hop", &nearest_last_hop},
       {"own_probes", &remedies.own_probes},

@@ -48,6 +48,11 @@ struct Tuning {
   // Off because accepted requests then take 4 to 20 times their floor; turn it on where the up to
   // 38% more that are served matter more. See journal/queue_time_admission.md.
   bool queue_time_admission = false;
+  // A node that is short of CPU time makes new sessions wait for up to 10 s instead of refusing
+  // them, which halves the failures of a cold start. Off because refusals then come late, against
+  // P5, and fewer streams complete in a deep overload; turn it on for all nodes where offices are
+  // only briefly overloaded and clients do not retry. See journal/cold_start.md.
+  bool defer_sessions = false;
   // Makes the node shared (CpuLoad) whatever its load, so that small tests cover that behavior.
   bool large_mesh = false;
   // A slow home pulls through its nearest office while that has spare capacity, so that gaps for

@@ -106,12 +106,14 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
   SubmitComputations();
 }
 
-// The threads compete with the event loop for a core. While events wait, they get one handshake per
-// iteration of the loop, so handshakes use only the CPU time that established sessions leave.
+// The threads compete with the event loop for a core. With Tuning::defer_sessions, they get one
+// handshake per iteration of the loop while events wait, so handshakes use only the CPU time that
+// established sessions leave.
 void HandshakeService::SubmitComputations() {
   const size_t max_count =
       context_.load.GetLatestDelay() < LoadMonitor::kMinLateness ? kMaxSubmittedCount : 1;
-  while (!unsubmitted_.empty() && deferred_packets_.size() - unsubmitted_.size() < max_count) {
+  while (!unsubmitted_.empty() && (!context_.tuning.defer_sessions ||
+                                   deferred_packets_.size() - unsubmitted_.size() < max_count)) {
     auto [computation, callback] = std::move(unsubmitted_.front());
     unsubmitted_.pop_front();
     executor_.Submit([computation, &members = members_] { computation->Run(members); },
@@ -130,7 +132,9 @@ Duration HandshakeService::PredictWait() const {
 
 bool HandshakeService::AdmitHandshake(HandshakeKind kind) {
   const int factor = kind == HandshakeKind::kLink ? 1 : 2;
-  const bool is_admitted = context_.shedder.AdmitHandshake(context_.runtime.GetNow()) &&
+  const Instant now = context_.runtime.GetNow();
+  const bool is_admitted = (context_.tuning.defer_sessions ? context_.shedder.AdmitHandshake(now)
+                                                           : context_.shedder.AdmitRequest(now)) &&
                            deferred_packets_.size() < factor * kMaxLinkBacklogCount &&
                            PredictWait() <= factor * kMaxLinkWait;
   context_.counters.handshakes_refused += is_admitted ? 0 : 1;
@@ -139,8 +143,9 @@ bool HandshakeService::AdmitHandshake(HandshakeKind kind) {
 
 Duration HandshakeService::ScheduleRetry(int handshake_count) {
   const Instant now = context_.runtime.GetNow();
-  // The session's streams would only be refused later.
-  if (context_.shedder.GetOpenFraction(now) < kMinDeferringOpenFraction) {
+  // Below that fraction, the session's streams would only be refused later.
+  if (!context_.tuning.defer_sessions ||
+      context_.shedder.GetOpenFraction(now) < kMinDeferringOpenFraction) {
     return {};
   }
   const Duration service_time = std::max(Scale(busy_time_, 1 / finished_count_), kMinServiceTime);

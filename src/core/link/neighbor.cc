@@ -353,8 +353,10 @@ void Neighbor::HandlePacketReceived(Link& link, const CpuLoad& load) {
 void Neighbor::HandleUnknownAtPeer(Link& link, bool is_dropping_hellos) {
   if (link.IsAwaitingPeer()) {
     // Otherwise the hello was lost or overtaken.
-    if (is_dropping_hellos) {
+    if (is_dropping_hellos && table_.context_.tuning.defer_sessions) {
       peer_load_.HandleDroppedHello();
+    } else if (is_dropping_hellos) {
+      peer_load_.AssumeLate();
     }
     return;
   }
