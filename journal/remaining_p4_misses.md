@@ -142,3 +142,6 @@ did not help the first push: the probe before the step from 8 to 32 Mbit/s still
 **Fresh meshes do not miss less often.** On seeds 70001-70200, with one set of limits for both, 23 miss after these changes, the [deletions](estimator_ablation.md) and concurrent changes of routing,
 against 16 before. The p90 is 1.63 against 1.59, and the mean goodput ratio 0.874 against 0.876. Paired, the lossless p99 is unchanged (+0.1%, standard error 0.7%) and the lossy one
 is 3.7% higher (1.9%). No placebo ran on the whole set. Of five of the worst new misses, four are as slow in placebos of the earlier version; the fifth is 70176.
+
+A larger sample shows no difference. Of seeds 81001-81400, each version with its own limits, 35 miss at 0087dcb4 and 32 at c2b542a6: 25 against 24 without loss, and 15 each with loss.
+The p90 is 1.60 for both, and the mean goodput ratio 0.876 against 0.874.
