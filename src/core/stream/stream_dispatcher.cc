@@ -310,8 +310,15 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
   // A stream that waits for a restart needs the session too, for its health check.
   const bool lacks_session =
       opened ? *opened == nullptr : opened.error().code == ErrorCode::kOverloaded;
+  // A closed stream's wait for a peer that is down must not replace its retry at one that refused.
+  std::optional<Error> refusal;
+  if (!opened) {
+    refusal = opened.error();
+  } else if (*opened == nullptr && stream.is_released) {
+    refusal = state.first_refusal;
+  }
   if ((lacks_session && TryDefer(state)) ||
-      (!opened && TryScheduleRetry(stream, opened.error(), state))) {
+      (refusal && TryScheduleRetry(stream, *refusal, state))) {
     return false;
   }
   const Duration wait_time = waiting_.GetNow() - state.request.open_time;

@@ -8,9 +8,10 @@ namespace {
 // Holds all streams during a restart. Afterwards, the offices of service "full" are overloaded.
 struct RestartPolicy final : DestinationPolicy {
   bool NeedsSelection(NodeId /*destination*/) const override { return true; }
-  Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& /*request*/,
+  Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                            const std::string& service) override {
-    if (is_restarting) {
+    // After a refusal, only an office that is down is left.
+    if (is_restarting || !request.refusals.empty()) {
       return std::nullopt;
     }
     if (service == "full") {
@@ -50,6 +51,24 @@ TEST(StreamDispatcherTest, RefusedMessagesDoNotHoldThoseOfAnotherService) {
   }
   pair.RunFor(1s);
   policy.is_restarting = false;
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.server.applications.size(), 1);
+  EXPECT_EQ(pair.GetAccepted().read, 100);
+}
+
+TEST(StreamDispatcherTest, OfficeThatIsDownDoesNotEndTheRetriesOfAClosedMessage) {
+  TestStreamPair pair;
+  RestartPolicy policy;
+  StreamDispatcher dispatcher(pair.client.host, policy);
+  TestApplication& application = pair.Open("test");
+  application.Send(100);
+  pair.client.host.Close(application.handle);
+  pair.RunFor(1s);
+  policy.is_restarting = false;
+  pair.client.admission = MakeError(ErrorCode::kOverloaded, "stream refused");
+  pair.RunFor(10s);
+  ASSERT_TRUE(pair.server.applications.empty());
+  pair.client.admission = {};
   pair.RunFor(1s);
   ASSERT_EQ(pair.server.applications.size(), 1);
   EXPECT_EQ(pair.GetAccepted().read, 100);
