@@ -243,6 +243,18 @@ def test_damaged_mount_record_is_rebuilt(cluster, office, home, tmp_path, last_b
         assert record.read_bytes() == content
 
 
+@requires_root
+def test_unmounted_share_with_a_damaged_record_is_no_empty_source(cluster, office, home, tmp_path):
+    copy = tmp_path / "copy"
+    with mount_tmpfs(tmp_path / "disk", "1M") as disk:
+        write_texts(add_share(office, disk), {"asset": "asset"})
+        cluster.start()
+        home.run("get", "london:builds", copy)
+    (office.state_directory / "share-mounts/builds").write_bytes(b"damaged")
+    home.run("get", "--delete", "--retry-timeout", "1", "london:builds", copy, expected_code=1)
+    assert (copy / "asset").read_text() == "asset"
+
+
 def test_listing_fails_if_its_server_stalls(cluster, office, home):
     cluster.start()
     with vantage.Client(office.socket_path) as client, ThreadPoolExecutor() as executor:

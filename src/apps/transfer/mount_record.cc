@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/text.h"
 #include "crypto/hash.h"
 #include "io/durable_file.h"
 #include "io/mount_table.h"
@@ -40,10 +41,16 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
   ByteReader reader(old_record);
   const uint8_t format_version = reader.ReadU8();
   const uint64_t checksum = reader.ReadU64();
-  // A damaged record counts as absent, because it would name a disk that can never be mounted.
-  const bool has_same_key = format_version == kMountRecordVersion &&
-                            checksum == ComputeFingerprint(reader.PeekRemaining()) &&
-                            reader.ReadText() == key;
+  const bool is_intact = format_version == kMountRecordVersion &&
+                         checksum == ComputeFingerprint(reader.PeekRemaining());
+  // A damaged record is rebuilt, unless `path` is as empty as an unmounted disk would leave it.
+  if (std::error_code error; !is_intact && !IsMissingPath(record_path) &&
+                             (IsMissingPath(path) || std::filesystem::is_empty(path, error))) {
+    return MakeError(ErrorCode::kIo,
+                     "{} is empty, and {} is damaged: mount its disk, or delete that file",
+                     QuoteText(path), QuoteText(record_path.generic_string()));
+  }
+  const bool has_same_key = is_intact && reader.ReadText() == key;
   std::vector<std::string> unmounted_paths;
   while (has_same_key && !reader.IsEmpty()) {
     const std::string mount_point(reader.ReadText());
