@@ -43,7 +43,7 @@ def test_forwards_follow_the_policy_and_the_groups_also_for_open_connections(clu
         assert apply_policy(office, rules[0])["version"] == 2
         assert apply_policy(office)["version"] == 3
         assert receive_until_end(kept) == (b"", "reset")
-    wait_for_policy(3, home, desk)
+    wait_for_policy(3, desk)
     assert not is_listening(first) and not is_listening(second)
 
 
