@@ -127,3 +127,35 @@ The re-encoded transaction records exist in no release, and the released partial
 
 Reading 84a04bb3, e3c7df89, 09da2d74, d0bd0def, c1274ef3, 4980522b, d4032b5c and ebbe4a63 found no fault.
 Not covered: crowds of over 256 readers, real NTFS, power loss, and new scenarios for mirrors, whose changes were only read and run in the campaign.
+
+## The repeat after the last fixes
+
+A third reader checked b6726287, on six cores of a machine with a load of 40 to 120. The scenarios are scripts outside the repository.
+
+| Finding | Evidence | State at b6726287 |
+|---|---|---|
+| 09ad7733 drops closed streams. Of two offices behind `SERVICE.any`, one is down. The other restarts with `max_streams = 20`, while a home at 2 Mbit/s closes 400 messages of 10 KB | 355 to 371 are logged as `not_delivered`, in 4 of 4 runs. c2b542a6 loses none in 3 runs, nor does this commit if the dead office lacks the service. By reading: after a local refusal the stream now waits for the dead office, and that timeout bypasses the retries of 60 s | Open, S7 |
+| Since a7be12dc, a damaged mount record counts as absent, without a log line | If the disk is also unmounted, `get --delete` exits with 0 and empties its copy. An intact record gives an error | Open, T4 |
+| A reproducer of closed streams across four graceful restarts lost 4 of 667 messages, and kept no log | 24 repetitions that kept the logs lost none of 42,498. A starved restart beyond the wait of 2.9 s would explain it, as would a late delivery | Unexplained |
+
+| Check | Size | Result |
+|---|---|---|
+| Streams, seed 97101 | 240 faults, 36,577 streams | No violation; longest stall 2.3 s |
+| Streams with `--anycast`, seed 97102 | 240 faults, 37,401 streams | No violation; longest stall 2.4 s |
+| Commands, seed 97103 | 88 faults, 1,930 `get`s, 719 `put`s, 886 joins | No violation |
+| The log with 3 offices, seed 97104 | 17 rounds, 13 rollbacks, 13 reboots, 486 joins | No violation |
+| The log with 5 offices, seed 97106, cut short by a timeout of 290 s | 2,465 operations, 503 joins | No violation in its history; the final recovery did not run |
+| Releases, seed 97105 | 100 faults, 239 `get`s, 2,846 reads of mirrors | No violation |
+| Refused closed streams, while the other office is paused | 55 messages each | All arrive after 1 s and 2 s. After 4 s, 9 are lost and logged, as documented |
+| Serving after a restart (93361a6b): a repeated `get`, an update, `touch`, an edit with its time restored, a FIFO, hard links | 6 | Every copy was right. Changed files are not opened. A backup by `cp -al` changes every change time, so nothing is served |
+| Damaged mount records, with the disk mounted | 31 | All rebuilt |
+| An office's state under a symlink, as a copy, and back at its first path (1d0474d9) | 3 | Only the first counts as continuous |
+| Five other reproducers of closed streams | | They pass |
+| Latency beside lookups in an `/etc/hosts` of 6 MB | 1,000 requests | A p99 of 1.24 round trips, and 1.30 with a small file |
+
+Without `defer_sessions`, every path of bee5b757 and 93928cc0 is inactive, by reading: no rejection has a retry delay, and no handshake enters the new rate. An opener still obeys the delay of an office that has the option.
+The tests of that code have the assertions, seeds and workloads of c2b542a6 again, and those of deferral are additional.
+b74d4ffd keeps its assertion, and waits for a node whose progress nothing had ensured. It is as strict, except that the first node also gets that wait before its listener is checked.
+
+The quick start, the example policy, the options in `--help` and the documented JSON keys match the program. The manual's `close()` promised delivery without its exception, which is corrected.
+Not covered: `--tcp`, `--firewalls`, Windows and the packages.
