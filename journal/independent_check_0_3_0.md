@@ -159,3 +159,9 @@ b74d4ffd keeps its assertion, and waits for a node whose progress nothing had en
 
 The quick start, the example policy, the options in `--help` and the documented JSON keys match the program. The manual's `close()` promised delivery without its exception, which is corrected.
 Not covered: `--tcp`, `--firewalls`, Windows and the packages.
+
+Both findings were then addressed, without a further independent reading:
+
+- A closed stream that waits for an office that is down now also keeps its retries at the one that refused it. The reproducer delivers 405 of 405 in two runs, and the paused offices of [anycast.md](anycast.md) lose 0 of 600.
+- A damaged mount record now fails a share or mirror whose directory is empty or missing. An unmounted disk *inside* a share is still missed (T4). Failing on any damage would close that, but then
+  the commands campaign, which expects these records to recover by themselves, must delete them in its repair.
