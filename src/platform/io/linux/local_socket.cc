@@ -12,8 +12,6 @@
 #include <cstring>
 #include <system_error>
 
-#include "io/socket.h"
-
 namespace vantage {
 namespace {
 
@@ -63,7 +61,8 @@ Result<Descriptor> ConnectLocalSocket(const std::filesystem::path& path) {
   if (error_number == 0) {
     // One connection can feed hundreds of streams, and a turn of the daemon gets only what is
     // queued.
-    SetSocketOption(connection.Get(), SOL_SOCKET, SO_SNDBUF, 1 << 20);
+    constexpr int kSendBufferSize = 1 << 20;
+    setsockopt(connection.Get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferSize, sizeof(kSendBufferSize));
     return connection;
   }
   if (error_number == EACCES) {
