@@ -16,6 +16,8 @@ constexpr Duration kMaxForwarderSilence = 80ms;
 // seconds on end, so one stall predicts the next.
 constexpr Duration kMaxForwarderLateness = 12ms;
 constexpr Duration kLatenessHoldTime = 2s;
+// A packet with this much time left outlasts a stall.
+constexpr Duration kMinStalledForwardingSlack = 500ms;
 
 struct Host {
   std::optional<SiteIndex> site;  // Of one of its nodes.
@@ -90,7 +92,7 @@ class Grid {
 
 ForwardingTable::ForwardingTable(const Scenario& scenario, const std::vector<uint32_t>& placement,
                                  size_t host_count, size_t host_index, bool is_enabled)
-    : last_arrivals_(host_count, kDistantPast) {
+    : last_arrivals_(host_count, kDistantPast), is_stalled_(host_count) {
   const Grid grid(scenario, placement, host_count);
   for (size_t destination = 0; destination < host_count; ++destination) {
     next_hops_.push_back(is_enabled ? grid.FindNextHop(host_index, destination) : destination);
@@ -105,8 +107,10 @@ void ForwardingTable::RecordLateness(Instant now, Duration lateness) {
 
 size_t ForwardingTable::ChooseNextHop(size_t destination, Instant due, Instant now) const {
   const size_t next_hop = next_hops_[destination];
+  const Duration min_slack =
+      is_stalled_[next_hop] ? kMinStalledForwardingSlack : kMinForwardingSlack;
   const bool can_forward =
-      due - now >= kMinForwardingSlack && last_arrivals_[next_hop] >= now - kMaxForwarderSilence;
+      due - now >= min_slack && last_arrivals_[next_hop] >= now - kMaxForwarderSilence;
   return can_forward ? next_hop : destination;
 }
 

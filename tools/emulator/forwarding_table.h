@@ -24,7 +24,8 @@ class ForwardingTable {
   // the loss of a machine takes few packets of other machines' nodes with it.
   // `can_forward` is that host's CanForward().
   void RecordArrival(size_t host_index, Instant now, bool can_forward = true) {
-    last_arrivals_[host_index] = can_forward ? now : kDistantPast;
+    last_arrivals_[host_index] = now;
+    is_stalled_[host_index] = !can_forward;
   }
   // Call for each iteration of this machine's emulator, with how late it ended.
   void RecordLateness(Instant now, Duration lateness);
@@ -36,6 +37,7 @@ class ForwardingTable {
  private:
   std::vector<size_t> next_hops_;  // By destination.
   std::vector<Instant> last_arrivals_;
+  std::vector<bool> is_stalled_;
   Instant late_until_ = kDistantPast;
 };
 

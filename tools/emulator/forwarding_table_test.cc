@@ -87,6 +87,7 @@ TEST(ForwardingTableTest, StalledMachineIsBypassedUntilItHasRunOnTime) {
   };
   EXPECT_EQ(choose_next_hop(kNow, 2ms), forwarder);
   EXPECT_EQ(choose_next_hop(kNow + 10ms, 30ms), destination);
+  EXPECT_EQ(tables[0].ChooseNextHop(destination, kNow + 1s, kNow + 10ms), forwarder);
   EXPECT_EQ(choose_next_hop(kNow + 1s, 0ms), destination);
   EXPECT_EQ(choose_next_hop(kNow + 3s, 0ms), forwarder);
 }
