@@ -165,3 +165,7 @@ Both findings were then addressed, without a further independent reading:
 - A closed stream that waits for an office that is down now also keeps its retries at the one that refused it. The reproducer delivers 405 of 405 in two runs, and the paused offices of [anycast.md](anycast.md) lose 0 of 600.
 - A damaged mount record now fails a share or mirror whose directory is empty or missing. An unmounted disk *inside* a share is still missed (T4). Failing on any damage would close that, but then
   the commands campaign, which expects these records to recover by themselves, must delete them in its repair.
+
+A fourth reader checked those changes at 22760ff2. The mount records were right in 11 cases, and campaigns of 120 faults with `--anycast` (19,899 streams) and 65 with commands had no violation.
+But pausing the restarted office for 1.5 s still dropped 227 to 314 of 405 closed messages in three of four runs, all logged. A retry forgot its refusal, so one poll without an available office ended the 60 s of retries.
+It now keeps the refusal, and four runs delivered every message. That last change had no independent reading.

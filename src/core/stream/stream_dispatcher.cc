@@ -237,6 +237,10 @@ bool StreamDispatcher::TryScheduleRetry(const Stream& stream, const Error& error
   state = {.request = {state.request.destination, state.request.open_time},
            .retry_time = retry_time,
            .restart_phase = state.restart_phase};
+  if (awaits_capacity) {
+    // The retries also continue while no peer is available.
+    state.first_refusal = error;
+  }
   return true;
 }
 

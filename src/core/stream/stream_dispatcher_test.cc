@@ -67,6 +67,9 @@ TEST(StreamDispatcherTest, OfficeThatIsDownDoesNotEndTheRetriesOfAClosedMessage)
   policy.is_restarting = false;
   pair.client.admission = MakeError(ErrorCode::kOverloaded, "stream refused");
   pair.RunFor(10s);
+  policy.is_restarting = true;
+  pair.RunFor(5s);
+  policy.is_restarting = false;
   ASSERT_TRUE(pair.server.applications.empty());
   pair.client.admission = {};
   pair.RunFor(1s);
