@@ -107,6 +107,9 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Where the time and the link go](latency_budget.md)
 - [Promise check](promise_check.md)
 - [Fault testing](fault_testing.md)
+- [The recovery campaign](recovery_campaign.md)
+- [The package under a running systemd](systemd_check.md)
+- [Leads about transfers that led to no change](transfer_leads.md)
 - [Failover to a late peer](late_peer_failover.md)
 - [Bulk streams that stall on working routes](stalled_bulk.md)
 - [Fault testing of transfers and membership](command_fault_testing.md)
