@@ -128,7 +128,7 @@ TEST(OutageFaultsTest, SessionKeepsUsingItsOnlyRoute) {
 
 // In these seeds one of two offices restarts while the other is down, and the homes' leases end.
 TEST(OutageFaultsTest, RefusalsWithoutAReadyOfficeAreNoViolation) {
-  for (const uint64_t seed : {16000021, 16000053, 16000258, 16000304, 16000306}) {
+  for (const uint64_t seed : {16000021, 16000053, 16000258, 16000304, 16000306, 48000007}) {
     EXPECT_TRUE(RunOutageFaults(seed).verdict.violations.empty()) << "seed=" << seed;
   }
 }

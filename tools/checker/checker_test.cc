@@ -209,6 +209,17 @@ TEST_F(CheckerTest, LackOfAReadyOfficeExcusesOnlyRefusalsBetweenHomes) {
   history_ = refusal;
   history_.back().time = 3s;
   ExpectViolations({"resume_time"});
+  // A stream may arrive just after the end of the acceptor's lease. The hold and P2 leave it 0.5 s.
+  for (const Duration lease_end : {400ms, 500ms}) {
+    history_ = refusal;
+    history_[fault_index].time = lease_end;
+    history_.back().time = lease_end + 2500ms;
+    if (lease_end < 500ms) {
+      ExpectViolations({});
+    } else {
+      ExpectViolations({"resume_time"});
+    }
+  }
 }
 
 TEST_F(CheckerTest, EstablishedStreamMayFailOnlyInLongOutage) {

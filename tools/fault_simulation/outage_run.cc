@@ -163,14 +163,35 @@ class OutageRun {
   }
 
   // If the first of the only two offices to return has restarted, it cannot catch up before the
-  // second returns. The homes' leases must last for their whole duration after both have failed.
+  // second returns. A home's lease must last for its whole duration after their last packet.
   void DeclareFailedCatchUp(const Outage& first, const Outage& second) {
-    const Duration begin =
-        std::max(first.end, std::max(first.begin, second.begin) + kLeaseDuration);
-    const Duration end = second.end + FaultHarness::kReadyTime;
-    if (first.ready_time > first.end && second.begin <= first.end && begin < end) {
-      simulator_.Schedule(begin, [=, this] { harness_.DeclareNoReadyOffice(end - begin); });
+    if (first.ready_time == first.end || second.begin > first.end) {
+      return;
     }
+    simulator_.Schedule(std::max(first.begin, second.begin), [=, this] {
+      const Duration silence =
+          std::max(MeasureOfficeSilence(kClient), MeasureOfficeSilence(kServer));
+      const Duration begin = std::max(first.end, simulator_.GetNow() - silence + kLeaseDuration);
+      const Duration end = second.end + FaultHarness::kReadyTime;
+      if (begin < end) {
+        simulator_.Schedule(begin, [=, this] { harness_.DeclareNoReadyOffice(end - begin); });
+      }
+    });
+  }
+
+  // Returns the time since `home` received a packet from either office, or zero if that is unknown.
+  Duration MeasureOfficeSilence(NodeIndex home) {
+    const ScriptedApplication* application = harness_.WakeApplication(home);
+    if (application == nullptr) {
+      return {};
+    }
+    Instant receive_time = kDistantPast;
+    for (const NodeIndex office : {kFirstRelay, kFirstRelay + 1}) {
+      const auto link =
+          simulator_.FindNode(home)->GetNeighbors().GetLinkMetrics(simulator_.GetId(office));
+      receive_time = std::max(receive_time, link ? link->last_receive_time : kDistantPast);
+    }
+    return receive_time == kDistantPast ? Duration() : application->GetNow() - receive_time;
   }
 
   void DeclareNoRoute(Duration begin, Duration end) {

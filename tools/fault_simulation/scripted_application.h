@@ -31,6 +31,8 @@ class ScriptedApplication final : public Application, private StreamListener {
 
   size_t GetOpenBulkCount() const;
   IdleStreams& GetIdleStreams() { return idle_streams_; }
+  // By the node's own clock.
+  Instant GetNow() const { return runtime_.GetNow(); }
 
  private:
   class Entry;
