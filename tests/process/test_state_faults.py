@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -373,6 +374,24 @@ def test_moved_state_directory_fails_saves_until_it_is_back(cluster, office):
     wait_until((office.state_directory / "records.state").exists, "the failed save is repeated")
 
 
+def read_thread_files(process, name):
+    return [path.read_text() for path in Path(f"/proc/{process.pid}/task").glob(f"*/{name}")]
+
+
+def try_pause_between_requests(file_system, client):
+    """No signal ends a thread whose request the FUSE server has read, so none may be pending."""
+    file_system.send_signal(signal.SIGSTOP)
+    wait_until(lambda: all(re.search("State:.[Tt] ", status)
+                           for status in read_thread_files(file_system, "status")),
+               "the FUSE server is stopped")
+    # A running thread shows "0", and may be about to wait for its reply.
+    if any(re.search("^0$|request_wait|fuse", channel)
+           for channel in read_thread_files(client, "wchan")):
+        file_system.send_signal(signal.SIGCONT)
+        return False
+    return True
+
+
 @pytest.fixture
 def stalled_disk(cluster, office, home, start_server):
     """Pauses the file system of the office's state directory, with a revocation left to save."""
@@ -386,7 +405,8 @@ def stalled_disk(cluster, office, home, start_server):
         try:
             wait_until(office.state_directory.is_mount, "the file system is mounted")
             cluster.start()
-            file_system.send_signal(signal.SIGSTOP)
+            wait_until(lambda: try_pause_between_requests(file_system, office.process),
+                       "the file system is paused")
             assert "london" in revoke(home, "contractor", expected_code=1).stderr
             yield
         finally:
