@@ -13,11 +13,12 @@ SERVER_FAILURE = 2
 class NameServer:
     """Resolves every name to loopback. Answers SERVFAIL for `failing_families` and broken.test."""
 
-    def __init__(self) -> None:
+    def __init__(self, host: str = "127.0.0.1") -> None:
         self.failing_families: set[int] = set()
         self.failure_count = 0
-        self._socket = socket.socket(type=socket.SOCK_DGRAM)
-        self._socket.bind(("127.0.0.1", 53))
+        family, _, _, _, address = socket.getaddrinfo(host, 53, flags=socket.AI_NUMERICHOST)[0]
+        self._socket = socket.socket(family, socket.SOCK_DGRAM)
+        self._socket.bind(address)
         self._thread = threading.Thread(target=self._answer_queries, daemon=True)
         self._thread.start()
 

@@ -200,6 +200,16 @@ def test_lookup_continues_after_a_search_domain_fails(office, host, tmp_path):
         assert_service_echoes(office, "echo.london")
 
 
+def test_name_server_may_have_a_link_local_address(office, host, tmp_path):
+    host.run_ip("address add fe80::53/64 dev lo nodad")
+    (tmp_path / "resolv.conf").write_text("nameserver fe80::53%lo\n")
+    office.add_service("echo", ("echo.studio.test", 8000))
+    with host.enter_namespace(), contextlib.closing(NameServer("fe80::53%lo")), \
+            serve_on(host, ("127.0.0.1", 8000), echo):
+        start_with_etc_file(office, host, tmp_path / "resolv.conf")
+        assert_service_echoes(office, "echo.london")
+
+
 @pytest.mark.parametrize("is_abandoned", [False, True])
 def test_silent_address_of_a_target_is_tried_only_once(office, tmp_path, is_abandoned):
     (tmp_path / "hosts").write_text(f"2001:db8::2 echo.test\n{HOME_ADDRESS} echo.test\n")
