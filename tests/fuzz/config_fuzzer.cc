@@ -12,6 +12,7 @@ share = [{name = "builds", path = "/srv", allow = ["group:artists"], allow_write
 forward = [{listen = "127.0.0.1:9000", to = "assets.london", allow_remote = false}]
 proxy = {listen = "127.0.0.1:1080"}
 metrics = {listen = "127.0.0.1:9400"}
+policy = {service_networks = ["10.1.0.0/16", "fd00::1"]}
 relay = {enabled = true, max_rate_mbit = 20, monthly_quota_gb = 100}
 [limits]
 max_streams = 131072

@@ -12,6 +12,12 @@ mirror = [{from = "london:builds/latest", path = "builds/./latest/", delete = tr
 proxy = {listen = "[::1]:1080"}
 relay = {enabled = true, max_rate_mbit = 20, monthly_quota_gb = 500}
 limits = {max_streams = 200000, stall_timeout_s = 10}
+[[service]]
+offices = ["london", "home-1"]
+name = "assets"
+target = "10.1.0.5:443"
+allow = ["*"]
+hostnames = ["assets.example.com"]
 )"))};
 }
 
@@ -23,7 +29,8 @@ void RunInput(ByteView input) {
   }
   static const Config kOwner = ParseConfig(
                                    "state_dir = 'state'\nrelay = {max_rate_mbit = 5}\n"
-                                   "policy = {mirror_directory = '/srv/mirrors'}",
+                                   "policy = {mirror_directory = '/srv/mirrors', "
+                                   "service_networks = ['10.1.0.0/16']}",
                                    "/etc/vantage.toml")
                                    .value();
   const Config config = ApplyPolicy(kOwner, *policy, {.name = "home-1"}).config;
@@ -39,6 +46,12 @@ void RunInput(ByteView input) {
     const std::string path = mirror.path.lexically_normal();
     CheckInvariant(path.starts_with("/srv/mirrors/") && !path.ends_with('/'),
                    "a mirror is below the owner's directory");
+  }
+  const Config office =
+      ApplyPolicy(kOwner, *policy, {.name = "london", .role = Role::kOffice}).config;
+  for (const ServiceConfig& service : office.services) {
+    CheckInvariant(service.target.value().GetAddress().value().ToString().starts_with("10.1."),
+                   "a service's target is in the owner's networks");
   }
 }
 

@@ -47,6 +47,35 @@ def test_forwards_follow_the_policy_and_the_groups_also_for_open_connections(clu
     assert not is_listening(first) and not is_listening(second)
 
 
+def test_one_command_offers_a_service_at_another_office_and_withdraws_it(cluster, office, home,
+                                                                         start_server):
+    paris = cluster.add_node("paris", "office")
+    home.config["policy"] = {"service_networks": [cluster.host]}
+    forward = cluster.allocate_address()
+    cluster.start()
+    wait_until_voting(office, paris)
+    forward_rule = format_forward("node:home-17", forward, "review.any")
+    service = ('[[service]]\noffices = ["paris", "home-17"]\nname = "review"\nallow = ["*"]\n'
+               f'target = "{format_address(start_server(echo))}"\n')
+    assert apply_policy(office, forward_rule, service)["rules"][1] == {"line": 6, "member_count": 1}
+    wait_for_policy(1, home, paris)
+    [problem] = get_policy_state(paris)["problems"]
+    assert f"policy.service_networks lacks {cluster.host}" in problem
+    assert "review" not in office.run("services").stdout
+
+    paris.config["policy"] = home.config["policy"]
+    paris.reload()
+    wait_for_echo(forward)
+    paris.stop()
+    paris.start()
+    wait_for_echo(forward)
+    assert "review.home-17" not in office.run("services").stdout
+    with connect(forward) as connection:
+        assert_echoes(connection)
+        apply_policy(office, forward_rule)
+        assert receive_until_end(connection) == (b"", "reset")
+
+
 def test_bad_policy_is_refused_with_its_line_and_only_a_signer_applies(cluster, office, home):
     address = cluster.allocate_address()
     cluster.start()

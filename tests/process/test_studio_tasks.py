@@ -11,8 +11,8 @@ from shares import add_share, read_texts, write_texts
 
 
 def test_no_task_touches_a_home_after_its_enrolment(cluster, office, start_server, tmp_path):
-    office.add_service("assets", start_server(echo), ["group:artists"])
     office.add_service("review", start_server(echo), ["group:leads"])
+    office.config["policy"] = {"service_networks": [cluster.host]}
     write_texts(add_share(office, tmp_path / "share"), {"latest/game": "1"})
     cluster.start()
     token = invite(office, "--group", "artists")
@@ -30,6 +30,12 @@ def test_no_task_touches_a_home_after_its_enrolment(cluster, office, start_serve
 
     forward, proxy = cluster.allocate_address(), cluster.allocate_address()
     apply_policy(office, f"""
+        [[service]]
+        offices = ["london"]
+        name = "assets"
+        target = "{format_address(start_server(echo))}"
+        allow = ["group:artists"]
+
         [[rule]]
         members = ["group:artists"]
         forward = [{{listen = "{format_address(forward)}", to = "assets.any"}}]

@@ -74,6 +74,20 @@ Protocol ReadProtocol(TableReader& table) {
   return static_cast<Protocol>(table.ReadChoice("protocol", {"tcp", "udp"}).value_or(0));
 }
 
+template <typename Parser>
+std::string ReadUniqueName(TableReader& table, Parser parse, std::set<std::string>& names) {
+  const std::optional<std::string> name = table.ReadString("name", parse);
+  if (name && !names.insert(*name).second) {
+    table.AddError("name", fmt::format("{} is defined twice", QuoteText(*name)));
+  }
+  return name.value_or("");
+}
+
+std::optional<Duration> ReadStallTimeout(TableReader& table) {
+  const std::optional<double> seconds = table.ReadNumber("stall_timeout_s", 1, 86'400);
+  return seconds ? std::optional(FromSeconds(*seconds)) : std::nullopt;
+}
+
 // Compares inodes, so that a symbolic link or a bind mount of `directory` matches too.
 bool HasAncestor(std::filesystem::path path, const std::filesystem::path& directory) {
   std::error_code error;
@@ -216,16 +230,6 @@ class ConfigParser {
     return table.ReadString(key, parse);
   }
 
-  template <typename Parser>
-  static std::string ReadUniqueName(TableReader& table, Parser parse,
-                                    std::set<std::string>& names) {
-    const std::optional<std::string> name = table.ReadString("name", parse);
-    if (name && !names.insert(*name).second) {
-      table.AddError("name", fmt::format("{} is defined twice", QuoteText(*name)));
-    }
-    return name.value_or("");
-  }
-
   SocketAddress ReadListenAddress(TableReader& table, Protocol protocol, uint16_t default_port) {
     const SocketAddress address =
         table.ReadString("listen", ParseListenAddress)
@@ -264,11 +268,6 @@ class ConfigParser {
     return address;
   }
 
-  static std::optional<Duration> ReadStallTimeout(TableReader& table) {
-    const std::optional<double> seconds = table.ReadNumber("stall_timeout_s", 1, 86'400);
-    return seconds ? std::optional(FromSeconds(*seconds)) : std::nullopt;
-  }
-
   void ReadTcpKeys() {
     config_.seed_tcp_port =
         static_cast<uint16_t>(root_.ReadInteger("seed_tcp_port", 1, 65'535).value_or(0));
@@ -282,19 +281,8 @@ class ConfigParser {
   void ReadServices() {
     std::set<std::string> names;
     HostTable claims;
-    for (TableReader& table : root_.ReadTableArray(
-             "service", {"name", "target", "allow", "class", "protocol", "stall_timeout_s",
-                         "hostnames", "ports", "proxy_protocol"})) {
-      table.Require({"name", "allow"});
-      config_.services.push_back({
-          .name = ReadUniqueName(table, ParseServiceName, names),
-          .allow = table.ReadStringArray("allow", AccessRule::Parse),
-          .stream_class = static_cast<StreamClass>(
-              table.ReadChoice("class", {"auto", "interactive", "bulk"}).value_or(0)),
-          .protocol = ReadProtocol(table),
-          .stall_timeout = ReadStallTimeout(table),
-      });
-      ReadServiceHosts(table, config_.services.back(), claims);
+    for (TableReader& table : root_.ReadTableArray("service", ListServiceKeys())) {
+      config_.services.push_back(ReadService(table, names, claims));
     }
   }
 
@@ -455,9 +443,11 @@ class ConfigParser {
 
   void ReadPolicyTable() {
     if (std::optional<TableReader> table =
-            root_.ReadTable("policy", {"enabled", "mirror_directory"})) {
+            root_.ReadTable("policy", {"enabled", "mirror_directory", "service_networks"})) {
       config_.policy_mirror_directory =
           ReadPath(*table, "mirror_directory").value_or("").lexically_normal();
+      config_.policy_service_networks =
+          table->ReadStringArray("service_networks", IpNetwork::Parse);
       config_.accepts_policy = table->ReadBoolean("enabled").value_or(true);
     }
   }
@@ -546,6 +536,25 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
 }
 
 Config ReadRuleTables(const TableReader& rule) { return ConfigParser(rule).ParseRule(); }
+
+std::vector<std::string_view> ListServiceKeys() {
+  return {"name",      "target", "allow",         "class", "protocol", "stall_timeout_s",
+          "hostnames", "ports",  "proxy_protocol"};
+}
+
+ServiceConfig ReadService(TableReader& table, std::set<std::string>& names, HostTable& claims) {
+  table.Require({"name", "allow"});
+  ServiceConfig service{
+      .name = ReadUniqueName(table, ParseServiceName, names),
+      .allow = table.ReadStringArray("allow", AccessRule::Parse),
+      .stream_class = static_cast<StreamClass>(
+          table.ReadChoice("class", {"auto", "interactive", "bulk"}).value_or(0)),
+      .protocol = ReadProtocol(table),
+      .stall_timeout = ReadStallTimeout(table),
+  };
+  ReadServiceHosts(table, service, claims);
+  return service;
+}
 
 std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path) {
   const Bytes content = ReadBoundedFile(path, kMaxFileSize).value_or(Bytes());

@@ -13,6 +13,7 @@
 #include "base/tuning.h"
 #include "base/units.h"
 #include "config/host_port.h"
+#include "config/ip_network.h"
 #include "config/transfer_arguments.h"
 #include "membership/access_rule.h"
 #include "membership/host_table.h"
@@ -48,6 +49,8 @@ struct ServiceConfig {
   // The ports under which members reach the service. If empty, `hostnames` have that of `target`.
   std::vector<PortRange> ports;
   bool has_proxy_protocol = false;
+  // Its open streams end when the mesh's policy withdraws it.
+  bool is_from_policy = false;
 
   bool operator==(const ServiceConfig&) const = default;
 };
@@ -134,6 +137,8 @@ struct Config {
   bool accepts_policy = true;
   // Empty if the policy may not write.
   std::filesystem::path policy_mirror_directory;
+  // The only addresses that a service of the policy may have as its target.
+  std::vector<IpNetwork> policy_service_networks;
   // The forwards and the proxy that the mesh's policy has added.
   std::set<std::pair<Protocol, SocketAddress>> policy_listeners;
   // The file that holds this configuration.
@@ -159,6 +164,10 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
 // Reads the tables of one rule of a policy, whose listeners must be on loopback. The paths of its
 // mirrors stay relative.
 Config ReadRuleTables(const TableReader& rule);
+// Returns the keys of a [[service]] table.
+std::vector<std::string_view> ListServiceKeys();
+// `names` and `claims` hold those of the node's earlier services, and gain this one's.
+ServiceConfig ReadService(TableReader& table, std::set<std::string>& names, HostTable& claims);
 // Reads only the keys that locate the daemon's socket, so that the rest of the file may be invalid.
 std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path& path);
 // Fails if a share would let members read the state directory of `config`, or replace it, the

@@ -94,14 +94,48 @@ bool MayBeTarget(const ServiceConfig& service, Protocol protocol, const SocketAd
   return has_port && (!target || target->ip == address.ip || IsUnspecified(*target));
 }
 
+// The service's users would act as this node.
+bool MayTargetOwnListener(const ServiceConfig& service, const Config& config) {
+  return (config.proxy_listen && MayBeTarget(service, Protocol::kTcp, *config.proxy_listen)) ||
+         std::ranges::any_of(config.forwards, [&](const ForwardConfig& forward) {
+           return MayBeTarget(service, forward.protocol, forward.listen);
+         });
+}
+
+PolicyRule ReadServiceRule(TableReader& table) {
+  table.Require({"offices", "target"});
+  const auto parse_office = [](std::string_view name) {
+    return AccessRule::Parse(fmt::format("node:{}", name));
+  };
+  PolicyRule rule{table.GetLine(), table.ReadStringArray("offices", parse_office)};
+  std::set<std::string> names;
+  HostTable claims;
+  ServiceConfig& service = rule.tables.services.emplace_back(ReadService(table, names, claims));
+  service.is_from_policy = true;
+  if (service.target && !service.target->GetAddress()) {
+    table.AddError("target", fmt::format("{} is no IP address, so an office cannot compare it with "
+                                         "its policy.service_networks",
+                                         QuoteText(service.target->host)));
+  }
+  return rule;
+}
+
 // Takes the rules from the last to the first, and adds what no earlier call has set.
 class RuleMerger {
  public:
   RuleMerger(const Config& owner, const CertificateClaims& member)
-      : owner_(owner), member_(member), outcome_{owner} {}
+      : owner_(owner),
+        member_(member),
+        outcome_{owner},
+        host_claims_(BuildHostTable(owner.services)) {}
 
   void AddRule(const PolicyRule& rule) {
     Config& config = outcome_.config;
+    for (const ServiceConfig& service : rule.tables.services) {
+      AddService(service).or_else([&](const Error& error) {
+        AddProblem(rule, fmt::format("no service {}: {}", QuoteText(service.name), error.message));
+      });
+    }
     for (const ForwardConfig& forward : rule.tables.forwards) {
       if (std::ranges::count(owner_.forwards, forward) == 0 &&
           ClaimAddress(rule, "forward", forward.protocol, forward.listen)) {
@@ -144,6 +178,26 @@ class RuleMerger {
     outcome_.problems.push_back(fmt::format("rule at line {}: {}", rule.line, problem));
   }
 
+  Result<> AddService(const ServiceConfig& service) {
+    const SocketAddress target = service.target.value().GetAddress().value();
+    if (std::ranges::none_of(owner_.policy_service_networks,
+                             [&](const IpNetwork& network) { return network.Contains(target); })) {
+      return MakeError(ErrorCode::kDenied, "this node's policy.service_networks lacks {}",
+                       service.target.value().host);
+    }
+    if (MayTargetOwnListener(service, owner_)) {
+      return MakeError(ErrorCode::kDenied, "its target is a forward or the proxy of this node");
+    }
+    if (std::ranges::count(owner_.services, service.name, &ServiceConfig::name) != 0) {
+      return MakeError(ErrorCode::kDenied, "this node's own configuration has that name");
+    }
+    std::vector<ServiceConfig>& services = outcome_.config.services;
+    if (std::ranges::count(services, service.name, &ServiceConfig::name) != 0) {
+      return {};
+    }
+    return AddHostClaims(service, host_claims_).map([&] { services.push_back(service); });
+  }
+
   Result<> AddMirror(MirrorConfig mirror) {
     // A rule for all members also names the source. It makes no copy, which another of its shares
     // could offer to further members.
@@ -173,12 +227,17 @@ class RuleMerger {
 
   bool ClaimAddress(const PolicyRule& rule, std::string_view table, Protocol protocol,
                     const SocketAddress& address) {
+    const auto may_be_target = [&](const ServiceConfig& service) {
+      return MayBeTarget(service, protocol, address);
+    };
     if (HasListener(owner_, protocol, address) || IsResolverAddress(owner_, address) ||
-        std::ranges::any_of(owner_.services, [&](const ServiceConfig& service) {
-          return MayBeTarget(service, protocol, address);
-        })) {
+        std::ranges::any_of(owner_.services, may_be_target)) {
       AddProblem(rule, fmt::format("no {} at {}, because this node's own configuration uses it",
                                    table, address.ToString()));
+      return false;
+    }
+    // This office runs the server at the port that the rule's other members get for it.
+    if (std::ranges::any_of(outcome_.config.services, may_be_target)) {
       return false;
     }
     return outcome_.config.policy_listeners.emplace(protocol, address).second;
@@ -187,10 +246,15 @@ class RuleMerger {
   const Config& owner_;
   const CertificateClaims& member_;
   PolicyOutcome outcome_;
+  HostTable host_claims_;
   std::set<std::string> owner_keys_;
 };
 
 }  // namespace
+
+bool PolicyRule::HasMember(const CertificateClaims& member) const {
+  return IsAllowed(members, member) && (tables.services.empty() || member.role == Role::kOffice);
+}
 
 Result<Policy> ParsePolicy(std::string_view text, const std::filesystem::path& path) {
   if (text.size() > SignedPolicy::kMaxDocumentSize) {
@@ -200,12 +264,17 @@ Result<Policy> ParsePolicy(std::string_view text, const std::filesystem::path& p
   return ParseTomlDocument(text, path).and_then([](const toml::table& document) -> Result<Policy> {
     std::vector<std::string> errors;
     Policy policy;
-    TableReader root(document, "", {"rule"}, errors);
+    TableReader root(document, "", {"rule", "service"}, errors);
     for (TableReader& table : root.ReadTableArray(
              "rule", {"members", "forward", "proxy", "mirror", "relay", "limits"})) {
       table.Require({"members"});
       policy.rules.push_back({table.GetLine(), table.ReadStringArray("members", AccessRule::Parse),
                               ReadRuleTables(table)});
+    }
+    std::vector<std::string_view> service_keys = ListServiceKeys();
+    service_keys.emplace_back("offices");
+    for (TableReader& table : root.ReadTableArray("service", service_keys)) {
+      policy.rules.push_back(ReadServiceRule(table));
     }
     if (!errors.empty()) {
       return MakeError(ErrorCode::kInvalidArgument, "{}", fmt::join(errors, "\n"));
@@ -218,7 +287,7 @@ PolicyOutcome ApplyPolicy(const Config& owner, const Policy& policy,
                           const CertificateClaims& member) {
   RuleMerger merger(owner, member);
   for (const PolicyRule& rule : std::views::reverse(policy.rules)) {
-    if (owner.accepts_policy && IsAllowed(rule.members, member)) {
+    if (owner.accepts_policy && rule.HasMember(member)) {
       merger.AddRule(rule);
     }
   }

@@ -11,8 +11,11 @@
 
 namespace vantage {
 
+// A [[rule]], or a [[service]] with its offices as `members`.
 struct PolicyRule {
-  // Of its [[rule]] header.
+  bool HasMember(const CertificateClaims& member) const;
+
+  // Of its header.
   size_t line = 0;
   AccessList members;
   // Only the fields of the tables that a rule may have are meaningful.
@@ -20,6 +23,7 @@ struct PolicyRule {
 };
 
 struct Policy {
+  // Those with a service are last.
   std::vector<PolicyRule> rules;
 };
 

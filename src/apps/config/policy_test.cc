@@ -1,5 +1,6 @@
 #include "config/policy.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -55,6 +56,65 @@ TEST(PolicyTest, MirrorsStayInTheDirectoryThatTheOwnerAllows) {
   EXPECT_EQ(nested.config.mirrors.size(), 1);
   EXPECT_THAT(Merge(owner, "mirror = [{from = 'home-1:private', path = 'a'}]").config.mirrors,
               IsEmpty());
+}
+
+constexpr std::string_view kNetworks =
+    "policy = {service_networks = ['10.1.0.0/17', '127.0.0.1', 'fd00::/8']}\n";
+
+std::string FormatService(std::string_view target, std::string_view keys = "name = 'a'") {
+  return fmt::format("[[service]]\noffices = ['home-1']\nallow = ['*']\ntarget = '{}'\n{}\n",
+                     target, keys);
+}
+
+TEST(PolicyTest, OnlyAnOfficeOffersAServiceAndOnlyInTheNetworksThatItsOwnerAllows) {
+  for (const std::string_view target : {"10.1.127.255:80", "127.0.0.1:80", "[fdff::1]:80"}) {
+    EXPECT_EQ(Merge(kNetworks, FormatService(target), Role::kOffice).config.services.size(), 1);
+    EXPECT_THAT(Merge(kNetworks, FormatService(target), Role::kHome).config.services, IsEmpty());
+    EXPECT_THAT(Merge("", FormatService(target), Role::kOffice).config.services, IsEmpty());
+  }
+  for (const std::string_view target :
+       {"10.1.128.0:80", "127.0.0.2:80", "0.0.0.0:80", "[::1]:80", "[::ffff:10.2.0.1]:80"}) {
+    const PolicyOutcome outcome = Merge(kNetworks, FormatService(target), Role::kOffice);
+    EXPECT_THAT(outcome.config.services, IsEmpty()) << target;
+    EXPECT_THAT(outcome.problems,
+                ElementsAre(HasSubstr(
+                    "line 3: no service \"a\": this node's policy.service_networks lacks")));
+  }
+  EXPECT_THAT(
+      Merge("policy = {service_networks = ['::/0']}", FormatService("10.1.0.1:80"), Role::kOffice)
+          .config.services,
+      IsEmpty());
+  EXPECT_THAT(GetError(FormatService("localhost:80")), HasSubstr("p.toml:6: service.target"));
+  EXPECT_THAT(GetError("[[service]]\nname = 'a'\nallow = []"),
+              testing::AllOf(HasSubstr("service.offices"), HasSubstr("service.target")));
+  for (const std::string network :
+       {"10.1.0.1/16", "10.0.0.0/33", "10.0.0.0/", "::/-0", "lan/8", "10.0.0.0/8x"}) {
+    EXPECT_FALSE(
+        ParseConfig("state_dir = 's'\npolicy.service_networks = ['" + network + "']", "/a"))
+        << network;
+  }
+}
+
+TEST(PolicyTest, ServiceTakesNothingOfTheOwnerAndNeverLeadsToAListenerOfItsOffice) {
+  const std::string rule =
+      FormatService("127.0.0.1:9000", "name = 'a'\nhostnames = ['a.example.com']");
+  for (const std::string owner :
+       {"service = [{name = 'a', allow = []}]",
+        "service = [{name = 'b', target = 'b:9000', hostnames = ['a.example.com'], allow = []}]",
+        "forward = [{listen = '127.0.0.1:9000', to = 'c.d'}]",
+        "proxy = {listen = '127.0.0.1:9000'}"}) {
+    const PolicyOutcome outcome = Merge(std::string(kNetworks) + owner, rule, Role::kOffice);
+    EXPECT_EQ(std::ranges::count(outcome.config.services, true, &ServiceConfig::is_from_policy), 0);
+    EXPECT_THAT(outcome.problems, ElementsAre(HasSubstr("no service"))) << owner;
+  }
+  const PolicyOutcome outcome = Merge(kNetworks,
+                                      "forward = [{listen = '127.0.0.1:9000', to = 'a.any'}]\n" +
+                                          FormatService("10.1.0.1:80") + rule,
+                                      Role::kOffice);
+  ASSERT_EQ(outcome.config.services.size(), 1);
+  EXPECT_EQ(outcome.config.services[0].target.value().port, 9000);
+  EXPECT_THAT(outcome.config.forwards, IsEmpty());
+  EXPECT_THAT(outcome.problems, IsEmpty());
 }
 
 TEST(PolicyTest, ErrorsNameEveryLine) {

@@ -25,28 +25,6 @@ HostTable ListClaims(const ServiceConfig& service) {
   return claims;
 }
 
-void AddClaims(TableReader& table, const ServiceConfig& service, HostTable& claims) {
-  if (claims.size() + (service.hostnames.size() * std::max<size_t>(service.ports.size(), 1)) +
-          service.ports.size() >
-      kMaxHostClaimCount) {
-    table.AddError("name", fmt::format("the host names and port ranges of all services exceed {}",
-                                       kMaxHostClaimCount));
-    return;
-  }
-  for (const HostClaim& claim : ListClaims(service)) {
-    const auto conflict = std::ranges::find_if(claims, [&](const HostClaim& other) {
-      return other.ports.first <= claim.ports.last && claim.ports.first <= other.ports.last &&
-             other.protocol == claim.protocol && other.hostname == claim.hostname;
-    });
-    if (conflict != claims.end() && !claim.hostname.empty()) {
-      table.AddError("hostnames", fmt::format("{}:{} already belongs to service {}", claim.hostname,
-                                              std::max(claim.ports.first, conflict->ports.first),
-                                              QuoteText(conflict->service)));
-    }
-    claims.push_back(claim);
-  }
-}
-
 }  // namespace
 
 bool ResolverConfig::AllowsName(std::string_view name) const {
@@ -72,7 +50,35 @@ void ReadServiceHosts(TableReader& table, ServiceConfig& service, HostTable& cla
       (service.protocol != Protocol::kTcp || !table.HasKey("target"))) {
     table.AddError("proxy_protocol", "it needs a TCP target");
   }
-  AddClaims(table, service, claims);
+  AddHostClaims(service, claims).or_else([&](const Error& error) {
+    table.AddError(error.code == ErrorCode::kOverloaded ? "name" : "hostnames", error.message);
+  });
+}
+
+Result<> AddHostClaims(const ServiceConfig& service, HostTable& claims) {
+  if (claims.size() + (service.hostnames.size() * std::max<size_t>(service.ports.size(), 1)) +
+          service.ports.size() >
+      kMaxHostClaimCount) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "the host names and port ranges of all services exceed {}",
+                     kMaxHostClaimCount);
+  }
+  const size_t previous_count = claims.size();
+  for (const HostClaim& claim : ListClaims(service)) {
+    const auto conflict = std::ranges::find_if(claims, [&](const HostClaim& other) {
+      return other.ports.first <= claim.ports.last && claim.ports.first <= other.ports.last &&
+             other.protocol == claim.protocol && other.hostname == claim.hostname;
+    });
+    if (conflict != claims.end() && !claim.hostname.empty()) {
+      Result<> status = MakeError(
+          ErrorCode::kInvalidArgument, "{}:{} already belongs to service {}", claim.hostname,
+          std::max(claim.ports.first, conflict->ports.first), QuoteText(conflict->service));
+      claims.resize(previous_count);
+      return status;
+    }
+    claims.push_back(claim);
+  }
+  return {};
 }
 
 HostTable BuildHostTable(const std::vector<ServiceConfig>& services) {

@@ -18,6 +18,10 @@ constexpr bool IsHostAddress(uint32_t address) { return (address & ~kHostMask) =
 // fields are set. `claims` holds those of the earlier services, and gains this one's.
 void ReadServiceHosts(TableReader& table, ServiceConfig& service, HostTable& claims);
 
+// Fails and adds nothing if `claims` is full, or has one of the service's host names at one of its
+// ports.
+Result<> AddHostClaims(const ServiceConfig& service, HostTable& claims);
+
 // Sorted, so that offices with the same services have one digest.
 HostTable BuildHostTable(const std::vector<ServiceConfig>& services);
 

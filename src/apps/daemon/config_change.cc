@@ -56,8 +56,8 @@ void EndRemovedAccess(const Config& previous, const Config& current, StreamHost&
                        R"(node "{}" was removed from the allow list of service "{}")", peer.name,
                        name);
     }
-    if (before != nullptr && before->protocol == Protocol::kUdp &&
-        (after == nullptr || after->protocol != Protocol::kUdp ||
+    if (before != nullptr && (before->protocol == Protocol::kUdp || before->is_from_policy) &&
+        (after == nullptr || after->protocol != before->protocol ||
          after->target != before->target)) {
       return MakeError(ErrorCode::kReset, R"(service "{}" was reconfigured)", name);
     }

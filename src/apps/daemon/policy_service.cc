@@ -197,7 +197,7 @@ json::array PolicyService::CountRuleMembers(const Policy& policy) const {
   return ToJsonArray(policy.rules, [&](const PolicyRule& rule) {
     return json::object{{"line", rule.line},
                         {"member_count", std::ranges::count_if(members, [&](const auto& member) {
-                           return IsAllowed(rule.members, member.second);
+                           return rule.HasMember(member.second);
                          })}};
   });
 }

@@ -54,6 +54,7 @@ Result<> Gateway::Configure(const Config& config) {
 void Gateway::RetryPolicyListeners(const Config& config) {
   if (!std::exchange(policy_errors_, {}).empty()) {
     std::vector<Result<>> owner_errors;
+    ConfigureServices(config, owner_errors);
     ConfigureTcpListeners(config, owner_errors);
     ConfigureDatagramForwards(config, owner_errors);
   }
@@ -123,6 +124,8 @@ void Gateway::ConfigureServices(const Config& config, std::vector<Result<>>& err
         [target = target.get()](const IncomingStream& stream) { target->HandleStream(stream); });
     if (result) {
       targets_.emplace(service.name, std::move(target));
+    } else if (service.is_from_policy) {
+      policy_errors_.push_back(result.error());
     } else {
       errors.push_back(result);
     }
