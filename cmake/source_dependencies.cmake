@@ -9,6 +9,13 @@ function(vantage_import_library name)
   target_link_libraries(${name} INTERFACE ${argument_DEPENDS})
 endfunction()
 
+# Sets `variable` to the directories that packaging/fetch_sources.sh has unpacked in `sources`.
+function(vantage_list_source_packages variable sources)
+  file(GLOB packages ${sources}/*/debian)
+  list(TRANSFORM packages REPLACE "/debian$" "")
+  set(${variable} ${packages} PARENT_SCOPE)
+endfunction()
+
 # Defines the C++ libraries and ISA-L of dependencies.cmake. packaging/fetch_sources.sh has filled
 # the directory `sources`. ARGN are further source files.
 function(vantage_import_source_libraries sources)

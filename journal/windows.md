@@ -97,6 +97,14 @@ is synced by itself. This is the first thing to measure on real Windows.
 | `std::filesystem::path` reads a `std::string` as Latin-1, but `string()` returns UTF-8 (GCC bug 95048) | A mirror at `Büro 東京` became `BÃ¼ro …`. Transfers passed, since they convert by themselves | `prepare.sh` hides the header with a corrected copy. Auditing each conversion would not hold for new code |
 | Destructors of `thread_local` objects run after their storage is freed (GCC bug 80816) | In a probe, 376 of 400 destructors saw overwritten members. The cipher cache and zstd's context are such objects | A replacement of `__cxa_thread_atexit`: 0 of 400 |
 
+## Libraries and their licences
+
+The first MSI had conda-forge's DLLs of libsodium, SQLite and zstd, and with them Microsoft's `vcruntime140.dll`, whose terms of redistribution are not those of free software. It had no notice but Vantage's own.
+All three are now compiled from Debian's source packages and linked statically. The program imports only DLLs of Windows, has the versions that the Linux tests run, and needs no `micromamba`. That costs about 3 CPU minutes in a cold build.
+
+The Linux packages lacked notices too: even the `.deb` contains CLI11, protozero and Boost.JSON. `write_notices.sh` copies each package's own copyright file when a package is made, with the licence texts that Debian only refers to.
+Its list of packages is explicit, because ninja cannot report a build's headers during that build. The tests ask it afterwards, and fail if a header's package has no notice.
+
 ## Build and tests
 
 A cold build takes about 40 CPU minutes on a loaded machine. On three sample files, a precompiled header saved 12 to 34%, and `-O1` nothing to 17%. Neither was worth its

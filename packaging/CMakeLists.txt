@@ -19,6 +19,10 @@ if(VANTAGE_PORTABLE_DIRECTORY)
 else()
   set(CPACK_GENERATOR DEB TGZ)
 endif()
+set(notices ${CMAKE_INSTALL_DOCDIR}/THIRD-PARTY-NOTICES.txt)
+install(CODE "execute_process(COMMAND \"${CMAKE_CURRENT_SOURCE_DIR}/write_notices.sh\"
+                              \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${notices}\"
+                              ${portable_libraries} COMMAND_ERROR_IS_FATAL ANY)")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Vantage authors")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Low-latency peer relay overlay")

@@ -1,4 +1,10 @@
 set(CPACK_GENERATOR RPM TGZ)
+# Quoted arguments of write_notices.sh.
+vantage_list_source_packages(portable_libraries ${VANTAGE_PORTABLE_DIRECTORY}/sources)
+list(APPEND portable_libraries
+     ${VANTAGE_PORTABLE_DIRECTORY}/toolchain/share/licenses/libstdc++/RUNTIME.LIBRARY.EXCEPTION)
+list(TRANSFORM portable_libraries REPLACE ".+" "\"\\0\"")
+list(JOIN portable_libraries " " portable_libraries)
 # Without the C++ client library, which must match its user's compiler and fmt.
 set(CPACK_INSTALL_CMAKE_PROJECTS ${PROJECT_BINARY_DIR} vantage Unspecified /)
 set(CPACK_PACKAGE_FILE_NAME vantage-${PROJECT_VERSION}-portable)

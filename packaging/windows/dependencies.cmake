@@ -1,8 +1,7 @@
 # The targets of cmake/dependencies.cmake for MinGW. prepare.sh has filled VANTAGE_WINDOWS_DIRECTORY.
 include(cmake/source_dependencies.cmake)
 
-set(conda ${VANTAGE_WINDOWS_DIRECTORY}/win64/Library)
-include_directories(SYSTEM ${VANTAGE_WINDOWS_DIRECTORY}/include ${conda}/include)
+include_directories(SYSTEM ${VANTAGE_WINDOWS_DIRECTORY}/include)
 add_compile_definitions(_FILE_OFFSET_BITS=64 _WIN32_WINNT=0x0A00 NOMINMAX WIN32_LEAN_AND_MEAN
                         PROMETHEUS_CPP_CORE_STATIC_DEFINE)
 add_compile_options(-Wa,-mbig-obj)
@@ -13,13 +12,11 @@ add_link_options(LINKER:--undefined,__cxa_thread_atexit)
 string(APPEND CMAKE_CXX_STANDARD_LIBRARIES
        " -lbcrypt -liphlpapi -lmswsock -lnetapi32 -lntdll -lws2_32")
 
-vantage_import_source_libraries(${VANTAGE_WINDOWS_DIRECTORY}/sources)
+set(sources ${VANTAGE_WINDOWS_DIRECTORY}/sources)
+vantage_import_source_libraries(${sources})
 vantage_import_library(PkgConfig::gcrypt DEPENDS gcrypt gpg-error)
-vantage_import_library(PkgConfig::sodium DEPENDS ${conda}/lib/libsodium.lib)
-vantage_import_library(PkgConfig::sqlite DEPENDS ${conda}/lib/sqlite3.lib)
+vantage_import_library(PkgConfig::sodium DEFINITIONS SODIUM_STATIC
+                       DEPENDS ${sources}/libsodium/src/libsodium/.libs/libsodium.a)
+vantage_import_library(PkgConfig::sqlite DEPENDS ${sources}/sqlite3/libsqlite3.a)
 vantage_import_library(PkgConfig::xxhash DEFINITIONS XXH_INLINE_ALL)
-vantage_import_library(PkgConfig::zstd DEPENDS ${conda}/lib/zstd.lib)
-
-set(VANTAGE_DLLS libsodium.dll sqlite3.dll vcruntime140.dll zstd.dll)
-list(TRANSFORM VANTAGE_DLLS PREPEND ${conda}/bin/)
-file(COPY ${VANTAGE_DLLS} DESTINATION ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+vantage_import_library(PkgConfig::zstd DEPENDS ${sources}/libzstd/lib/libzstd.a)

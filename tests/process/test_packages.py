@@ -11,6 +11,7 @@ import cluster as cluster_module
 import pytest
 from cluster import REPOSITORY, VANTAGE, run_vantage
 from emulation import requires_emulator
+from notices import assert_notices_are_complete
 from servers import echo, exchange
 from test_transfer import write_varied_tree
 
@@ -119,6 +120,8 @@ def test_package_runs_a_mesh_and_has_its_companion_files(prefix, cluster, add_tu
     assert "User=vantage" in (prefix / "lib/systemd/system/vantage.service").read_text()
     has_client_library = any(prefix.glob("lib/**/cmake/vantage/vantage-config.cmake"))
     assert has_client_library == (request.node.callspec.params["prefix"] in ("DEB", "TGZ"))
+    assert_notices_are_complete(prefix / "share/doc/vantage/THIRD-PARTY-NOTICES.txt",
+                                VANTAGE.parents[1] if has_client_library else PORTABLE_BUILD)
     assert list(prefix.glob("share/man/man1/vantage.1*"))
     assert list_broken_links(prefix / "share/doc/vantage") == []
     assert (prefix / "share/bash-completion/completions/vantage").exists()
