@@ -142,7 +142,7 @@ After a restart of the whole mesh, joins waited for every voter, where 0.2.1 nee
   It costs one rare case: if the dropped office returns only after one of the last two has failed, that one must return or be revoked, where `force-ready` used to suffice, or no command if the dropped one had kept running. Five offices that have dropped one also survive only one rollback, not two.
 
 What remains is an office that fails together with the restart, in a mesh of three, or of five or more if it votes. With N = 5, W = 3 and F = 2, R must be 5. R = 4 would need W = 4, which stops joins with two offices down, or F = 1, which is a wrong answer in
-a case that the log survives today. We kept the right answer.
+a case that the log survives today. We kept the right answer. With 0.2.1's rule, any four of five intact disks, `AgreesIfTwoOfFiveAreRolledBack` finds two values for one entry in 7 s.
 
 The model check passes for four voters with a rollback (199,211 states), with three restarts as well (53.5 million), and with two empty disks and a restart (57.5 million). It finds the conflict with two rollbacks. 1,200 fault seeds with three, four and five offices had no fork and no lost join.
 

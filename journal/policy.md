@@ -33,6 +33,21 @@ Two hazards were not obvious:
 With 6,000 simulated homes, the last connected one had the policy 1.3 s after the command, in each of two runs; [the manual](../docs/internals/policy.md#measurements) has the rest. The mesh carried no bulk, and
 we did not measure one office that serves all 6,000: a policy of 16 KB is then 98 MB, or 4 s at 200 Mbit/s, and one of 64 KiB would exceed 10 s.
 
+## A new service in one command
+
+A service with its forwards still took a reload at the office and then a `policy apply`, on two machines unless that office signs.
+
+| Option | Verdict |
+|---|---|
+| A command that appends to the office's file, reloads and then edits the policy | Works only at a signing office, can fail halfway, and makes a program edit a file that people maintain |
+| A `forward` key in the office's `[[service]]`, spread in its record | Any office could then open listeners at every home, outside the signed and versioned policy |
+| `[[rule.service]]` | `members = ["*"]` or a change of groups would decide who serves. It stays an unknown key |
+| **A top-level `[[service]]` with `offices`** | One version holds the service and its forwards, for any number of offices, and applying the earlier file undoes both |
+
+A signing office could already pass any `allow` list, but it could not reach a host that no office offers. So an office takes such a service only within its own `service_networks`, which is set once, when it
+is installed. A target must be an IP address, because a name could resolve elsewhere after the check. A target at the office's own forward or proxy would lend that office's identity, and does not apply.
+A withdrawn service resets its streams, unlike one of the owner, because the withdrawal may be the revocation of a thief.
+
 ## Health
 
 | Option | Cost with 6,000 homes, estimated | Verdict |

@@ -3,6 +3,8 @@
 import os
 import stat
 
+from cluster import run_vantage
+from members import invite
 from shares import requires_root
 
 SERVICE_USER_ID = 41999
@@ -32,3 +34,30 @@ def test_identity_of_another_owner_that_all_users_can_read_is_logged(office):
     office.start()
     office.stop()
     assert "all users can read" in office.read_log()
+
+
+# Arguments: an empty directory, and a command. It runs on a host that has only the package's user.
+ON_NEW_HOST = f"""set -eu
+mount -t tmpfs tmpfs "$0"
+mkdir "$0/upper" "$0/work"
+mount -t overlay overlay -o "lowerdir=/etc,upperdir=$0/upper,workdir=$0/work" /etc
+mount -t tmpfs tmpfs /var/lib
+rm -rf /etc/vantage
+echo vantage:x:{SERVICE_USER_ID}:{SERVICE_USER_ID}::/:/bin/false >/etc/passwd
+umask 077
+exec "$@"
+"""
+
+
+@requires_root
+def test_join_gives_the_service_only_a_mirror_directory_that_it_creates(office, tmp_path):
+    office.start()
+    token = invite(office, "--uses", "2")
+    (tmp_path / "host").mkdir()
+    (tmp_path / "old").mkdir()
+    for name, directory in (("a", f"{tmp_path}/new/mirrors/"), ("b", tmp_path / "old")):
+        run_vantage("join", token, "--name", name, "--mirror-directory", directory,
+                    wrapper=["unshare", "--mount", "sh", "-c", ON_NEW_HOST, tmp_path / "host"])
+    assert [(tmp_path / name).stat().st_uid for name in ("new", "new/mirrors", "old")] == [
+        0, SERVICE_USER_ID, 0]
+    assert stat.S_IMODE((tmp_path / "new/mirrors").stat().st_mode) == 0o755

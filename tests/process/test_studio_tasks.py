@@ -18,7 +18,6 @@ def test_no_task_touches_a_home_after_its_enrolment(cluster, office, start_serve
     token = invite(office, "--group", "artists")
     home = Node(cluster, "home-1", [])
     mirror_directory = tmp_path / 'my "builds"'
-    mirror_directory.mkdir()
     home.run("join", token, "--name", home.name, "--mirror-directory", mirror_directory)
     written_config = home.config_path.read_text()
     home.write_config = lambda: None
@@ -60,6 +59,7 @@ def test_no_task_touches_a_home_after_its_enrolment(cluster, office, start_serve
     assert is_admitted_by_proxy()
     assert run_report("group", "list", "leads")["groups"][0]["members"] == ["home-1"]
     assert "review.london" in home.run("services").stdout
+    assert '"vantage services" lists' in home.run("ls", "london:", expected_code=2).stderr
 
     def get_health():
         [member] = [member for member in run_report("members", "--health")["members"]

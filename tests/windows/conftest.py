@@ -48,7 +48,8 @@ def wine(cluster: Cluster) -> Iterator[Wine]:
 def installed_home(cluster: Cluster, wine: Wine) -> WindowsNode:
     node = WindowsNode(cluster, "home-17", wine)
     wine.run_installer("/i")
-    assert "net start Vantage" in node.join(invite(cluster.nodes[0], "--group", "artists"))
+    assert "net start Vantage" in node.join(invite(cluster.nodes[0], "--group", "artists"),
+                                            "--mirror-directory", r"C:\studio\mirrors")
     node.start()
     return node
 

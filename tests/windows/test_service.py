@@ -1,13 +1,16 @@
 """The installer, the service and its files."""
 
+import re
 import signal
 import stat
 import subprocess
 
 from cluster import TIMEOUT, connect, wait_until
 from members import invite
+from notices import assert_notices_are_complete
+from policies import apply_policy, wait_for_policy
 from servers import assert_echoes, echo, exchange, receive_until_end
-from wine import PROGRAM
+from wine import BUILD_DIRECTORY, PROGRAM
 
 
 def test_service_is_a_member_and_its_program_is_on_the_path(home, office):
@@ -19,6 +22,16 @@ def test_service_is_a_member_and_its_program_is_on_the_path(home, office):
     assert r"C:\Program Files\Vantage" in path.stdout
 
 
+def test_program_needs_only_windows_and_has_the_notices_of_its_libraries(home):
+    assert list(home.directory.glob("*.dll")) == []
+    headers = subprocess.check_output(
+        ["x86_64-w64-mingw32-objdump", "-p", home.directory / "vantage.exe"], text=True)
+    assert {"kernel32"} <= set(re.findall(r"dll name: (\S+)\.dll", headers.lower())) <= {
+        "advapi32", "bcrypt", "iphlpapi", "kernel32", "msvcrt", "mswsock", "netapi32", "ntdll",
+        "shell32", "user32", "ws2_32"}
+    assert_notices_are_complete(home.directory / "THIRD-PARTY-NOTICES.txt", BUILD_DIRECTORY)
+
+
 def test_key_and_state_are_private(home):
     """Wine enforces no access list, but derives the mode of other users from it."""
     assert (home.directory / "vantage.exe").stat().st_mode & stat.S_IROTH
@@ -26,6 +39,17 @@ def test_key_and_state_are_private(home):
                  *home.state_directory.glob("*.state")):
         assert path.stat().st_mode & stat.S_IRWXO == 0, path
     assert (home.state_directory / "identity.key").exists()
+
+
+def test_policy_keeps_a_mirror_in_the_directory_that_join_has_created(home, office, source):
+    (source / "game").write_text("1")
+    apply_policy(office, '[[rule]]\nmembers = ["node:home-17"]\n'
+                         f'mirror = [{{from = "london:builds/{source.name}", path = "latest"}}]')
+    try:
+        path = home.wine.drive / "studio/mirrors/latest/game"
+        wait_until(lambda: path.exists() and path.read_text() == "1", "the mirror has the build")
+    finally:
+        wait_for_policy(apply_policy(office)["version"], home)
 
 
 def test_client_refuses_a_pipe_of_another_owner(home):

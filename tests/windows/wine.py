@@ -80,9 +80,9 @@ class WindowsNode(Node):
         self.state_directory = self.directory / "state"
         self.log_path = self.state_directory / "service.log"
 
-    def join(self, token: str) -> str:
+    def join(self, token: str, *options: str) -> str:
         """Returns the command's output."""
-        output = self.run("join", token, "--name", self.name).stdout
+        output = self.run("join", token, "--name", self.name, *options).stdout
         self.config = tomllib.loads(self.config_path.read_text())
         return output
 

@@ -183,6 +183,11 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
       written.and_then([&] { return LoadConfig(config_path); }).and_then([&](const Config& config) {
         SystemRandom random;
         return CheckIdentityAbsent(config.state_directory)
+            .and_then([&] {
+              return options.mirror_directory.empty()
+                         ? Result<>()
+                         : CreatePublicDirectory(options.mirror_directory, is_system_node);
+            })
             .and_then([&] { return AcquireJoinKey(config.state_directory, random); })
             .and_then([&](const SigningKey& key) { return JoinMesh(*token, *name, key); })
             .and_then([&](const Enrolment& enrolment) {
@@ -237,7 +242,7 @@ void AddEnrolmentCommands(Command root, Command ca) {
                  Command::Presence::kRequired)
       .AddOption("--name", join_options->name, "The member's name; default: the host name")
       .AddOption("--mirror-directory", join_options->mirror_directory,
-                 "The existing directory in which the mesh's policy may keep mirrors")
+                 "Where the mesh's policy may keep mirrors; created if it is missing")
       .AddRepeatedOption("--resolve", join_options->resolver_domains,
                          "A domain in which the offices' host names lead into the mesh; repeatable")
       .SetAction([root, join_options] { return RunJoin(*join_options, root.GetConfigPath()); });

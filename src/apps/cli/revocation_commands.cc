@@ -46,11 +46,11 @@ WallTime GetLatestIssueTime(const json::value& inspection) {
 
 tl::unexpected<Error> MakeConfirmationError(std::string_view office,
                                             std::optional<double> home_count) {
-  return MakeError(ErrorCode::kDenied,
-                   "revoking {0} would also revoke {1} home(s) whose certificates it signed. Move "
-                   "them first with "
-                   "\"vantage ca retire {0}\", or confirm with --revoke-homes",
-                   office, home_count ? fmt::to_string(*home_count) : "an unknown number of");
+  return MakeError(
+      ErrorCode::kDenied,
+      "revoking {0} would also revoke {1} home(s) whose certificates it signed. Move "
+      "them first with \"vantage ca retire --dir CA {0}\", or confirm with --revoke-homes",
+      office, home_count ? fmt::to_string(*home_count) : "an unknown number of");
 }
 
 Result<> CheckConsequences(const RevocationOptions& options, const Revocation& revocation,

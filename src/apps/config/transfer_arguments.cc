@@ -36,6 +36,10 @@ Result<RemotePath> RemotePath::Parse(std::string_view text) {
   const size_t separator = std::min(text.find('/', colon), text.size());
   const Result<std::string> node = ParseNodeName(text.substr(0, colon));
   const Result<std::string> share = NormalizeName(text.substr(colon + 1, separator - colon - 1));
+  if (node && colon + 1 == text.size()) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     R"({} names no share; "vantage services" lists the shares)", QuoteText(text));
+  }
   if (!node || !share) {
     return MakeError(ErrorCode::kInvalidArgument, "NODE and SHARE must be DNS labels in {}",
                      QuoteText(text));

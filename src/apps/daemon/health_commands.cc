@@ -61,12 +61,9 @@ HealthReport CreateHealthReport(const DaemonView& daemon, const PolicyService& p
       .policy_version = policy.GetVersion(),
       .problem = fmt::format("{}", fmt::join(problems, "; "))};
   if (const std::optional<LinkMetrics> link = FindNearestLink(router)) {
-    const auto get_measured_rate = [](const LossStatistics& loss) {
-      return std::max(loss.rate - loss.prior_rate, 0.0);
-    };
     report.rtt = link->smoothed_rtt;
     report.loss =
-        std::max(get_measured_rate(link->outbound.loss), get_measured_rate(link->inbound_loss));
+        std::max(GetMeasuredLoss(link->outbound.loss), GetMeasuredLoss(link->inbound_loss));
   }
   return report;
 }

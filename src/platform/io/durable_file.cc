@@ -76,6 +76,18 @@ Result<> CreatePrivateDirectory(const std::filesystem::path& path, FileOwner own
   });
 }
 
+Result<> CreatePublicDirectory(const std::filesystem::path& path, bool is_for_system_node) {
+  return ResolvePath(path).and_then([&](const std::filesystem::path& absolute_path) -> Result<> {
+    const std::filesystem::path directory = (absolute_path / "").parent_path();
+    if (IsExistingPath(directory)) {
+      return {};
+    }
+    return CreateDurableDirectory(directory, true).and_then([&] {
+      return is_for_system_node ? GrantDirectoryToDaemon(directory) : Result<>();
+    });
+  });
+}
+
 Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size) {
   const StdioFile file = OpenForReading(path);
   struct stat status = {};

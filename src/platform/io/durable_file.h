@@ -30,6 +30,10 @@ Result<> ReplacePublicFile(const std::filesystem::path& path, ByteView content);
 // Creates `path` and its missing parents with mode 0700, durably, unless it exists.
 Result<> CreatePrivateDirectory(const std::filesystem::path& path, FileOwner owner);
 
+// Creates `path` and its missing parents with mode 0755, unless it exists. With
+// `is_for_system_node`, the account of the installed daemon may write the new directory.
+Result<> CreatePublicDirectory(const std::filesystem::path& path, bool is_for_system_node);
+
 // Appends to a regular file without a sync, and returns its new size. Creates it with mode 0640
 // for the directory's owner. A failure appends nothing.
 Result<uint64_t> AppendToFile(const std::filesystem::path& path, ByteView content);

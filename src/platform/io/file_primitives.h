@@ -32,6 +32,8 @@ Result<> WriteAndRename(const std::filesystem::path& path, const ContentFactory&
 Result<> CreateSingleDirectory(const std::filesystem::path& directory, bool is_public);
 // Applies FileOwner::kDirectoryOwner to it.
 Result<> AdoptParentOwner(const std::filesystem::path& directory);
+// Lets the account of the installed daemon write it, if that account exists.
+Result<> GrantDirectoryToDaemon(const std::filesystem::path& directory);
 Result<> ReplaceEmptyDirectory(const std::filesystem::path& source,
                                const std::filesystem::path& target);
 Result<> SyncDirectory(const std::filesystem::path& directory);

@@ -1,6 +1,7 @@
 #include "io/durable_file.h"
 
 #include <fcntl.h>
+#include <pwd.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -90,6 +91,16 @@ Result<> AdoptParentOwner(const std::filesystem::path& directory) {
   const Descriptor descriptor(
       open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   if (!AdoptDirectoryOwner(descriptor.Get(), directory)) {
+    return MakeFileError("change the owner of", directory);
+  }
+  return {};
+}
+
+Result<> GrantDirectoryToDaemon(const std::filesystem::path& directory) {
+  const passwd* user = getpwnam("vantage");
+  const Descriptor descriptor(
+      open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (user != nullptr && fchown(descriptor.Get(), user->pw_uid, user->pw_gid) != 0) {
     return MakeFileError("change the owner of", directory);
   }
   return {};

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "io/file_primitives.h"
+#include "io/host_info.h"
 #include "io/system.h"
 #include "io/windows/file_handle.h"
 #include "io/windows/security.h"
@@ -90,6 +91,16 @@ Result<> CreateSingleDirectory(const std::filesystem::path& directory, bool is_p
 
 // The access list already follows from the location.
 Result<> AdoptParentOwner(const std::filesystem::path& /*directory*/) { return {}; }
+
+// The directory gets the access list of the service's configuration file.
+Result<> GrantDirectoryToDaemon(const std::filesystem::path& directory) {
+  SecurityAttributes security = SecurityAttributes::ForPublicFile(GetInstallation().config_path);
+  if (!CheckWin32Call(SetFileSecurityW(directory.c_str(), DACL_SECURITY_INFORMATION,
+                                       security.Get()->lpSecurityDescriptor))) {
+    return MakeFileError("change the access list of", directory);
+  }
+  return {};
+}
 
 // No rename replaces a directory. A crash between the two steps leaves `source`.
 Result<> ReplaceEmptyDirectory(const std::filesystem::path& source,
