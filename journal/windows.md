@@ -96,6 +96,7 @@ is synced by itself. This is the first thing to measure on real Windows.
 |---|---|---|
 | `std::filesystem::path` reads a `std::string` as Latin-1, but `string()` returns UTF-8 (GCC bug 95048) | A mirror at `Büro 東京` became `BÃ¼ro …`. Transfers passed, since they convert by themselves | `prepare.sh` hides the header with a corrected copy. Auditing each conversion would not hold for new code |
 | Destructors of `thread_local` objects run after their storage is freed (GCC bug 80816) | In a probe, 376 of 400 destructors saw overwritten members. The cipher cache and zstd's context are such objects | A replacement of `__cxa_thread_atexit`: 0 of 400 |
+| Without a futex, a semaphore loses a wakeup between its check and its wait (GCC bug 106183) | One `get` of 279, on a loaded machine, hung after its commit. Wine's debugger showed a thread in the destructor of a `std::stop_callback`, which any stoppable wait has. A loop of 20,000 releases hung in 3 of 3 runs | A corrected copy of the header: 0 of 3. `_GLIBCXX_USE_POSIX_SEMAPHORE` would create a kernel object for each wait, and was not tried |
 
 ## Libraries and their licences
 

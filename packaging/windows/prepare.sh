@@ -46,4 +46,9 @@ ln -s ../sources/{libsodium/src/libsodium/include/sodium{,.h},libzstd/lib/zstd.h
 mkdir include/bits
 sed 's/struct _UCvt : std::codecvt<wchar_t, char, std::mbstate_t>/struct _UCvt : std::codecvt_utf8_utf16<wchar_t>/' \
   "$("$HOST-g++-posix" -print-file-name=include/c++/bits/fs_path.h)" >include/bits/fs_path.h
+# Its semaphores lose a wakeup between their check and their wait (bug 106183), which can block the
+# destructor of a std::stop_callback forever. The copy checks and notifies under the mutex.
+sed -e 's/_M_cv.wait(_M_mtx);/if (__atomic_load_n(__addr, __ATOMIC_SEQ_CST) == __old) &/' \
+  -e 's/if (__all)$/lock_guard<mutex> __l(_M_mtx); &/' \
+  "$("$HOST-g++-posix" -print-file-name=include/c++/bits/atomic_wait.h)" >include/bits/atomic_wait.h
 cp "$SCRIPT_DIRECTORY/prepare.sh" complete
