@@ -9,6 +9,8 @@ from cluster import TIMEOUT, wait_until
 
 # Beyond the 13 s within which a stream that waits fails.
 SUSPEND_S = 16
+# Never fills ssh's own window, at which the download would have no data waiting and be idle.
+DOWNLOAD_COMMAND = "head -c 1000000 /dev/zero; while head -c 5000 /dev/zero; do sleep 0.05; done"
 
 
 def assert_shell_answers(ssh):
@@ -26,7 +28,7 @@ def test_idle_ssh_outlasts_a_suspend(cluster, office, home, ssh_server, suspende
     command = ["ssh", *ssh_server.client_options, f"-p{port}", host]
     with (subprocess.Popen([*command, "sh"], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                            bufsize=0) as shell,
-          subprocess.Popen([*command, "cat /dev/zero"], stdin=subprocess.DEVNULL,
+          subprocess.Popen([*command, DOWNLOAD_COMMAND], stdin=subprocess.DEVNULL,
                            stdout=subprocess.PIPE) as download):
         assert download.stdout.read(1_000_000) == bytes(1_000_000)
         with subprocess.Popen(["cat"], stdin=download.stdout, stdout=subprocess.DEVNULL):

@@ -48,6 +48,8 @@ def test_reload_takes_effect_beside_a_stalled_share(office, forward):
     with connect(forward) as connection:
         office.run("reload")
         assert_echoes(connection)
+    # Another thread writes the log, and Node.reload() would take this line for its own.
+    wait_until(lambda: ": reloaded" in office.read_log(), "the first reload is logged")
     office.config["service"][0]["allow"] = []
     office.reload()
     assert exchange(forward) == (b"", "reset")
