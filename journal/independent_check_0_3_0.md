@@ -169,3 +169,7 @@ Both findings were then addressed, without a further independent reading:
 A fourth reader checked those changes at 22760ff2. The mount records were right in 11 cases, and campaigns of 120 faults with `--anycast` (19,899 streams) and 65 with commands had no violation.
 But pausing the restarted office for 1.5 s still dropped 227 to 314 of 405 closed messages in three of four runs, all logged. A retry forgot its refusal, so one poll without an available office ended the 60 s of retries.
 It now keeps the refusal, and four runs delivered every message. That last change had no independent reading.
+
+T4 is [closed](mirrors.md#two-that-remained). The 4 lost messages of 667 have a cause that gives the same picture: a restart that takes just over 2.9 s. With the start delayed by 2.5 s, two restarts lost 5 of 2,245 messages, each logged as `not_delivered`.
+The contract allows that, but the limit exists for applications that await an error. A closed stream now waits for 60 s, and the same run lost 0 of 2,259. With a delay of 3.2 s the loss fell from 252 to 49:
+a stream that opens over 3 s after the stop is sent to the old session, and is logged as `outcome_unknown`.

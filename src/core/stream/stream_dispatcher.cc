@@ -17,7 +17,8 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryInterval = 200ms;
 // A stream that awaits a listener retries after kPollInterval, but at most one does per this time.
 constexpr Duration kEarlyRetrySpacing = 20ms;
-// For a closed stream whose restarted peer is overloaded by the streams that have waited for it.
+// For a closed stream whose peer restarts slowly, or is overloaded by the streams that have waited
+// for it. No application awaits its error, so P2 does not apply.
 constexpr Duration kClosedRetryTimeout = 60s;
 // From the application's open to the last attempt. As long as a stream may stall by default.
 constexpr Duration kMaxDeferralTime = 10s;
@@ -26,9 +27,12 @@ constexpr size_t kMaxWaitingCount = 16'384;
 constexpr int kMaxMoveCount = 3;
 constexpr int kMaxLocalRefusalCount = 8;
 
-Duration GetMinWaitTime(RestartPhase phase) {
+Duration GetMinWaitTime(RestartPhase phase, bool is_closed) {
   if (phase == RestartPhase::kNone) {
     return {};
+  }
+  if (is_closed) {
+    return kClosedRetryTimeout;
   }
   return phase == RestartPhase::kStopped ? kRestartWaitTimeout : kConnectingWaitTimeout;
 }
@@ -332,7 +336,7 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
         std::max(state.restart_phase, policy_.GetRestartPhase(state.request, stream.service));
     const Instant start_time = state.was_deferred ? state.retry_time : open_time;
     has_timed_out = waiting_.GetNow() >= start_time + kWaitTimeout &&
-                    wait_time >= GetMinWaitTime(state.restart_phase);
+                    wait_time >= GetMinWaitTime(state.restart_phase, stream.is_released);
   }
   if (has_timed_out) {
     opened = tl::unexpected(state.first_refusal.value_or(

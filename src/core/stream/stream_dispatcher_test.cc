@@ -56,6 +56,23 @@ TEST(StreamDispatcherTest, RefusedMessagesDoNotHoldThoseOfAnotherService) {
   EXPECT_EQ(pair.GetAccepted().read, 100);
 }
 
+TEST(StreamDispatcherTest, OnlyAClosedMessageWaitsForASlowRestart) {
+  TestStreamPair pair;
+  RestartPolicy policy;
+  StreamDispatcher dispatcher(pair.client.host, policy);
+  const TestApplication& open_application = pair.Open("test");
+  TestApplication& application = pair.Open("test");
+  application.Send(100);
+  pair.client.host.Close(application.handle);
+  pair.RunFor(3s);
+  EXPECT_TRUE(pair.client.host.GetError(open_application.handle));
+  pair.RunFor(30s);
+  policy.is_restarting = false;
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.server.applications.size(), 1);
+  EXPECT_EQ(pair.GetAccepted().read, 100);
+}
+
 TEST(StreamDispatcherTest, OfficeThatIsDownDoesNotEndTheRetriesOfAClosedMessage) {
   TestStreamPair pair;
   RestartPolicy policy;
