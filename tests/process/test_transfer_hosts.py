@@ -230,16 +230,34 @@ def test_unmounted_disk_inside_a_share_fails_only_the_requests_for_it(share, upl
 
 
 @requires_root
-@pytest.mark.parametrize("last_byte", [b"", b"x"], ids=["truncated", "altered"])
-def test_damaged_mount_record_is_rebuilt(cluster, office, home, tmp_path, last_byte):
+@pytest.mark.parametrize("damage", [lambda content: b"", lambda content: content[:-1],
+                                    lambda content: content[:-1] + b"x"],
+                         ids=["empty", "truncated", "altered"])
+@pytest.mark.parametrize("mount_path", ["", "inner"])
+def test_damaged_mount_record_fails_a_share_until_it_is_deleted(cluster, office, home, tmp_path,
+                                                                mount_path, damage):
+    share, copy = add_share(office, tmp_path / "share"), tmp_path / "copy"
+    write_texts(share / mount_path, {"beneath": "beneath"})
+    record = office.state_directory / "share-mounts/builds"
     with mount_tmpfs(tmp_path / "disk", "1M") as disk:
-        write_texts(add_share(office, disk), {"asset": "asset"})
-        cluster.start()
-        home.run("ls", "london:builds")
-        record = office.state_directory / "share-mounts/builds"
+        write_texts(disk, {"asset": "asset"})
+        with mount_directory(["mount", "--bind", disk], share / mount_path):
+            cluster.start()
+            home.run("get", "london:builds", copy)
         content = record.read_bytes()
-        record.write_bytes(content[:-1] + last_byte)
-        assert "asset" in home.run("ls", "london:builds").stdout
+        record.write_bytes(damage(content))
+        for arguments in (["get", "--delete", "london:builds", copy],
+                          ["put", copy, "london:builds"]):
+            error = home.run(*arguments, expected_code=1).stderr
+            assert "cannot verify" in error
+            assert str(share) not in error and "share-mounts" not in error
+        assert read_texts(copy / mount_path) == {"asset": "asset"}
+        assert read_texts(share / mount_path) == {"beneath": "beneath"}
+        assert f'{record}" is damaged' in office.read_log()
+
+        with mount_directory(["mount", "--bind", disk], share / mount_path):
+            record.unlink()
+            assert "asset" in home.run("ls", f"london:builds/{mount_path}").stdout
         assert record.read_bytes() == content
 
 

@@ -61,7 +61,8 @@ class NodeFaults:
     def damage_disk(self, node: str) -> Action:
         """Restart the node with some files truncated or altered, but not its identity.
 
-        The repair deletes the damaged NAME.state files. Caches must recover by themselves.
+        The repair deletes the damaged NAME.state files and mount records, as the manual says.
+        Caches must recover by themselves.
         """
         self.count_fault(node, "kill_damaged_disk")
         self._network.inject_event("kill", node=node)
@@ -80,7 +81,7 @@ class NodeFaults:
         def delete_damaged_files() -> None:
             self._network.inject_event("kill", node=node)
             for path in paths:
-                if path.suffix == ".state":
+                if path.suffix in (".state", ".mounts") or path.parent.name == "share-mounts":
                     path.unlink()
             self._network.inject_event("restart", node=node)
 

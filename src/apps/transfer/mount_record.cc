@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/text.h"
+#include "config/transfer_arguments.h"
 #include "crypto/hash.h"
 #include "io/durable_file.h"
 #include "io/mount_table.h"
@@ -35,22 +36,20 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
                                                     const std::string& key,
                                                     const std::string& path) {
   ASSIGN_OR_RETURN(std::set<std::filesystem::path> mount_points, ListMountPoints(path));
-  ASSIGN_OR_RETURN(const Bytes old_record, IsMissingPath(record_path)
-                                               ? Bytes()
-                                               : ReadBoundedFile(record_path, kMaxMountRecordSize));
+  const bool has_record = !IsMissingPath(record_path);
+  ASSIGN_OR_RETURN(const Bytes old_record,
+                   has_record ? ReadBoundedFile(record_path, kMaxMountRecordSize) : Bytes());
   ByteReader reader(old_record);
   const uint8_t format_version = reader.ReadU8();
   const uint64_t checksum = reader.ReadU64();
-  const bool is_intact = format_version == kMountRecordVersion &&
-                         checksum == ComputeFingerprint(reader.PeekRemaining());
-  // A damaged record is rebuilt, unless `path` is as empty as an unmounted disk would leave it.
-  if (std::error_code error; !is_intact && !IsMissingPath(record_path) &&
-                             (IsMissingPath(path) || std::filesystem::is_empty(path, error))) {
-    return MakeError(ErrorCode::kIo,
-                     "{} is empty, and {} is damaged: mount its disk, or delete that file",
-                     QuoteText(path), QuoteText(record_path.generic_string()));
+  // Any directory at or below `path` could be a mount point that only this record named.
+  if (has_record && (format_version != kMountRecordVersion ||
+                     checksum != ComputeFingerprint(reader.PeekRemaining()))) {
+    return MakeError(ErrorCode::kIo, "{} is damaged: mount every disk of {}, then delete that file",
+                     QuoteText(record_path.generic_string(), kMaxPathSize),
+                     QuoteText(path, kMaxPathSize));
   }
-  const bool has_same_key = is_intact && reader.ReadText() == key;
+  const bool has_same_key = has_record && reader.ReadText() == key;
   std::vector<std::string> unmounted_paths;
   while (has_same_key && !reader.IsEmpty()) {
     const std::string mount_point(reader.ReadText());
@@ -67,7 +66,7 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
   }
   const Bytes record = EncodeRecord(key, mount_points);
   // What the record lacks is mounted now, and the next call tries again.
-  if (record != old_record && (!old_record.empty() || !mount_points.empty())) {
+  if (record != old_record && (has_record || !mount_points.empty())) {
     static_cast<void>(WriteDurableFile(record_path, record, ExistingFile::kReplace)
                           .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
   }

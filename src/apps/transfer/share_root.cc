@@ -22,9 +22,17 @@ Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                                                       const Config& config,
                                                       const std::string& root_path) {
   const std::filesystem::path record_path = config.state_directory / "share-mounts" / share.name;
-  ASSIGN_OR_RETURN(std::vector<std::string> unmounted_paths,
-                   FindUnmountedPaths(record_path, root_path, root_path));
-  for (std::string& path : unmounted_paths) {
+  Result<std::vector<std::string>> unmounted_paths =
+      FindUnmountedPaths(record_path, root_path, root_path);
+  if (!unmounted_paths) {
+    // A member must not learn this node's paths.
+    spdlog::warn("share {}: {}", QuoteText(share.name), unmounted_paths.error().message);
+    return MakeError(unmounted_paths.error().code,
+                     "cannot verify that the disks of share {} are mounted; the server's log names "
+                     "the cause",
+                     QuoteText(share.name));
+  }
+  for (std::string& path : *unmounted_paths) {
     spdlog::warn("share {}: {} is not mounted; if that is permanent, delete {}",
                  QuoteText(share.name), QuoteText(path), record_path.string());
     path = GetRelativePath(path, root_path).value_or("");
