@@ -15,8 +15,8 @@ from cluster import VANTAGE, wait_until
 from disks import mount_directory, requires_loop_devices
 from shares import (LARGE_SIZE, PROGRESS_TIMEOUT_S, WITHOUT_CAPABILITIES, Transfer, add_share,
                     allow_group_access, back_up_state, describe_tree, list_paths, make_user_wrapper,
-                    read_texts, requires_root, restart_node, update_share, write_random_file,
-                    write_texts)
+                    read_texts, requires_root, restart_node, update_share, write_build,
+                    write_random_file, write_texts)
 
 requires_fuse = pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")
 
@@ -354,6 +354,16 @@ def test_interrupted_transfers_do_not_undo_a_later_put_across_restarts(office, h
         restart_node(office, backup)
         put.assert_conflict(upload.destination)
         get.assert_conflict(upload.destination)
+
+
+def test_resumed_put_of_a_new_tree_does_not_replace_a_later_file_in_it(office, upload):
+    write_build(upload.source)
+    write_texts(upload.source_directory, {"later": "later"})
+    with upload.start_staging() as command:
+        restart_node(office)
+        upload.run("later", "game/9")
+        command.assert_conflict(upload.destination)
+    assert read_texts(upload.destination) == {"9": "later"}
 
 
 def test_resumed_put_does_not_replace_a_file_that_an_equal_put_has_confirmed(office, upload):

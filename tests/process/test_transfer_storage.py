@@ -81,6 +81,22 @@ def test_data_whose_hashes_are_cached_survives_a_disconnection(home, share, tmp_
             assert (recovered / "game").read_bytes()[:8] == b"unsynced"
 
 
+def test_get_repairs_an_uploaded_file_whose_disk_lost_a_write(home, share, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        upload, download = (Transfer(name, home, share, disk) for name in ("put", "get"))
+        prefix = write_random_file(upload.source / "texture", 3_000_000).read_bytes()[:64]
+        time.sleep(CACHEABLE_AGE_S)
+        upload.run()
+        subprocess.run(["umount", disk], check=True)
+        with (disk.with_suffix(".image").open("r+b") as image,
+              mmap.mmap(image.fileno(), 0) as blocks):
+            blocks[blocks.find(prefix)] ^= 1
+        subprocess.run(["mount", "-o", "loop", disk.with_suffix(".image"), disk], check=True)
+        assert read_texts(download.destination) != read_texts(download.source)
+        download.run()
+        assert read_texts(download.destination) == read_texts(download.source)
+
+
 @pytest.mark.parametrize("owner", [0, 12345], ids=["own_file", "other_owner"])
 def test_hashes_are_not_cached_during_a_direct_write(office, home, tmp_path, owner):
     with create_ext4_disk(tmp_path) as disk:

@@ -211,6 +211,20 @@ def test_interrupted_new_tree_counts_as_absent_and_holds_all_its_partial_data(tr
     transfer.assert_copied()
 
 
+def test_put_that_excludes_an_interrupted_tree_publishes_none_of_its_files(upload, download):
+    write_build(upload.source / "renders")
+    write_texts(upload.source, {"scene": "scene"})
+    with upload.start_paused(LARGE_SIZE // 2, "--quiet", paths=["game/renders"] * 2):
+        upload.wait_for_partial_file()
+    assert "is incomplete" in download.run_failing("game/renders", "first-copy")
+    upload.run(options=["--delete", "--exclude=[0-9]*"])
+    download.run()
+    assert list_paths(download.destination) == ["renders", "scene"]
+    upload.run("game/renders", "game/renders")
+    download.run()
+    assert read_texts(download.destination) == read_texts(upload.source)
+
+
 def test_new_tree_that_fails_without_partial_data_leaves_nothing(transfer):
     write_random_file(transfer.source / "asset", 1_000_000)
     (transfer.source / f"{RESERVED_PREFIX}revoked-0/failed.applying").mkdir(parents=True)
