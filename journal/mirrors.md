@@ -123,3 +123,18 @@ a stamp stands for content only if it was reliable when that content was hashed,
 recent modification times. It costs one more read of the copy after each update.
 
 **Mounts.** The shares' record of mount points now serves mirrors too. Unlike a share, a mirror creates its parents, so a mount point that vanished with its removable disk still counts.
+
+## Two that remained
+
+**Attributes.** The record after an update compared only content with the manifest, so a `chmod` or `touch` in that instant became part of the record. Comparing modes and times too would make
+a mirror on exFAT update for ever. Accepting a difference that survives a second update would double each update there, and miss a repeated edit. The mirror instead sets the attributes of a differing entry again:
+if that changes nothing, the file system cannot store them.
+
+**A late old build.** With a symlink at each office, a slow office can publish build 1 after the followed one has published build 2. Its time is then later, and a mirror that lost its office went back to build 1.
+
+No rule is exact here. Take two histories: the publisher's order is 1, 2 and Paris lags, or it is 1, 2, 1 and Paris skipped the first two. With London down, Paris and the mirror hold the same bytes and times in both.
+One of the two must get the wrong treatment, so the mirror chooses the one that it can report: it keeps its copy and is `failed`. It remembers the last 64 versions that it replaced, and returns to one only if the *origin* of its current version did.
+An office that offers its mirror passes the origin on, so a rollback still arrives that way. For a build that the mirror never had, nothing but times remains; requiring newer files too would refuse a promoted release candidate, and was rejected.
+
+**A damaged mount record** was rebuilt unless the directory was empty. But any directory could be a mount point that only the record named, so each damage now fails the share or mirror until its owner deletes the record.
+Members get an error without the office's paths.

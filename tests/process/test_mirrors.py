@@ -88,8 +88,11 @@ def test_mirror_keeps_extra_entries_by_default_and_repairs_its_copy(home, share,
 
 
 @pytest.mark.parametrize("edit", [lambda path: path.write_text("2"), Path.unlink,
-                                  lambda path: path.with_name("extra").touch()],
-                         ids=["written", "deleted", "added"])
+                                  lambda path: path.with_name("extra").touch(),
+                                  lambda path: path.chmod(0o700),
+                                  lambda path: os.utime(path, (1, 1)),
+                                  lambda path: path.parent.chmod(0o555)],
+                         ids=["written", "deleted", "added", "mode", "time", "directory_mode"])
 def test_edit_right_after_a_commit_is_repaired(home, share, tmp_path, edit):
     # The daemon reads the metadata of these before that of the edited file.
     texts = {f"many/{index}": "1" for index in range(3000)}
@@ -101,6 +104,30 @@ def test_edit_right_after_a_commit_is_repaired(home, share, tmp_path, edit):
         time.sleep(0.0005)
     edit(copy / "z/a")
     wait_for_texts(copy, texts)
+
+    def read_attributes(root):
+        status = (root / "z/a").stat()
+        return status.st_mode, status.st_mtime_ns, (root / "z").stat().st_mode
+
+    wait_until(lambda: read_attributes(copy) == read_attributes(share / "1"),
+               "the copy has the attributes of its source")
+
+
+@requires_root
+@pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")
+def test_modes_that_the_file_system_omits_are_no_edit(home, share, tmp_path):
+    publish_build(share, "1", {"a": "1"})
+    (share / "1/a").chmod(0o751)
+    (tmp_path / "disk").mkdir()
+    command = ["bindfs", "--chmod-ignore", tmp_path / "disk"]
+    with mount_directory(command, tmp_path / "mount") as directory:
+        set_mirror(home, directory / "copy")
+        wait_for_state(home, "current")
+        assert home.stop() == 0
+        home.start()
+        wait_for_state(home, "current")
+        assert home.stop() == 0
+    assert home.read_log().count("mirror: path=") == 1
 
 
 def test_source_that_becomes_a_file_fails_and_changes_nothing(home, share, tmp_path):
@@ -266,6 +293,25 @@ def test_mirror_of_any_office_waits_for_one_that_lags(cluster, office, home, tmp
     wait_for_texts(copy, publish(paris, "2"))
 
 
+def test_replaced_build_that_reaches_another_office_late_is_no_rollback(cluster, office, home,
+                                                                        tmp_path):
+    paris = cluster.add_node("paris", "office")
+    share, paris_share = (add_share(node, tmp_path / node.name) for node in (office, paris))
+    texts = publish_build(share, "1", {"a": "1"})
+    copy = set_mirror(home, tmp_path / "copy", "any:builds/latest")
+    cluster.start()
+    wait_for_texts(copy, texts)
+    wait_for_texts(copy, texts := publish_build(share, "2", {"a": "2"}))
+    wait_for_state(home, "current")
+    assert home.stop() == 0 and office.stop() == 0
+    publish_build(paris_share, "1", {"a": "1"})
+    home.start()
+    wait_until(lambda: "paris lags" in get_mirror(home)["problem"] or read_texts(copy) != texts,
+               "the mirror has asked paris")
+    assert read_texts(copy) == texts
+    wait_for_texts(copy, publish_build(paris_share, "3", {"a": "3"}))
+
+
 def test_rollback_reaches_a_mirror_through_another_office(cluster, office, home, tmp_path):
     share = add_share(office, tmp_path / "share", allow=["*"])
     paris = cluster.add_node("paris", "office")
@@ -337,6 +383,25 @@ def test_mirror_waits_for_its_unmounted_disk(home, share, tmp_path, path, mount_
             home.start()
         with mount_directory(["mount", "--bind", device], mount_point):
             wait_for_texts(copy, texts)
+
+
+@requires_root
+def test_mirror_with_a_damaged_mount_record_fails_until_it_is_deleted(home, share, tmp_path):
+    texts = publish_build(share, "1", {"deep/a": "1"})
+    copy = tmp_path / "copy"
+    copy.mkdir()
+    with mount_tmpfs(copy / "deep", "1M"):
+        wait_for_texts(set_mirror(home, copy), texts)
+        wait_for_state(home, "current")
+        assert home.stop() == 0
+        [record] = home.state_directory.glob("*.mounts")
+        record.write_bytes(record.read_bytes()[:-1])
+    home.start()
+    wait_until(lambda: f'{record}" is damaged' in get_mirror(home)["problem"]
+               or os.listdir(copy / "deep"), "the mirror has checked its copy")
+    assert os.listdir(copy / "deep") == []
+    record.unlink()
+    wait_for_texts(copy, texts)
 
 
 @pytest.mark.parametrize("path", [".", "link"])

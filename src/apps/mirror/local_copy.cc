@@ -15,6 +15,32 @@
 #include "transfer/transfer_client.h"
 
 namespace vantage::transfer {
+namespace {
+
+// True if `actual`, at `path` in `base`, has the attributes that a transfer of `expected` leaves.
+// Only setting them again tells an edit from a file system that rounds or omits them.
+Result<bool> HasTransferredAttributes(const Directory& base, const std::string& path,
+                                      const Entry& expected, const Entry& actual) {
+  const bool is_file = expected.type == EntryType::kFile;
+  const uint16_t mask = is_file ? kPermissionBits : kOwnerBits;
+  const FileTime time{actual.time_s, actual.time_ns};
+  const FileTime expected_time = is_file ? FileTime{expected.time_s, expected.time_ns} : time;
+  if (expected.type == EntryType::kSymlink ||
+      (((expected.mode ^ actual.mode) & mask) == 0 && time == expected_time)) {
+    return true;
+  }
+  ASSIGN_OR_RETURN(const FilePointer file, base.OpenFile(path, OpenMode::kReadOwn));
+  ASSIGN_OR_RETURN(const FileStatus old_status, file->GetStatus());
+  // The change would spread through the hard links.
+  if (is_file && old_status.link_count > 1) {
+    return false;
+  }
+  RETURN_IF_ERROR(file->SetAttributes(mask, expected.mode, expected_time));
+  ASSIGN_OR_RETURN(const FileStatus status, file->GetStatus());
+  return ((status.mode ^ actual.mode) & mask) == 0 && status.modification_time == time;
+}
+
+}  // namespace
 
 LocalCopy::LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory,
                      std::stop_token stop)
@@ -84,12 +110,15 @@ Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& 
     return HasFileError(entries, FileError::kNotFound) ? Result<>()
                                                        : tl::unexpected(entries.error());
   }
+  ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
   bool is_edited = mirror_.deletes_extra_entries && record.version != identity.version;
   RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry& expected) {
     return entries->FindEntry(expected.path).map([&](const std::optional<Entry>& actual) {
       is_edited |= expected.IsTransferred() &&
                    (!actual || actual->type != expected.type || actual->digest != expected.digest ||
-                    actual->text != expected.text);
+                    actual->text != expected.text ||
+                    HasTransferredAttributes(*base, JoinPath(GetTransferPath(), expected.path),
+                                             expected, *actual) != true);
     });
   }));
   return is_edited ? Result<>() : StoreRecord(record);

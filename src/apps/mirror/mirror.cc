@@ -56,7 +56,7 @@ Error DescribeRefusal(const std::string& node, const SourceState& state,
                       const PublicationRecord& record) {
   return state.problem.empty()
              ? Error{ErrorCode::kConflict,
-                     fmt::format("{} lags: its version was published before the one from {}", node,
+                     fmt::format("{} lags: its version precedes the one from {}", node,
                                  MaskUnprintable(record.node))}
              : Error{ErrorCode::kIo, fmt::format("{}: {}", node, MaskUnprintable(state.problem))};
 }

@@ -2,15 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "io/durable_file.h"
+#include "transfer/field_codec.h"
 #include "transfer/result_macros.h"
-#include "wire/byte_io.h"
 
 namespace vantage::transfer {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-constexpr size_t kMaxRecordSize = 2 * kMaxPathSize;
+constexpr size_t kMaxReplacedVersionCount = 64;
+constexpr size_t kMaxRecordSize = 4 * kMaxPathSize;
 constexpr std::string_view kSuffix = ".publication";
 
 }  // namespace
@@ -25,24 +28,14 @@ std::filesystem::path GetMirrorRecordPath(const MirrorConfig& mirror,
 Result<PublicationRecord> PublicationRecord::Decode(ByteView payload) {
   ByteReader reader(payload);
   const uint8_t format_version = reader.ReadU8();
-  PublicationRecord record{std::string(reader.ReadText()), std::string(reader.ReadText()),
-                           SourceIdentity::Read(reader), reader.ReadU64()};
+  auto record = ReadFields<PublicationRecord>(reader);
   if (!reader.IsValid() || format_version != kFormatVersion) {
     return MakeError(ErrorCode::kIo, "malformed publication record");
   }
   return record;
 }
 
-Bytes PublicationRecord::Encode() const {
-  Bytes payload;
-  ByteWriter writer(payload);
-  writer.WriteU8(kFormatVersion);
-  writer.WriteText(source);
-  writer.WriteText(node);
-  identity.Write(writer);
-  writer.WriteU64(time_ns);
-  return payload;
-}
+Bytes PublicationRecord::Encode() const { return EncodeFields(kFormatVersion, *this); }
 
 Result<PublicationRecord> PublicationRecord::Load(const MirrorConfig& mirror,
                                                   const std::filesystem::path& state_directory) {
@@ -62,18 +55,35 @@ Result<> PublicationRecord::Store(const MirrorConfig& mirror,
 
 std::optional<PublicationRecord> PublicationRecord::ComputeSuccessor(
     const std::string& next_node, const Publication& next) const {
-  PublicationRecord successor{source, next_node, next.identity, next.time_ns};
-  if (node.empty() || next.time_ns > time_ns) {
+  PublicationRecord successor{source,
+                              next_node,
+                              next.identity,
+                              next.time_ns,
+                              next.origin.empty() ? next_node : next.origin,
+                              replaced_versions};
+  if (node.empty()) {
     return successor;
   }
   if (next.identity == identity) {
     // An earlier time can be that of an office which has yet to get a build and its rollback.
-    return next.time_ns == time_ns ? successor : *this;
+    return next.time_ns >= time_ns ? successor : *this;
+  }
+  std::vector<Version>& versions = successor.replaced_versions;
+  const bool is_rollback = std::erase(versions, next.identity.version) != 0;
+  // An old build that reaches another origin late gets a later time there, as a rollback does.
+  if (next_node != node &&
+      (next.time_ns <= time_ns || (is_rollback && successor.origin != origin))) {
+    return std::nullopt;
+  }
+  if (next.identity.version != identity.version) {
+    versions.push_back(identity.version);
+  }
+  if (versions.size() > kMaxReplacedVersionCount) {
+    versions.erase(versions.begin());
   }
   // The files of a rollback can have their old times.
-  return next_node == node
-             ? std::optional(PublicationRecord{source, node, next.identity, next.scan_time_ns})
-             : std::nullopt;
+  successor.time_ns = next.time_ns > time_ns ? next.time_ns : next.scan_time_ns;
+  return successor;
 }
 
 }  // namespace vantage::transfer

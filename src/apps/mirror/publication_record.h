@@ -17,6 +17,10 @@ struct PublicationRecord {
   std::string node;
   SourceIdentity identity;
   uint64_t time_ns = 0;
+  // As Publication::origin, but `node` instead of an empty name.
+  std::string origin;
+  // The versions that the mirror had before `identity`, oldest first.
+  std::vector<Version> replaced_versions;
 
   static Result<PublicationRecord> Decode(ByteView payload);
   Bytes Encode() const;
@@ -27,7 +31,8 @@ struct PublicationRecord {
   Result<> Store(const MirrorConfig& mirror, const std::filesystem::path& state_directory) const;
 
   // Returns the record after `next_node` has offered `next`, or nothing if that is not known to be
-  // at least as recent. Each change at `node` is, which includes a rollback.
+  // at least as recent. Each change at `node` is, which includes a rollback. Only `origin` can
+  // return to one of `replaced_versions`.
   std::optional<PublicationRecord> ComputeSuccessor(const std::string& next_node,
                                                     const Publication& next) const;
 

@@ -124,7 +124,8 @@ Result<Publication> SourceScanner::DescribePublication(const Source& source,
       }
     });
   }));
-  // An office that offers its own mirror passes on the time of the original.
+  // An office that offers its own mirror passes on the time and the node of the original.
+  std::string origin;
   for (const MirrorConfig& mirror : config_->mirrors) {
     ASSIGN_OR_RETURN(const PublicationRecord record,
                      PublicationRecord::Load(mirror, config_->state_directory));
@@ -133,11 +134,13 @@ Result<Publication> SourceScanner::DescribePublication(const Source& source,
         std::filesystem::equivalent(mirror.path, source.GetRoot().ResolvePath().value_or(""),
                                     error)) {
       time_ns = record.time_ns;
+      origin = record.origin;
     }
   }
   const uint64_t now_ns = GetNativeFileSystem().GetTime().time_since_epoch().count();
   return Publication{identity, time_ns,
-                     identity == publication_.identity ? publication_.scan_time_ns : now_ns};
+                     identity == publication_.identity ? publication_.scan_time_ns : now_ns,
+                     origin};
 }
 
 Result<Source> SourceScanner::OpenWatchedSource() {

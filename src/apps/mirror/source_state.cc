@@ -1,5 +1,7 @@
 #include "mirror/source_state.h"
 
+#include "transfer/field_codec.h"
+
 namespace vantage::transfer {
 
 Result<SourceIdentity> SourceIdentity::FromManifest(const Version& version,
@@ -14,38 +16,17 @@ Result<SourceIdentity> SourceIdentity::FromManifest(const Version& version,
       [&] { return SourceIdentity{version, hasher.Finish()}; });
 }
 
-SourceIdentity SourceIdentity::Read(ByteReader& reader) {
-  return {reader.ReadArray<sizeof(Version)>(), reader.ReadArray<sizeof(Sha256Digest)>()};
-}
-
-void SourceIdentity::Write(ByteWriter& writer) const {
-  writer.WriteBytes(version);
-  writer.WriteBytes(attribute_digest);
-}
-
 Result<SourceState> SourceState::Decode(ByteView payload) {
-  ByteReader reader(payload);
-  SourceState state{.problem = std::string(reader.ReadText())};
-  if (reader.ReadBoundedU8(1) != 0) {
-    state.publication = {SourceIdentity::Read(reader), reader.ReadU64(), reader.ReadU64()};
-  }
-  if (!reader.IsValid() || state.problem.size() > kMaxPathSize) {
+  std::optional<SourceState> state = DecodeFields<SourceState>(payload);
+  if (!state || state->problem.size() > kMaxPathSize ||
+      (state->publication && state->publication->origin.size() > kMaxNameSize)) {
     return MakeProtocolError("malformed source state");
   }
-  return state;
+  return *std::move(state);
 }
 
 Bytes SourceState::Encode() const {
-  Bytes payload;
-  ByteWriter writer(payload);
-  writer.WriteText(std::string_view(problem).substr(0, kMaxPathSize));
-  writer.WriteU8(publication ? 1 : 0);
-  if (publication) {
-    publication->identity.Write(writer);
-    writer.WriteU64(publication->time_ns);
-    writer.WriteU64(publication->scan_time_ns);
-  }
-  return payload;
+  return EncodeFields(publication, problem.substr(0, kMaxPathSize));
 }
 
 }  // namespace vantage::transfer

@@ -8,7 +8,6 @@
 #include <string_view>
 
 #include "transfer/messages.h"
-#include "wire/byte_io.h"
 
 namespace vantage::transfer {
 
@@ -21,8 +20,6 @@ struct SourceIdentity {
   Sha256Digest attribute_digest{};
 
   static Result<SourceIdentity> FromManifest(const Version& version, const Manifest& manifest);
-  static SourceIdentity Read(ByteReader& reader);
-  void Write(ByteWriter& writer) const;
 
   bool operator==(const SourceIdentity&) const = default;
 };
@@ -35,6 +32,8 @@ struct Publication {
   uint64_t time_ns = 0;
   // When the node first found `identity`, which is after the change that produced it.
   uint64_t scan_time_ns = 0;
+  // The node that published it, if this node offers its own mirror. Otherwise empty.
+  std::string origin;
 
   bool operator==(const Publication&) const = default;
 };
