@@ -87,9 +87,10 @@ class FrameDecoder {
 class CreditBatcher {
  public:
   // Returns the credit to send now, which may be zero.
-  uint64_t AddConsumedBytes(size_t size) {
+  uint64_t AddConsumedBytes(size_t size, bool may_return = true) {
     unreturned_size_ += size;
-    return unreturned_size_ < kWindowSize / 4 ? 0 : std::exchange(unreturned_size_, 0);
+    return !may_return || unreturned_size_ < kWindowSize / 4 ? 0
+                                                             : std::exchange(unreturned_size_, 0);
   }
   size_t GetUnreturnedSize() const { return unreturned_size_; }
 

@@ -162,7 +162,10 @@ size_t LocalStream::WriteToHost(ByteView data) {
     ReportFailure(local_protocol::kWriteFailed, size.error());
     return data.size();
   }
-  if (const uint64_t credit = write_credit_.AddConsumedBytes(*size); credit != 0) {
+  // While much is left to write, credit would only wake the client for a small part of its window.
+  if (const uint64_t credit = write_credit_.AddConsumedBytes(
+          *size, /*may_return=*/data.size() - *size <= kWindowSize / 4);
+      credit != 0) {
     SendFrame(FrameType::kCredit, EncodeNumber(credit));
   }
   return *size;
