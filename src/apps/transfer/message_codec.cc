@@ -39,6 +39,14 @@ Result<std::optional<Message>> ParseMessage(ByteView& input) {
 
 }  // namespace
 
+Result<ByteView> Message::GetPayload(MessageType expected_type) const {
+  if (type != expected_type) {
+    return MakeProtocolError(fmt::format("message_type={}, expected_type={}",
+                                         static_cast<int>(type), static_cast<int>(expected_type)));
+  }
+  return payload;
+}
+
 void MessageEncoder::AddMessage(MessageType type, ByteView payload) {
   if (payload.size() >= kPlainBatchSize / 16 && batch_.capacity() < kPlainBatchSize) {
     batch_.reserve(kPlainBatchSize + std::max(payload.size(), kPlainBatchSize * 7 / 8));

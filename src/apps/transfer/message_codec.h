@@ -12,6 +12,9 @@ namespace vantage::transfer {
 struct Message {
   MessageType type{};
   ByteView payload;
+
+  // Fails for a message of another type.
+  Result<ByteView> GetPayload(MessageType expected_type) const;
 };
 
 // Collects messages in a batch, which becomes one kCompressed message where that pays.

@@ -70,11 +70,7 @@ Result<Message> MessageStream::Receive(client::Timeout timeout) {
 
 Result<ByteView> MessageStream::ReceivePayload(MessageType type, client::Timeout timeout) {
   ASSIGN_OR_RETURN(const Message message, Receive(timeout));
-  if (message.type != type) {
-    return MakeProtocolError(fmt::format("message_type={}, expected_type={}",
-                                         static_cast<int>(message.type), static_cast<int>(type)));
-  }
-  return message.payload;
+  return message.GetPayload(type);
 }
 
 bool MessageStream::PollInput(client::Timeout timeout) {

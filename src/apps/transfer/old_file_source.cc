@@ -89,8 +89,7 @@ Result<Sha256Digest> OldFileSource::IndexFile(const Directory& root, const std::
 Result<> OldFileSource::IndexOldFiles(
     const std::function<Result<>(const Manifest::Visitor&)>& visit_entries,
     const ChunkReader::Visitor& visit) {
-  // Elsewhere no status is reliable, so the transaction would hash each file again.
-  if (!options_.is_tree || !root_ || !root_->GetVolumeTraits().is_native) {
+  if (!HasReliableStamps()) {
     return visit_entries([](const Entry&) { return Result<>(); });
   }
   BatchHasher batches(
@@ -107,13 +106,24 @@ Result<> OldFileSource::IndexOldFiles(
          return Result<>();
        }});
   RETURN_IF_ERROR(visit_entries([&](const Entry& entry) {
-    const Result<FileStatus> status = root_->GetChildStatus(entry.path);
+    const std::string path = JoinPath(lone_file_name_, entry.path);
+    const Result<FileStatus> status = root_->GetChildStatus(path);
     return entry.type == EntryType::kFile && status && status->type == FileType::kFile &&
                    !hasher_.FindDigest(*status)
-               ? batches.AddFile({.path = entry.path, .size = status->size})
+               ? batches.AddFile({.path = path, .size = status->size})
                : Result<>();
   }));
   return batches.Flush();
+}
+
+void OldFileSource::IndexAllFiles(const ChunkReader::Visitor& visit) {
+  const auto visit_entries = [&](const Manifest::Visitor& add_file) {
+    const auto visit_file = [&](const Entry& file) {
+      return visit(0, {}).and_then([&] { return add_file(file); });
+    };
+    return options_.is_tree ? VisitFiles(*root_, "", /*depth=*/1, visit_file) : visit_file({});
+  };
+  static_cast<void>(HasReliableStamps() ? IndexOldFiles(visit_entries, visit) : Result<>());
 }
 
 void OldFileSource::AddSegment(const std::string& path, uint64_t offset, const Segment& segment) {
@@ -250,7 +260,15 @@ void OldFileSource::BeginFile(const Entry& file, const Segment& segment) {
     return;
   }
   if (!std::exchange(has_listed_files_, true)) {
-    ListFiles(*root_, "", /*depth=*/1);
+    static_cast<void>(VisitFiles(*root_, "", /*depth=*/1, [this](const Entry& old_file) {
+      if (!database_.RunQuery("SELECT 1 FROM indexed_files WHERE path = ?", old_file.path)
+               .ReadRow() &&
+          IsUsefulFor(old_file)) {
+        database_.RunStatement("REPLACE INTO unindexed_files VALUES(?, ?)", old_file.size,
+                               old_file.path);
+      }
+      return Result<>();
+    }));
   }
   // A renamed file has the size of its old copy, or a similar one if it was also edited.
   while (!database_.RunQuery("SELECT 1 FROM indexed_files WHERE key = ?", GetKey(file.digest))
@@ -264,25 +282,25 @@ void OldFileSource::BeginFile(const Entry& file, const Segment& segment) {
   }
 }
 
-void OldFileSource::ListFiles(const Directory& directory, const std::string& path, size_t depth) {
+Result<> OldFileSource::VisitFiles(const Directory& directory, const std::string& path,
+                                   size_t depth, const Manifest::Visitor& visit) const {
   for (const auto& [name, is_directory] :
        directory.ListChildren().value_or(std::vector<DirectoryEntry>())) {
     const std::string child_path = JoinPath(path, name);
-    if (IsReservedName(name) || options_.excludes.IsExcluded(child_path, is_directory) ||
-        database_.RunQuery("SELECT 1 FROM indexed_files WHERE path = ?", child_path).ReadRow()) {
+    if (IsReservedName(name) || options_.excludes.IsExcluded(child_path, is_directory)) {
       continue;
     }
     if (!is_directory) {
       if (const Result<FileStatus> status = directory.GetChildStatus(name);
-          status && status->type == FileType::kFile && status->size >= kMinIndexedFileSize) {
-        database_.RunStatement("REPLACE INTO unindexed_files VALUES(?, ?)", status->size,
-                               child_path);
+          status && status->type == FileType::kFile) {
+        RETURN_IF_ERROR(visit({.path = child_path, .size = status->size}));
       }
     } else if (const Result<DirectoryPointer> child = directory.OpenDirectory(name);
                child && depth < kMaxDirectoryDepth) {
-      ListFiles(**child, child_path, depth + 1);
+      RETURN_IF_ERROR(VisitFiles(**child, child_path, depth + 1, visit));
     }
   }
+  return {};
 }
 
 bool OldFileSource::IndexNearestFile(uint64_t size, uint64_t tolerance) {

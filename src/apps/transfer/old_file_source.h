@@ -49,6 +49,8 @@ class OldFileSource final : public ChunkSource {
   // transaction need not wait for each one. Fails only if a callback does.
   Result<> IndexOldFiles(const std::function<Result<>(const Manifest::Visitor&)>& visit_entries,
                          const ChunkReader::Visitor& visit);
+  // The same for all old files, until `visit` fails. It also gets an empty segment for each file.
+  void IndexAllFiles(const ChunkReader::Visitor& visit);
   // Hashes the file at `path` in `root`, which is the destination tree or a lone file's parent.
   Result<Sha256Digest> IndexFile(const Directory& root, const std::string& path,
                                  const ChunkReader::Visitor& visit = nullptr);
@@ -70,12 +72,16 @@ class OldFileSource final : public ChunkSource {
 
   void AddSegment(const std::string& path, uint64_t offset, const Segment& segment);
   void AddFile(const std::string& path, uint64_t size, const Sha256Digest& digest);
+  // Otherwise the transaction would hash each indexed file again.
+  bool HasReliableStamps() const { return root_ && root_->GetVolumeTraits().is_native; }
   bool IsUsefulFor(const Entry& file) const;
   std::optional<FileRange> FindChunk(const Chunk& chunk);
   bool IsMostlyMissing(const Segment& segment);
   // `segment` is the first one of `file` that has a missing chunk.
   void BeginFile(const Entry& file, const Segment& segment);
-  void ListFiles(const Directory& directory, const std::string& path, size_t depth);
+  // Visits the regular files below `path` that are not excluded. Only `visit` can fail.
+  Result<> VisitFiles(const Directory& directory, const std::string& path, size_t depth,
+                      const Manifest::Visitor& visit) const;
   // Indexes the unindexed file whose size is nearest to `size`. Returns false if none is within
   // `tolerance`.
   bool IndexNearestFile(uint64_t size, uint64_t tolerance);

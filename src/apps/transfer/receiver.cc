@@ -21,6 +21,8 @@ constexpr uint64_t kMinCachedTransferSize = uint64_t{16} << 20;
 constexpr uint64_t kMaxListedReaderCount = 256;
 constexpr Duration kProgressInterval = 2s;
 
+// A header that takes no longer leaves no time to gain.
+constexpr Duration kMinScanTime = 20ms;
 // A commit needs a further plan if a staged or kept file has changed.
 constexpr int kMaxPlanCount = 8;
 
@@ -98,10 +100,25 @@ Result<Header> Receiver::ReceiveHeader(MessageStream& messages) {
   }
   const bool needs_all_data =
       is_registered_ && !options_.reuse_root && transaction_->IsEmptyNewTree();
-  return (needs_all_data && !messages.GetRateLimiter()
-              ? ReceiveEarlyData(messages, *transaction_, options_.progress)
-              : messages.ReceivePayload(MessageType::kHeader))
-      .and_then(Header::Decode);
+  old_files_.emplace(options_.transaction, transaction_->GetTargetPath(), hasher_);
+  if (needs_all_data && !messages.GetRateLimiter()) {
+    return ReceiveEarlyData(messages, *transaction_, options_.progress).and_then(Header::Decode);
+  }
+  std::optional<Result<Header>> header;
+  const auto poll_header = [&](uint64_t, const Segment& segment) -> Result<> {
+    options_.progress.compared_byte_count += segment.GetSize();
+    if (const auto message = header ? std::nullopt : messages.TryReceive(); !message) {
+      header = tl::unexpected(message.error());
+    } else if (*message) {
+      header = (*message)->GetPayload(MessageType::kHeader).and_then(Header::Decode);
+    }
+    return header ? MakeError(ErrorCode::kReset, "the header has arrived") : Result<>();
+  };
+  // While the sender hashes its files, this side hashes those that they will probably replace.
+  RETURN_IF_ERROR(messages.Flush());
+  messages.PollInput(kMinScanTime);
+  old_files_->IndexAllFiles(poll_header);
+  return header ? *header : messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode);
 }
 
 Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header) {
@@ -109,7 +126,6 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
   snapshot_.header = header;
   snapshot_.manifest = {};
   snapshot_.segments = {};
-  old_files_.emplace(options_.transaction, transaction_->GetTargetPath(), hasher_);
   RETURN_IF_ERROR(old_files_->IndexOldFiles(
       std::bind_front(&Receiver::ReceiveManifest, this, std::ref(messages)),
       [&](uint64_t, const Segment& segment) {

@@ -163,8 +163,8 @@ void Sender::BeginChunks(LocatedSegment located, const Need& need) {
 // The receiver verifies each chunk, so a change of the source since the snapshot is harmless unless
 // it affects a needed one.
 Result<> Sender::QueueChunk(uint64_t offset, const Chunk& chunk) {
-  std::array<uint8_t, kMaxChunkSize> buffer;
-  const MutableByteView content = MutableByteView(buffer).first(chunk.size);
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(chunk.size);
+  const MutableByteView content(buffer.get(), chunk.size);
   const Result<> status = pending_->file.and_then(
       [&](const FilePointer& file) { return ReadExactly(*file, offset, content); });
   if (HasFileError(status, FileError::kNotFound)) {
