@@ -144,6 +144,8 @@ Result<> OriginSource::ReceiveChunk(const PendingRequest& pending, uint64_t offs
   Bytes patched_content;
   if (message.type == MessageType::kDelta && pending.delta_basis) {
     ASSIGN_OR_RETURN(patched_content, pending.delta_basis->ApplyDelta(message.payload));
+    progress_.delta_saved_byte_count +=
+        chunk.size - std::min<size_t>(chunk.size, message.payload.size());
   } else if (message.type != MessageType::kChunk) {
     return MakeProtocolError("unexpected message from the sender");
   }

@@ -12,8 +12,11 @@ namespace {
 
 // The origin sends less in about the time that finding peers takes.
 constexpr uint64_t kMinMissingSize = uint64_t{1} << 20;
-// Peers send whole chunks. An update leaves the origin's deltas only if this many others read too.
-constexpr uint64_t kMinUpdateReaderCount = 7;
+// So many other readers together have about the uplink of an origin.
+constexpr uint64_t kReadersPerOrigin = 7;
+// An update learns what deltas save from this much data, unless so many others read too.
+constexpr uint64_t kDeltaSampleSize = uint64_t{1} << 20;
+constexpr uint64_t kMaxSamplingReaderCount = 64;
 constexpr Duration kPollInterval = 20ms;
 
 // An open descriptor keeps its file system from being unmounted. Those of these directories stay
@@ -32,11 +35,13 @@ bool IsSystemVolume(const FileStatus& file) {
 }  // namespace
 
 PeerSession::PeerSession(PeerOptions& options, const SourceSnapshot& snapshot,
-                         const Transaction& transaction, const Directory& base)
+                         const Transaction& transaction, const Directory& base,
+                         const Progress& progress)
     : options_(options),
       snapshot_(snapshot),
       transaction_(transaction),
       base_(base),
+      progress_(progress),
       counts_{snapshot.header.reader_count, snapshot.header.holder_count} {}
 
 void PeerSession::Join(uint64_t missing_size, bool is_update) {
@@ -61,13 +66,22 @@ bool PeerSession::TryActivate(bool has_origin_failed) {
     poll_time_ = now + kPollInterval;
     UpdateCounts();
   }
-  const bool is_useful = is_update_ && !has_origin_failed
-                             ? counts_.reader_count >= kMinUpdateReaderCount
-                             : counts_ != swarm::MemberCounts();
+  const bool is_useful =
+      is_update_ && !has_origin_failed ? !AreDeltasFaster() : counts_ != swarm::MemberCounts();
   if (socket_ && is_useful && !options_.IsSuspended() && !SendLayout()) {
     socket_.reset();
   }
   return IsActive();
+}
+
+// Peers send whole chunks. That pays once their uplinks carry the bytes that deltas would save.
+bool PeerSession::AreDeltasFaster() const {
+  const uint64_t sent_size = progress_.transferred_byte_count - progress_.peer_byte_count;
+  const uint64_t saved_size = progress_.delta_saved_byte_count;
+  if (sent_size + saved_size < kDeltaSampleSize) {
+    return counts_.reader_count < kMaxSamplingReaderCount;
+  }
+  return counts_.reader_count * sent_size < kReadersPerOrigin * std::max(sent_size, saved_size);
 }
 
 void PeerSession::UpdateCounts() {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "transfer/peer_socket.h"
+#include "transfer/progress.h"
 
 namespace vantage::transfer {
 
@@ -13,7 +14,7 @@ class PeerSession {
  public:
   // The references must outlive the session.
   PeerSession(PeerOptions& options, const SourceSnapshot& snapshot, const Transaction& transaction,
-              const Directory& base);
+              const Directory& base, const Progress& progress);
 
   // Call it once the transfer knows that `missing_size` bytes are to be staged, and whether most of
   // them have older versions, against which the origin's stream sends deltas.
@@ -37,6 +38,7 @@ class PeerSession {
 
   Result<> Connect(bool replaces_holding);
   void UpdateCounts();
+  bool AreDeltasFaster() const;
   Result<> SendLayout();
   Result<> PassFile(uint32_t file_index);
   void RecordVolume(const FileStatus& status);
@@ -46,6 +48,7 @@ class PeerSession {
   const SourceSnapshot& snapshot_;
   const Transaction& transaction_;
   const Directory& base_;
+  const Progress& progress_;
   std::unique_ptr<PeerSocket> socket_;
   bool has_tried_to_join_ = false;
   bool is_update_ = false;

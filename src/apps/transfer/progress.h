@@ -24,6 +24,8 @@ struct Progress {
   std::atomic<uint64_t> transferred_byte_count = 0;
   // The part of those that came from members other than the source.
   std::atomic<uint64_t> peer_byte_count = 0;
+  // How many more would have crossed it without deltas. Only a receiver counts them.
+  std::atomic<uint64_t> delta_saved_byte_count = 0;
 };
 
 }  // namespace vantage::transfer

@@ -134,7 +134,8 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
       }));
   if (options_.peers != nullptr && !options_.is_dry_run && header.allows_peers &&
       PieceLayout::IsDistributable(header)) {
-    peers_.emplace(*options_.peers, snapshot_, *transaction_, *options_.transaction.base);
+    peers_.emplace(*options_.peers, snapshot_, *transaction_, *options_.transaction.base,
+                   options_.progress);
   }
   Result<Summary> summary = ReceiveFiles(messages);
   if (summary && peers_) {
