@@ -71,6 +71,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [The CPU time of a large office](large_office.md)
 - [CPU cost and the host's share of latency](cpu.md)
 - [The daemon's event loop](event_loop.md)
+- [Where the time goes](where_the_time_goes.md)
 - [Scale: control traffic at an office](scale.md)
 - [Deferring sessions in a cold start](cold_start.md)
 

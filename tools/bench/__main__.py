@@ -21,6 +21,8 @@ from bench.report import build_report, format_comparison, format_details, has_vi
 from bench.runner import run_scenario
 from bench.scenario import Scenario
 from bench.systems import BASELINES, Vantage
+from bench.time_breakdown import format_time_breakdown
+from bench.timeline import TimelineRecorder
 from bench.torrent import RELEASE_BASELINES
 
 ALL_BASELINES = BASELINES | RELEASE_BASELINES
@@ -64,6 +66,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--keep-awake", action="store_true",
         help="keep the emulator's cores from halting, which lowers its timing error in a VM")
     add("--json", type=Path, metavar="FILE", help="also write the full report there")
+    add("--time-breakdown", action="store_true",
+        help="sample every node during the run, and report where the time went")
     add("--keep-logs", type=Path, metavar="DIRECTORY",
         help="keep each node's configuration, log and status in a new directory there")
     add("--vantage", type=Path, default=VANTAGE, metavar="FILE", help="the binary to test")
@@ -81,6 +85,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--port", type=int, default=DEFAULT_PORT, help="TCP and UDP port between machines")
     add("--no-forwarding", action="store_true",
         help="send each packet directly to its destination's machine")
+    add("--office-cores", type=int, metavar="COUNT",
+        help="give an office that is alone on a machine this many cores, apart from the test bed")
     add("--output", type=Path, metavar="FILE", help="write this machine's results for --merge")
     arguments = parser.parse_args()
     if arguments.hosts and not arguments.output:
@@ -125,6 +131,8 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
         with EmulatedNetwork(scenario, directory / name, cluster, arguments.kernel_shaper,
                              list_emulator_options(arguments)) as network:
             network.reserve_emulator_cores(arguments.keep_awake)
+            if arguments.office_cores is not None:
+                network.reserve_office_cores(arguments.office_cores)
             system = (ALL_BASELINES[name](network) if name in ALL_BASELINES
                       else Vantage(network, arguments.vantage.resolve(), extra_config))
             history = (
@@ -134,7 +142,9 @@ def run_systems(arguments: argparse.Namespace, directory: Path) -> dict[str, Jso
                 release = None if not scenario.release else stack.enter_context(
                     Release(system, scenario.release, arguments.copy_dir))
                 load = stack.enter_context(Load(system, arguments.max_tcp_idle))
-                shares[name] = run_scenario(system, load, history, release)
+                timeline = (stack.enter_context(TimelineRecorder(system, release))
+                            if arguments.time_breakdown else None)
+                shares[name] = run_scenario(system, load, history, release, timeline)
     return shares
 
 
@@ -152,6 +162,9 @@ def read_shares(files: list[Path]) -> dict[str, list[Json]]:
 def print_reports(shares: dict[str, list[Json]], json_file: Path | None) -> int:
     """Return the exit status."""
     reports = [build_report(name, system_shares) for name, system_shares in shares.items()]
+    for report, system_shares in zip(reports, shares.values()):
+        if details := report.pop("details", None):
+            report["time_breakdown"] = format_time_breakdown(report, details, system_shares)
     if json_file:
         json_file.write_text(json.dumps(reports, indent=1) + "\n")
     print(*map(format_details, reports), format_comparison(reports), sep="\n")

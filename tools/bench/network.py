@@ -77,6 +77,11 @@ class Daemon:
             self._finished_usage += Usage(resources.ru_utime + resources.ru_stime)
         self._process = None
 
+    def get_pid(self) -> int | None:
+        """Return None unless the program has been started and not killed."""
+        process = self._process
+        return process.pid if process else None
+
     def has_exited(self) -> bool:
         """Return whether the program ended other than through kill()."""
         return self._process is not None and self._process.poll() is not None
@@ -114,6 +119,7 @@ class Network:
         # The system under test, by node: what kill, restart, pause and resume act on.
         self.daemons: dict[str, list[Daemon]] = defaultdict(list)
         self._background: list[Daemon] = []
+        self._daemon_prefix: Command = []
         self._ports: dict[tuple[str, int], int] = {}
         directory.mkdir(parents=True, exist_ok=True)
 
@@ -166,7 +172,7 @@ class Network:
 
     def add_daemon(self, node: str, name: str, command: Command) -> None:
         """Register a program of the system under test, which logs to NODE/NAME.log."""
-        self.daemons[node].append(self._make_daemon(node, name, command))
+        self.daemons[node].append(self._make_daemon(node, name, [*self._daemon_prefix, *command]))
 
     def start_daemons(self) -> None:
         for daemons in self.daemons.values():
@@ -269,6 +275,21 @@ class EmulatedNetwork(Network):
                 self._background.append(loop)
                 loop.start()
         os.sched_setaffinity(pid, self._program_cores)
+
+    def reserve_office_cores(self, core_count: int) -> None:
+        """On a machine that runs one office alone, give its daemon cores that the test bed leaves.
+
+        A real office's machine runs neither an emulator nor load generators.
+        """
+        if [self.scenario.nodes[node].role for node in self.local_nodes] != ["office"]:
+            return
+        cores = sorted(self._program_cores)
+        if not 0 < core_count < len(cores):
+            raise BenchError(f"office_cores={core_count} is not between 1 and {len(cores) - 1}")
+        self._program_cores = set(cores[:-core_count])
+        self._daemon_prefix = ["taskset", "--cpu-list", ",".join(map(str, cores[-core_count:]))]
+        for thread_id in (self.emulator.process.pid, *self._emulator_thread_ids):
+            os.sched_setaffinity(thread_id, self._program_cores)
 
     def set_congestion_control(self, algorithm: str) -> None:
         # A namespace's default may only be an algorithm that the whole machine allows; a route's

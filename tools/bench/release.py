@@ -67,7 +67,7 @@ class Release:
         self._executor = ThreadPoolExecutor(len(self._commands) + 1)
         self._lock = threading.Lock()
         self._is_stopped = threading.Event()
-        self._processes: list[subprocess.Popen[bytes]] = []
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
         # The exit status and the scenario's time in nanoseconds, by node.
         self._exits: dict[str, tuple[int, int]] = {}
 
@@ -82,6 +82,11 @@ class Release:
         """`origin_ns` is the scenario's time zero on the monotonic clock."""
         for node in self._commands:
             self._executor.submit(self._run_fetch, node, origin_ns)
+
+    def get_fetch_pid(self, node: str) -> int | None:
+        """Return None unless the node's fetch is running."""
+        process = self._processes.get(node)
+        return process.pid if process and process.returncode is None else None
 
     def is_finished(self, has_pending_events: bool) -> bool:
         """Return whether each local fetch has ended, or is on a node that stays down."""
@@ -115,7 +120,7 @@ class Release:
                 ["setpriv", "--pdeathsig=KILL",
                  *self._network.wrap_command(node, self._commands[node])],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-            self._processes.append(process)
+            self._processes[node] = process
         status = process.wait()
         if not self._is_stopped.is_set():
             self._exits[node] = status, time.monotonic_ns() - origin_ns
@@ -123,6 +128,6 @@ class Release:
     def _stop_fetches(self) -> None:
         with self._lock:
             self._is_stopped.set()
-            for process in self._processes:
+            for process in self._processes.values():
                 process.kill()
         self._executor.shutdown()

@@ -30,7 +30,8 @@ def build_report(system: str, shares: list[Json]) -> Json:
     if len(host_indices) < len(machines):
         raise BenchError("results contain the same host_index twice")
     request = {"nodes": [node for share in shares for node in share["nodes"]],
-               "results": [results for share in shares for results in share["raw_results"]]}
+               "results": [results for share in shares for results in share["raw_results"]],
+               "has_details": all("timeline" in share for share in shares)}
     report: Json = json.loads(run_checked(
         [LOAD_GENERATOR, "report", *shares[0]["scenario_arguments"]], json.dumps(request)))
     stream_counts: Counter[str] = Counter()
@@ -155,6 +156,8 @@ def format_details(report: Json) -> str:
     sections = [f"== {report['system']}", report["text"].rstrip(), format_machines(report)]
     if "history" in report:
         sections.append(format_history(report["history"]))
+    if "time_breakdown" in report:
+        sections.append("\n" + report["time_breakdown"])
     return "\n".join(sections) + "\n"
 
 

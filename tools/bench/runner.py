@@ -15,7 +15,9 @@ from bench.network import EmulatedNetwork, Network
 from bench.programs import BenchError, Json
 from bench.release import Release
 from bench.systems import System
-from bench.usage import ProcessSnapshot, Usage, read_idle_and_steal_s, read_tcp_memory_fraction
+from bench.timeline import TimelineRecorder
+from bench.usage import (CoreTimes, ProcessSnapshot, Usage, read_core_times_s,
+                         read_tcp_memory_fraction)
 
 RESULT_VERSION = 4
 # Added to the settle time for each local node, so that the last daemon to start gets all of it.
@@ -81,8 +83,7 @@ class EventPlayer:
 @dataclass(frozen=True)
 class UsageSample:
     time_s: float
-    idle_s: float
-    steal_s: float
+    cores: CoreTimes
     command_cpu_s: dict[str, float]
     tcp_memory_fraction: float | None
     emulator: Usage
@@ -93,7 +94,7 @@ class UsageSample:
 def sample_usage(network: Network, load: Load) -> UsageSample:
     snapshot = ProcessSnapshot()
     return UsageSample(
-        time.monotonic(), *read_idle_and_steal_s(), snapshot.command_cpu_s,
+        time.monotonic(), read_core_times_s(), snapshot.command_cpu_s,
         read_tcp_memory_fraction(),
         snapshot.get_tree_usage(network.emulator.process.pid)
         if isinstance(network, EmulatedNetwork) else Usage(),
@@ -111,8 +112,8 @@ def describe_machine(network: Network, first: UsageSample, last: UsageSample) ->
     return {
         "host_index": network.cluster.host_index,
         "core_count": core_count,
-        "cpu_load": 1 - (last.idle_s - first.idle_s) / interval_s / core_count,
-        "steal_cores": (last.steal_s - first.steal_s) / interval_s,
+        "cpu_load": 1 - (last.cores.idle_s - first.cores.idle_s) / interval_s / core_count,
+        "steal_cores": (last.cores.steal_s - first.cores.steal_s) / interval_s,
         "busiest_commands": dict(heapq.nlargest(REPORTED_COMMAND_COUNT, command_cores,
                                                 key=itemgetter(1))),
         "tcp_memory_fraction": first.tcp_memory_fraction,
@@ -197,7 +198,7 @@ def play_timeline(network: Network, load: Load, history: HistoryRecorder | None,
 
 
 def run_scenario(system: System, load: Load, history: HistoryRecorder | None = None,
-                 release: Release | None = None) -> Json:
+                 release: Release | None = None, timeline: TimelineRecorder | None = None) -> Json:
     """Return this machine's results, for report.build_report()."""
     network = system.network
     scenario = network.scenario
@@ -207,6 +208,8 @@ def run_scenario(system: System, load: Load, history: HistoryRecorder | None = N
     if isinstance(network, EmulatedNetwork):
         network.call_emulator("set_origin", origin_ns=origin_ns)
     load.start_traffic(origin_ns)
+    if timeline:
+        timeline.start(origin_ns)
     system.start_daemons()
     if release:
         release.start_fetches(origin_ns)
@@ -217,6 +220,7 @@ def run_scenario(system: System, load: Load, history: HistoryRecorder | None = N
     if release:
         # The emulator reports only whole seconds of traffic.
         sleep_until(end_ns + 1_100_000_000)
+    timeline_result = {"timeline": timeline.collect_timeline()} if timeline else {}
     raw_results, stream_counts = load.collect_results()
     machine = describe_machine(network, *samples) | read_emulator_status(network)
     if isinstance(network, EmulatedNetwork):
@@ -225,7 +229,8 @@ def run_scenario(system: System, load: Load, history: HistoryRecorder | None = N
         raw_results.append(release.collect_results())
     share = {"version": RESULT_VERSION, "scenario_arguments": scenario.arguments,
              "host_count": len(network.cluster.hosts), "nodes": network.local_nodes,
-             "machine": machine, "raw_results": raw_results, "stream_counts": dict(stream_counts)}
+             "machine": machine, "raw_results": raw_results, "stream_counts": dict(stream_counts),
+             **timeline_result}
     if history:
         wait_until_drained(network, history.is_finished, end_ns + HISTORY_DRAIN_TIMEOUT_S * 10**9)
         drift = (read_clock_offset_ns(network) - start_offset_ns) / (time.monotonic_ns() - start_ns)

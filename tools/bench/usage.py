@@ -48,17 +48,22 @@ class ProcessSnapshot:
         return sum(map(self.get_tree_usage, self._children[pid]), self._usage.get(pid, Usage()))
 
 
-def read_idle_and_steal_s() -> tuple[float, float]:
-    """Return how long this process's cores have been idle, and waiting for the hypervisor."""
+@dataclass(frozen=True)
+class CoreTimes:
+    busy_s: float
+    idle_s: float  # Includes iowait_s.
+    iowait_s: float
+    steal_s: float
+
+
+def read_core_times_s() -> CoreTimes:
+    """Return the sums over this process's cores. Steal is time that the hypervisor withheld."""
     cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    idle_ticks = steal_ticks = 0
-    for line in Path("/proc/stat").read_text().splitlines():
-        name, *fields = line.split()
-        if name in cores:
-            idle, iowait, _irq, _softirq, steal = map(int, fields[3:8])
-            idle_ticks += idle + iowait
-            steal_ticks += steal
-    return idle_ticks / TICKS_PER_SECOND, steal_ticks / TICKS_PER_SECOND
+    rows = [map(int, fields[:8]) for name, *fields in map(
+        str.split, Path("/proc/stat").read_text().splitlines()) if name in cores]
+    user, nice, system, idle, iowait, irq, softirq, steal = map(sum, zip(*rows))
+    return CoreTimes(*(ticks / TICKS_PER_SECOND for ticks in (
+        user + nice + system + irq + softirq, idle + iowait, iowait, steal)))
 
 
 def read_tcp_memory_fraction() -> float | None:

@@ -19,7 +19,8 @@ namespace {
 // settings.
 void RequestPreciseTiming() {
   prctl(PR_SET_TIMERSLACK, 1);
-  const sched_param parameters{.sched_priority = 1};
+  // Above the threads that sample a timeline.
+  const sched_param parameters{.sched_priority = 2};
   sched_setscheduler(0, SCHED_RR, &parameters);
 }
 

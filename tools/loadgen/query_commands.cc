@@ -12,6 +12,7 @@
 #include "emulator/scenario_options.h"
 #include "loadgen/commands.h"
 #include "loadgen/node_workload.h"
+#include "network/json_codec.h"
 #include "network/report.h"
 #include "network/topology.h"
 
@@ -166,6 +167,28 @@ void ExcludeMissingNodes(const std::set<std::string>& present_names, Scenario& s
   }
 }
 
+// Returns what a time breakdown needs beyond the metrics. `requests` has a row for each measured
+// one: client, server, time in ms or null, floor in ms, and whether it met a stall. `streams` has a
+// row for each node: its idle and bulk streams as a client, and the start of the last one in s.
+json::object DescribeDetails(const Scenario& scenario, const WorkloadPlan& plan,
+                             const Metrics& metrics) {
+  json::array requests;
+  for (const RequestSample& sample : metrics.samples) {
+    const PlannedRequest& request = plan.requests[sample.index];
+    requests.push_back({request.client, request.server, EncodeJson(sample.time_ms), sample.floor_ms,
+                        sample.met_stall});
+  }
+  std::vector<std::pair<size_t, double>> streams(scenario.nodes.size());
+  for (const auto* planned_streams : {&plan.idle, &plan.bulk}) {
+    for (const PlannedStream& stream : *planned_streams) {
+      auto& [count, last_start_s] = streams[stream.client];
+      ++count;
+      last_start_s = std::max(last_start_s, ToSeconds(stream.start));
+    }
+  }
+  return {{"requests", std::move(requests)}, {"streams", EncodeJson(streams)}};
+}
+
 }  // namespace
 
 void PrintDescription(const Scenario& scenario) {
@@ -225,10 +248,16 @@ void PrintReport(Scenario scenario) {
   }
   ExcludeMissingNodes(json::value_to<std::set<std::string>>(request.at("nodes")), scenario,
                       results);
-  const Metrics metrics = ComputeMetrics(scenario, PlanWorkload(scenario), results);
-  std::cout << json::object{{"metrics", json::parse(FormatJsonReport(metrics))},
-                            {"text", FormatTextReport(metrics)},
-                            {"headline", FormatSummaryLine(metrics)}};
+  const WorkloadPlan plan = PlanWorkload(scenario);
+  const Metrics metrics = ComputeMetrics(scenario, plan, results);
+  json::object report = {{"metrics", json::parse(FormatJsonReport(metrics))},
+                         {"text", FormatTextReport(metrics)},
+                         {"headline", FormatSummaryLine(metrics)}};
+  if (const json::value* flag = request.as_object().if_contains("has_details");
+      flag != nullptr && flag->as_bool()) {
+    report["details"] = DescribeDetails(scenario, plan, metrics);
+  }
+  std::cout << report;
 }
 
 }  // namespace vantage::testbed

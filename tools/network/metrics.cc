@@ -42,7 +42,6 @@ struct Observation {
   NodeIndex client = 0;
   NodeIndex server = 0;
   double refusal_ms = -1;  // Negative unless the request was refused.
-  bool met_stall = false;
   std::array<double, kBandAxes.size()> band_values{};
 
   double GetFloorRatio() const { return sample.time_ms / sample.floor_ms; }
@@ -217,7 +216,7 @@ LabelMetrics SummarizeLabel(const Scenario& scenario, const Observations& observ
     return entry.refusal_ms < 0 ? Value(entry.GetFloorRatio()) : std::nullopt;
   });
   label.stall_free_floor_ratio = Summarize(observations, [](const Observation& entry) {
-    return entry.met_stall ? std::nullopt : Value(entry.GetFloorRatio());
+    return entry.sample.met_stall ? std::nullopt : Value(entry.GetFloorRatio());
   });
   const auto summarize_by_loss = [&](bool lost_packet) {
     return Summarize(observations, [&](const Observation& entry) {
@@ -265,7 +264,8 @@ void AddIdleMetrics(const Topology& topology, const WorkloadPlan& plan, const Ra
   }
 }
 
-void AddSlowest(std::vector<RequestSample> samples, Metrics& metrics) {
+void AddSlowest(Metrics& metrics) {
+  std::vector<RequestSample>& samples = metrics.samples;
   metrics.slowest.resize(std::min(kSlowestCount, samples.size()));
   std::ranges::partial_sort(
       samples, samples.begin() + std::ssize(metrics.slowest), std::greater(),
@@ -301,7 +301,6 @@ Metrics ComputeMetrics(const Scenario& scenario, const WorkloadPlan& plan,
   const auto machines = IndexMachines(results, scenario.nodes.size());
   std::map<std::string, Observations> by_label;
   std::vector<std::vector<double>> ratios_by_second(metrics.seconds.size());
-  std::vector<RequestSample> samples;
   for (uint32_t index = 0; index < plan.requests.size() && plan.requests[index].start < end;
        ++index) {
     const PlannedRequest& request = plan.requests[index];
@@ -315,9 +314,9 @@ Metrics ComputeMetrics(const Scenario& scenario, const WorkloadPlan& plan,
     metrics.seconds[second].slowest_ms =
         std::max(metrics.seconds[second].slowest_ms, observation->sample.time_ms);
     if (request.start >= scenario.warmup) {
-      observation->met_stall = MeetsStall(machines, *observation, request.start);
+      observation->sample.met_stall = MeetsStall(machines, *observation, request.start);
       by_label[scenario.interactive[request.spec_index].label].push_back(*observation);
-      samples.push_back(observation->sample);
+      metrics.samples.push_back(observation->sample);
     }
   }
   for (size_t second = 0; second < metrics.seconds.size(); ++second) {
@@ -330,7 +329,7 @@ Metrics ComputeMetrics(const Scenario& scenario, const WorkloadPlan& plan,
     metrics.p99_latency_ratio = std::max(metrics.p99_latency_ratio, label.floor_ratio.p99);
     metrics.slowest_request_ms = std::max(metrics.slowest_request_ms, label.time_ms.max);
   }
-  AddSlowest(std::move(samples), metrics);
+  AddSlowest(metrics);
   AddIdleMetrics(topology, plan, results, metrics);
   AddBulkMetrics(scenario, plan, results, metrics);
   AddReleaseMetrics(topology, results, metrics);

@@ -31,6 +31,7 @@ struct RequestSample {
   double rtt_ms = 0;
   double floor_ms = 0;
   bool lost_packet = false;
+  bool met_stall = false;  // Of its client's or server's machine. False during the warm-up.
 };
 
 // The requests of one label that fall in a band, such as "rtt 50-100 ms", or come from one client.
@@ -111,6 +112,7 @@ struct Metrics {
   ReleaseMetrics release;
   std::vector<RelayMetrics> relays;
   std::vector<SecondMetrics> seconds;
+  std::vector<RequestSample> samples;  // Every measured request. Not in the reports.
   std::vector<RequestSample> slowest;  // Up to 100, by descending T / floor.
   double p99_latency_ratio = 0;        // The highest p99 of T / floor among the labels.
   double slowest_request_ms = 0;

@@ -1,0 +1,76 @@
+# Where the time goes
+
+**Questions, written before the runs.** 32 cores hold 1,000 daemons, where an origin has a sixth of its readers and an office a sixth of its sessions.
+
+1. A release of 20 MB to 6,000 homes took a median of 104 s against a bound of 8 s. What do the readers wait for?
+2. In `all_pull`, what do the offices wait for, and which requests are the slowest 1%?
+3. How much of either is the test bed's?
+
+## Method
+
+6,040 real daemons with default settings, measured by [`--time-breakdown`](../docs/internals/testbed.md#where-the-time-went). The release is `studio/consumer_release`
+with `size_mb = 20` and `duration_s = 135`. Each column is one run.
+
+**The machines depart from the target's**, which are two-core machines in the order in which they come. Those had measured mostly the test bed and the hypervisor.
+
+- There were 176 virtual machines of four AMD EPYC cores, joined by a userspace tunnel. Each office's daemon had two cores of one (`--office-cores 2`), and 46 or 47 homes shared one.
+- The 6 to 8 machines with the most steal time were left out, and the offices got the 40 with the least: in a 10 s calibration for `all_pull`, and in earlier runs for the release.
+
+## The table at cca189dd
+
+Times are when 50%, 90% and all of the nodes had finished. Shares are of the time up to the 90%, as the mean of the nodes, and they overlap.
+
+| | Release of 20 MB, seed 505 | `all_pull`, seed 502 |
+|---|---|---|
+| **Time** | **102 s**; every copy verified | **24 s** for 11.1 GB of pulls |
+| **Limit** | **8.0 s**: 120 GB over the sum of all uplinks, and no less than the slowest downlink needs | **19.2 s**: the max-min fair rate at raw link rates, less the lookups' payload |
+| Limit of these machines | 48 s up to the 90%: the CPU time that the homes' machines spent, over their 512 cores. Vantage spent 67% of it, and the emulator 16% | Not reached: the homes' machines were 34% busy, and the offices' 20% |
+| Ready, from the start | 3.5, 4.0, 4.5 s | 3.5, 3.8, 4.5 s |
+| Meanwhile, an office | Computes 69% in its loop and 14% in other threads; run queue 7% | 68% and 13%; run queue 7% |
+| All streams open | | 28.5, 29.2, 38.5 s, on a schedule that ends at 28 s |
+| Meanwhile, the busiest office | | Computes 76% and 25%; sends 68%; throttles bulk 47% |
+| First piece | 17.6, 31.3, 48.1 s | |
+| Verified copy | 58.8, 63.4, 102.0 s | |
+| Typical request | 64 ms to the nearest office, 1.29 floors | 145 ms, 1.06 floors: 7.4 ms over its floor |
+| Slowest 1% | 535 ms, 12.1 floors. Of those to any office, 1.6% were refused | 320 ms, 2.77 floors (`lookup`; `input` 2.17, `lookup-10k` 2.99). 0.3% of lookups were refused |
+| Without a stall of the test bed | 1.09; 4.85 | 1.05; 1.57 |
+| A home computes | 4.4%, its `get` included | 1.8% |
+| It sends; receives | 17%; 5% of its link | 0.7%; 7% |
+| It is on disk | Under 0.1%. Copies go to memory | 0 |
+| It waits for a core; its machine for the hypervisor | 40%; 11% | 3%; 18% |
+| Its `get` waits for | The manifest 23%, any source 2.5%, sources that send nothing 5%, pieces under its own CPU throttle 28%, pieces at its sources' rate 35%; finished 7% | |
+| An office computes; sends; is on disk | 48%; 50%, mostly as a relay; 0.1% | 51%; 92%; 0 |
+| It waits for a core; for the hypervisor; throttles bulk | 7%; 11%; 11% | 5%; 12%; 8% |
+| The origin, or the busiest office | Computes 67% and 25%; sends 63%; disk 3%; run queue 17%; steal 6%; throttles bulk 36% | Computes 75% and 16%; sends 85%; run queue 9%; steal 5%; throttles bulk 8% |
+| Why the last nodes were last | Slower machines. The last 1% ran on 2 of 128 machines, and the last 2% on 3, with run queue waits of 56 to 71% and throttles down to 1.6 Mbit/s. Links and NATs of the last tenth were like the others' | Slower machines: the last tenth to open its streams had 28% of steal, and the others 15% |
+| Why the slowest requests were slowest | 84% met a stall, against 71% of all; 39% were refusals | 93% met a stall, against 36% of all. 80% went to three offices: the busiest, and two that lost 41% and 55% to steal |
+
+### What paced the release
+
+| Seconds | Homes without a manifest | Home: Mbit/s sent; run queue; machine busy | Origin: cores; Mbit/s sent | The limit |
+|---|---|---|---|---|
+| 1-5 | 94% | 0.2; 2%; 33% | 1.40; 33, with bulk throttled | The origin admits readers |
+| 9-13 | 71% | 0.5; 7%; 49% | 1.15; 105 | The same |
+| 17-21 | 29% | 4.6; 45%; 89% | 1.07; 120 | The homes' CPU |
+| 37-41 | 0 | 4.3; 64%; 90% | 0.77; 175 | The same |
+| 57-61 | 0 | 1.3; 17%; 69% | 0.53; 83 | The last pieces: 21% of the homes have sources that send nothing |
+
+1. **For 13 s the mesh waits for the origin**, with idle links and machines. It admits about 280 readers a second. 3,706 `get` commands were refused a handshake and 1,957 a stream.
+   A thread per reader, and scans of all readers in `ShareServer`, make its event loop late, so it throttles the bytes that would seed the swarm. Later the tracker takes 11% of its CPU time.
+2. **Then the homes' machines are full.** That 47 homes share four cores is the test bed's doing. That a daemon spends 2.6 s to fetch and serve 20 MB is the product's:
+   65 s/GB in each direction. 37% of it is in the kernel. The largest function of its own is route search, with 2.5%, and link metrics take about 4% more. A home grows from 34 to 132 links for its 6 or 7 sources, and the offices relay 23 GB.
+3. **The tail is the test bed's.**
+
+### Other runs of that commit
+
+| Run | Result |
+|---|---|
+| The release, seed 501 | 58.8, 63.8, 106.9 s, without the results of 13 machines |
+| 16 MB with a fifth of the homes' uplinks, whose bound is 24.8 s; seed 503 | 91.6, 99.0 s, and 14 homes unfinished at 110 s. We expected it to spare the CPU. But the origin throttled bulk for 74% of the time, and the homes' machines were as full at 2.5 Mbit/s a home as before at 4.3 |
+| `all_pull`, seed 504, with the offices on the machines that had lost least in two runs | 9.47 at 0.82. The best machine then lost 43% to steal, and its office, the busiest, stalled pulls for 17 s |
+
+### What failed
+
+- **Choosing machines by their steal time.** Between two runs its correlation was 0.52. The median machine lost 0.3 to 0.8 of its 4 cores, and in every run some office lost about 2.
+- **A sampler at the daemons' priority.** On a full machine it missed up to 40 s on end, which were the seconds in which pieces moved. It reported 53% of waiting for the manifest instead of 23%.
+  It now has real-time priority and a thread per daemon, and the report says how many samples it took. `all_pull` ran with the old one, which took 98% there.
