@@ -80,6 +80,34 @@ Requests on one proxy connection reached the right service for each name and por
 | `AnOverrideReplacesVotersThatAreAllRevoked` | The same assertions. It needs six offices to have one that does not vote |
 | `OverrideLastsForOneLease…` | Its setup waits 1 s longer. The lease's exact length is still asserted after the override |
 
+## The manual's procedures under systemd
+
+A later, model-run check followed the pages on installing, administration and policy with the `.deb`, in five `systemd-nspawn` containers on a private bridge: three offices and two homes. It covered tokens,
+groups, both kinds of revocation, enrolling again, retiring and delegating an office, remote support, a policy's forwards, proxy, mirror and service, `/etc/hosts` through `vantage-hosts.service`, and a reinstallation.
+
+| Finding | Outcome |
+|---|---|
+| `join --mirror-directory` accepted a missing directory, so the home had to be touched again | `join` creates it for the service's account |
+| `status` showed 1.6 to 1.9% loss on new links that had lost nothing | It leaves out the estimator's prior. `ping` still shows it, because a hop's report does not say which part is assumed |
+| The refusal of `ca revoke` advised `ca retire` without its required `--dir`, and `ls london:` spoke of DNS labels | Both name a command that works |
+| The quick start's `./dev package` made two cross builds, and then failed without `micromamba` | `./dev package deb` |
+| No step created `/etc/vantage`. Nothing said that a new enrolment loses the groups, or that revoking an office ends its tokens | The pages say so |
+
+A mesh of three offices and a home was also upgraded from 0.2.1, one node at a time. An old token still enrolled, and no option, metric or JSON key of twelve reports had disappeared.
+
+## The reproducers of earlier releases
+
+Of the 77 scripts about access and membership, 70 pass. The other seven end the same way on 0.2.1:
+
+| Scripts | Why |
+|---|---|
+| Four need a join or a token from an office without a quorum, or with a clock that is two years off | That is refused, so their setup fails |
+| A cut-off office admits a revoked member within its lease, and a token takes a name that was issued offline | [No design excludes these](../docs/internals/membership.md#what-remains-possible) |
+| `ca revoke` on the node that it revokes | It exits with 2 and changes nothing |
+
+Two of the 70 failed while the set ran on two cores. One starts 2,500 daemons, and the other measures latency at the same moment: its p99 was 248 round trips. Alone on those cores that p99 was 1.14 to 1.28
+in three runs, against 1.09 to 1.13 without the trigger. Together on 32 cores with a load of 45 to 63, both passed.
+
 ## Not covered
 
-No member ran a modified program, so the refusal of a forged remote request rests on its unit test. The systemd units were read, not run. There was no power loss or wrong clock, and at most seven offices.
+No member ran a modified program, so the refusal of a forged remote request rests on its unit test. There was no power loss or wrong clock, and at most seven offices.
