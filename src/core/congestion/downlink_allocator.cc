@@ -203,6 +203,7 @@ void DownlinkAllocator::FinishWindow(Instant now, Instant end_time) {
   }
   senders_.remove_if(
       [&](const Sender& sender) { return now - sender.last_bulk_time_ > kDemandTimeout; });
+  sender_count_ = senders_.size();
   AllocateRateLimits(now);
 
   window_start_ = end_time;

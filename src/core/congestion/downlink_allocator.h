@@ -110,6 +110,8 @@ class DownlinkAllocator {
   const AccessLinkModel& GetEstimator() const { return estimator_; }
   // What one backlogged bulk stream may get. Zero until the capacity is known.
   Bandwidth GetFairRate() const { return fair_rate_; }
+  // The links that have recently sent bulk.
+  size_t GetSenderCount() const { return sender_count_; }
   Bandwidth GetReceiveRate(Instant now) const { return receive_rate_.GetRate(now); }
   IncastMonitor& GetIncastMonitor() { return incast_monitor_; }
 
@@ -127,6 +129,8 @@ class DownlinkAllocator {
   QueueRateMeter queue_rate_;
   // The senders of bulk.
   boost::intrusive::list<Sender, boost::intrusive::constant_time_size<false>> senders_;
+  // At the end of the last window.
+  size_t sender_count_ = 0;
   // Capacity that is neither used nor granted.
   Bandwidth spare_rate_;
   Bandwidth fair_rate_;

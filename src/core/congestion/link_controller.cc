@@ -22,6 +22,9 @@ constexpr double kThresholdGain = 0.9;
 // The controller's rate exceeds the receiver's limit by at most this fraction, which lets the link
 // follow small changes of that limit.
 constexpr double kMaxLead = 0.1;
+// The same for the limit of a CPU, which varies more. Each rise beyond the lead takes a probe,
+// whose paced packets cost that CPU several times as much as a turn.
+constexpr double kMaxBusyReceiverLead = 1;
 constexpr Duration kRestartInterval = 200ms;
 constexpr Duration kRestartIntervalAfterLoss = 3s;
 // Of its earlier rate, for bulk that starts after a pause.
@@ -118,7 +121,8 @@ void LinkController::SetDemand(double utilization, double weight) {
 
 void LinkController::SetReceiverLimit(Instant now, Bandwidth limit) {
   receiver_limit_ = std::max(limit, RateController::kMinRate);
-  controller_.LimitRate(now, receiver_limit_ * (1 + kMaxLead));
+  controller_.LimitRate(
+      now, receiver_limit_ * (1 + (is_receiver_busy_ ? kMaxBusyReceiverLead : kMaxLead)));
   // The receiver grants only capacity that is free.
   if (limit < Bandwidth::Unlimited() && limit > controller_.GetRate() &&
       now >= next_restart_time_ && (IsInState(State::kCruise) || IsInState(State::kProbe))) {
@@ -193,7 +197,8 @@ void LinkController::HandleSample(Instant now, const PathSample& sample) {
 }
 
 StartupSearch::Context LinkController::GetStartupContext() {
-  return {controller_, path_, GetLoopDelay(), receiver_limit_, IsRampingUp()};
+  return {controller_, path_, GetLoopDelay(),
+          receiver_limit_ * (is_receiver_busy_ ? 1 + kMaxBusyReceiverLead : 1), IsRampingUp()};
 }
 
 void LinkController::StartProbeIfDue(Instant now, Duration timer_lateness) {

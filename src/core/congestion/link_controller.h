@@ -19,6 +19,9 @@ class LinkController {
   void SetDemand(double utilization, double weight);
   // A finite limit also says that the receiver controls the link's bottleneck.
   void SetReceiverLimit(Instant now, Bandwidth limit);
+  // The receiver is short of CPU time, and the link sends it long turns.
+  void SetReceiverBusy(bool is_busy) { is_receiver_busy_ = is_busy; }
+  bool IsReceiverBusy() const { return is_receiver_busy_; }
   // The time between bursts on the BatchGrid, or zero.
   void SetBatchPeriod(Duration period) { batch_period_ = period; }
   // Of this node's uplink and the neighbour's downlink. Bandwidth::Unlimited() if unknown.
@@ -90,6 +93,7 @@ class LinkController {
   double utilization_ = 0;
   double weight_ = 1;
   bool is_own_queue_ = false;
+  bool is_receiver_busy_ = false;
   Duration batch_period_{};
   Bandwidth interactive_load_;
   Bandwidth uplink_capacity_ = Bandwidth::Unlimited();

@@ -37,6 +37,8 @@ constexpr double kMaxTurnCredit = 5 * kFullPacketSize;
 // this much at its narrowest hop.
 constexpr Duration kMaxLongTurnPeriod = 32ms;
 constexpr Duration kMaxLongTurnQueue = 1ms;
+// The period towards a busy receiver, which pays for each turn with two wake-ups of other threads.
+constexpr Duration kMaxBusyTurnPeriod = 128ms;
 // The bound of that queue on the BatchGrid, where a turn has up to kMaxBatchLength packets.
 constexpr Duration kMaxBatchQueue = 8ms;
 constexpr size_t kMaxReservationCount = 64;
@@ -118,9 +120,15 @@ double LinkPacer::GetLongTurnCredit() const {
   if (!HasLongTurns() || path.buffer_depth || !path.bandwidth.mean) {
     return 0;
   }
+  // A busy receiver passes trains but holds the rate low, as a token bucket does. Turns are trains
+  // too, so a real bucket that queues them lowers the bottleneck bandwidth.
+  const bool is_busy = controller_.IsReceiverBusy();
+  const Bandwidth bandwidth =
+      is_busy ? *path.bandwidth.mean : std::min(*path.bandwidth.mean, controller_.GetBucketRate());
   return std::min(
-      {(turn_length_ - 1) * kFullPacketSize, controller_.GetRate().GetBytesIn(kMaxLongTurnPeriod),
-       std::min(*path.bandwidth.mean, controller_.GetBucketRate()).GetBytesIn(kMaxLongTurnQueue)});
+      {(turn_length_ - 1) * kFullPacketSize,
+       controller_.GetRate().GetBytesIn(is_busy ? kMaxBusyTurnPeriod : kMaxLongTurnPeriod),
+       bandwidth.GetBytesIn(kMaxLongTurnQueue)});
 }
 
 bool LinkPacer::HasSavedLongTurn(Instant now) const {
@@ -326,7 +334,9 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
   // A link that has saved a whole long turn waits for the node, and cannot use a higher rate. It
   // would stay in startup, and send mostly probes, whose pacing takes several times the CPU time.
   if (!probe.IsSending(now) && budget_time <= now && !HasSavedLongTurn(now)) {
-    controller_.StartProbeIfDue(now, runtime_.GetMeanLateness());
+    // A probe's credit is four times the lateness, and must cover the wait for the grid's tick.
+    const Duration tick = runtime_.GetBatchGrid().IsActive() ? BatchGrid::kTick : Duration();
+    controller_.StartProbeIfDue(now, runtime_.GetMeanLateness() + (tick / 4));
   }
   if (probe.IsSending(now)) {
     return probe.GetReleaseTime(now);

@@ -70,5 +70,28 @@ TEST(LinkPacerTest, SlowLinkOnASharedUplinkKeepsTheCreditThatItsPathAbsorbs) {
   EXPECT_EQ(CountPacketsOfTurn(false, fast_path), 1);
 }
 
+TEST(LinkPacerTest, BusyReceiverGetsLongerTurnsThatTheNarrowestHopStillBounds) {
+  const auto count_packets = [](bool is_receiver_busy, double bottleneck_mbit) {
+    SeededRandom random(1);
+    Instant now(1h);
+    Runtime runtime(random, now, {});
+    LinkPacer pacer(runtime);
+    pacer.GetController().SetPath({.bandwidth = {.mean = Bandwidth::FromMbps(bottleneck_mbit)}});
+    pacer.GetController().SetReceiverBusy(is_receiver_busy);
+    pacer.GetController().SetReceiverLimit(now, Bandwidth::FromMbps(1));
+    pacer.SetTurnLength(88);
+    pacer.GetReleaseTime(now, Priority::kBulk);
+    now += 200ms;
+    int packet_count = 0;
+    for (; pacer.GetReleaseTime(now, Priority::kBulk) <= now; ++packet_count) {
+      pacer.HandlePacketSent(now, Priority::kBulk, static_cast<size_t>(kFullPacketSize));
+    }
+    return packet_count;
+  };
+  EXPECT_EQ(count_packets(false, 10'000), 3);
+  EXPECT_EQ(count_packets(true, 10'000), 11);
+  EXPECT_EQ(count_packets(true, 50), 5);
+}
+
 }  // namespace
 }  // namespace vantage

@@ -19,4 +19,32 @@ inline int ComputeTurnLength(Bandwidth uplink_rate) {
   return length < kMinTurnLength ? 0 : static_cast<int>(std::min(length, kMaxTurnLength));
 }
 
+// Selects a node's turn length. A receiver of many uploads needs long turns as much as a fast
+// sender does, although each of its peers sends slowly. So while a peer is short of CPU time, the
+// bottleneck bandwidth of the path to it counts as the uplink's rate: both access links are that
+// fast.
+class TurnLengthSelector {
+ public:
+  // Call for each report of a peer that is short of CPU time.
+  void AddBusyPeer(Instant now, Bandwidth bottleneck_bandwidth) {
+    if (bottleneck_bandwidth >= GetPathBandwidth(now)) {
+      path_bandwidth_ = bottleneck_bandwidth;
+      expiry_ = now + kBandwidthLifetime;
+    }
+  }
+  int GetTurnLength(Instant now, Bandwidth send_rate) const {
+    return ComputeTurnLength(std::max(send_rate, GetPathBandwidth(now)));
+  }
+
+ private:
+  static constexpr Duration kBandwidthLifetime = 1s;
+
+  Bandwidth GetPathBandwidth(Instant now) const {
+    return now < expiry_ ? path_bandwidth_ : Bandwidth();
+  }
+
+  Bandwidth path_bandwidth_;
+  Instant expiry_ = kDistantPast;
+};
+
 }  // namespace vantage

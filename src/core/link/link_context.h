@@ -8,6 +8,7 @@
 #include "base/timer.h"
 #include "base/tuning.h"
 #include "congestion/downlink_allocator.h"
+#include "congestion/turn_length.h"
 #include "congestion/uplink_shaper.h"
 #include "overload/load_shedder.h"
 #include "wire/link_packet.h"
@@ -38,7 +39,8 @@ struct LinkContext {
   LoadShedder shedder{load};
   // Until then, offices that have not announced their load count as shared, because another is.
   Instant shared_office_expiry = tuning.large_mesh ? kDistantFuture : kDistantPast;
-  // See ComputeTurnLength(). The node updates it once per poll.
+  TurnLengthSelector turn_length_selector;
+  // Its result. The node updates it once per poll.
   int turn_length = 0;
 
   // Counts a relayed packet of the given IP size that a link is about to resend. Returns false if

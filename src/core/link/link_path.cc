@@ -154,6 +154,12 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   pacer_.SetBatching(context_.load.GetBulkThrottle().IsBatching());
   const Bandwidth uplink_capacity =
       context_.uplink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
+  if (is_peer_busy_ && pacer_.IsSendingBulk(now)) {
+    // Trains pass the shaper of an access link at its line rate.
+    context_.turn_length_selector.AddBusyPeer(
+        now,
+        std::min({GetBottleneckBandwidth(Direction::kOutbound), uplink_capacity, report.capacity}));
+  }
   pacer_.GetLargeMessagePacer().SetAccessLinks(
       {.uplink_capacity = uplink_capacity,
        .downlink_capacity = report.capacity,
@@ -165,6 +171,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   controller.SetOwnQueue(report.incast_delay > Duration::zero() ||
                          context_.uplink.GetEstimator().HasOwnQueue());
   controller.SetDemand(pacer_.GetUtilization(now), bulk_weight);
+  controller.SetReceiverBusy(is_peer_busy_ && pacer_.HasLongTurns());
   controller.SetReceiverLimit(now, report.rate_limit);
 
   // The two directions' delays add up to a round trip, which resolves the timestamps' wrap-around.
@@ -317,6 +324,7 @@ Duration LinkPath::HandlePacketReceived(Instant receive_time, const LinkHeader& 
   if (header.load.lateness >= kOverflowDelay) {
     peer_overflow_end_time_ = now + header.load.lateness + kIncastMemory;
   }
+  is_peer_busy_ = header.load.lateness > Duration::zero();
   last_batch_time_ = header.is_batched ? now : last_batch_time_;
   receive_rate_.Add(now, static_cast<double>(ip_size));
 
@@ -394,7 +402,8 @@ DelayReport LinkPath::TakeReport() {
   report.rate_limit =
       std::min(report.rate_limit,
                context_.load.GetBulkThrottle().GetReceiveLimit(
-                   context_.runtime.GetNow(), receive_rate_.GetRate(context_.runtime.GetNow())));
+                   context_.runtime.GetNow(), receive_rate_.GetRate(context_.runtime.GetNow()),
+                   context_.downlink.GetSenderCount()));
   report.capacity = context_.downlink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
   report.interactive_limit = context_.downlink.GetIncastMonitor().GetSenderLimit();
   report.incast_delay = GetReportedIncastDelay();

@@ -151,6 +151,8 @@ class LinkPath {
   Instant peer_incast_end_time_ = kDistantPast;
   // Until then, losses may be those of a late peer's full socket.
   Instant peer_overflow_end_time_ = kDistantPast;
+  // Its last packet announced a lateness, so it is short of CPU time.
+  bool is_peer_busy_ = false;
 
   ReportBuilder report_builder_;
   DownlinkAllocator::Sender downlink_share_;

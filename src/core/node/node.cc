@@ -7,7 +7,6 @@
 #include "anycast/host_directory.h"
 #include "anycast/office_selector.h"
 #include "anycast/state_announcer.h"
-#include "congestion/turn_length.h"
 #include "node/awaited_listeners.h"
 #include "relay/relay_table.h"
 #include "routing/router.h"
@@ -98,8 +97,9 @@ class Node::Components final : public CircuitHandler {
   }
 
   void UpdateTurnLength() {
+    const Instant now = link_context.runtime.GetNow();
     link_context.turn_length =
-        ComputeTurnLength(link_context.uplink.GetSendRate(link_context.runtime.GetNow()));
+        link_context.turn_length_selector.GetTurnLength(now, link_context.uplink.GetSendRate(now));
     scheduler.SetTurnLength(link_context.turn_length);
     streams.SetTurnLength(link_context.turn_length);
   }

@@ -49,8 +49,10 @@ constexpr Duration kMaxCountedDelay = 40ms;
 constexpr Duration kMaxPacketInterval = 1s;
 // A limit this far above the rate is not in use.
 constexpr double kMaxHeadroom = 1.5;
-// The part of the limit that a link gets however little it delivers, so that it can start.
-constexpr double kMinLinkShare = 1.0 / 16;
+// However little a link delivers, it gets an equal share of the limit among the senders, or among
+// this many, so that it can start.
+constexpr size_t kMinSenderCount = 16;
+constexpr Bandwidth kMinCountedRate = Bandwidth::FromBytesPerSecond(1);
 
 // Half the rate must bring the delay down to this fraction within the timeout. Otherwise the delay
 // has another cause, and the target becomes a multiple of it.
@@ -177,15 +179,18 @@ Instant BulkThrottle::GetReleaseTime(Instant now) {
   return std::max(now, send_budget_.GetReleaseTime());
 }
 
-Bandwidth BulkThrottle::GetReceiveLimit(Instant now, Bandwidth link_rate) const {
+Bandwidth BulkThrottle::GetReceiveLimit(Instant now, Bandwidth link_rate,
+                                        size_t sender_count) const {
   if (!limit_) {
     return Bandwidth::Unlimited();
   }
-  const Bandwidth total_rate = receive_rate_.GetRate(now);
-  // What the other links leave of the limit, or else the link's present part of it.
-  const Bandwidth spare_rate = *limit_ - std::max(total_rate - link_rate, Bandwidth());
-  return std::max(spare_rate, *limit_ * std::clamp(link_rate / std::max(total_rate, *limit_),
-                                                   kMinLinkShare, 1.0));
+  const Bandwidth total_rate = std::min(receive_rate_.GetRate(now), *limit_);
+  const double share =
+      link_rate / std::max({slow_receive_rate_.GetRate(now), link_rate, kMinCountedRate});
+  // Each of a few senders may take all that is spare. Hundreds would overshoot many times over.
+  const auto count = static_cast<double>(std::max(sender_count, kMinSenderCount));
+  return std::max(*limit_ / count,
+                  (total_rate * share) + ((*limit_ - total_rate) / (1 + count - kMinSenderCount)));
 }
 
 }  // namespace vantage

@@ -30,6 +30,7 @@ class BulkThrottle {
   void HandleBulkSent(Instant now, size_t byte_count);
   void HandleBulkReceived(Instant now, size_t byte_count) {
     receive_rate_.Add(now, static_cast<double>(byte_count));
+    slow_receive_rate_.Add(now, static_cast<double>(byte_count));
   }
   // For the part of the received bulk whose source batches it.
   void HandleBatchReceived(Instant now, size_t byte_count) {
@@ -49,7 +50,8 @@ class BulkThrottle {
   // Each waiting link's share of the limit.
   Bandwidth GetLinkRate() const;
   // Returns the rate to which the sender of a link that now delivers `link_rate` must keep.
-  Bandwidth GetReceiveLimit(Instant now, Bandwidth link_rate) const;
+  // `sender_count` links deliver bulk.
+  Bandwidth GetReceiveLimit(Instant now, Bandwidth link_rate, size_t sender_count) const;
   CpuMetrics GetMetrics() const { return {mean_delay_, is_batching_, limit_}; }
 
  private:
@@ -89,6 +91,8 @@ class BulkThrottle {
   TokenBucket send_budget_;
   RateMeter send_rate_{200ms};
   RateMeter receive_rate_{200ms};
+  // Averages as long as a link's meter does.
+  RateMeter slow_receive_rate_{1s};
   RateMeter batched_rate_{200ms};
 };
 

@@ -94,7 +94,7 @@ TEST_F(LoadMonitorTest, DelayOfAnotherCauseCostsLittleBulk) {
 TEST_F(LoadMonitorTest, LatenessOfAnyCauseSlowsBulkInProportion) {
   RunWithDelay(3s, 16ms);
   EXPECT_NEAR(RunWithDelay(5s, 16ms).ToMbps(), 4, 0.5);
-  EXPECT_NEAR(monitor_.GetBulkThrottle().GetReceiveLimit(now_, {}).ToMbps(), 4, 0.05);
+  EXPECT_NEAR(monitor_.GetBulkThrottle().GetReceiveLimit(now_, {}, 1).ToMbps(), 4, 0.05);
 }
 
 TEST_F(LoadMonitorTest, NodeUsesTheBatchGridWhileMuchOfItsBulkArrivesInBatches) {
@@ -123,6 +123,21 @@ TEST_F(LoadMonitorTest, ConsecutiveLongIterationsAreAnOverload) {
     RunWithDelay(100ms, 2s);
   }
   EXPECT_TRUE(monitor_.IsLate(now_));
+}
+
+TEST_F(LoadMonitorTest, ReceiveLimitsOfManySendersAddUpToAboutTheNodesLimit) {
+  constexpr int kSenderCount = 200;
+  BulkThrottle& throttle = monitor_.GetBulkThrottle();
+  max_rate_ = {};
+  for (const Bandwidth total_rate : {Bandwidth::FromMbps(400), Bandwidth::FromMbps(2)}) {
+    RunLoop(8s, [&](bool /*is_sending*/) {
+      throttle.HandleBulkReceived(now_, static_cast<size_t>(total_rate.GetBytesIn(1ms)));
+      return 16ms;
+    });
+    const Bandwidth link_limit =
+        throttle.GetReceiveLimit(now_, total_rate / kSenderCount, kSenderCount);
+    EXPECT_NEAR(link_limit * kSenderCount / throttle.GetMetrics().bulk_limit.value(), 1, 0.1);
+  }
 }
 
 }  // namespace
