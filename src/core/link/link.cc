@@ -386,7 +386,7 @@ void Link::ScheduleReport(ReportUrgency urgency) {
   } else if (urgency == ReportUrgency::kPrompt) {
     report_timer_.ArmNoLaterThan(now + kPromptReportDelay);
   } else if (urgency == ReportUrgency::kLazy || count >= kLazyReportCount) {
-    report_timer_.ArmNoLaterThan(now + kLazyReportDelay);
+    report_timer_.ArmNoLaterThan(now + kLazyReportDelay + (2 * context_.shedder.GetAckDelay(now)));
   }
 }
 
@@ -474,6 +474,10 @@ void Link::HandleLivenessTimer() {
   if (is_unknown_at_peer_) {
     return;
   }
+  if (context_.shedder.IsDroppingInput(now)) {
+    liveness_timer_.ArmAfter(LoadShedder::kTimeoutDelay);
+    return;
+  }
   owner_.GetPeerLoad().ChargeRetry();
   probe_count_ = std::min(probe_count_ + 1, kMaxProbeCount + 1);
   if ((probe_count_ > 1 || IsOverTcp()) && CanDialTcp()) {
@@ -502,6 +506,10 @@ bool Link::IsWorthCalibrating() const {
 void Link::HandleCalibrationTimer() {
   const Instant now = context_.runtime.GetNow();
   if (!is_up_) {
+    return;
+  }
+  if (context_.shedder.IsDroppingInput(now)) {
+    calibration_timer_.ArmAfter(LoadShedder::kTimeoutDelay);
     return;
   }
   if (jitter_probe_count_ < GetLimits().jitter_probe_count) {

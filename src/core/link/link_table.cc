@@ -78,7 +78,7 @@ void LinkTable::HandleDatagram(Instant receive_time, const AddressPair& address,
   context_.load.AddDatagram(context_.runtime.GetNow(), receive_time,
                             IsBulkPacket(datagram) ? datagram.size() : 0);
   context_.counters.bytes_received += GetIpSize(address.remote, datagram.size());
-  if (context_.shedder.IsStale(context_.runtime.GetNow(), receive_time)) {
+  if (!context_.shedder.AdmitDatagram(context_.runtime.GetNow(), receive_time)) {
     ++context_.counters.stale_datagrams;
     return;
   }

@@ -32,7 +32,23 @@ constexpr double kMaxReportFactor = 2;
 constexpr double kMinFinalOpenFraction = 0.3;
 constexpr Duration kThrottleExtension = 300ms;
 
+constexpr Duration kMaxDatagramAge = 400ms;
+// The last answers that were dropped have timed out by then.
+constexpr Duration kDropMemory = 1s;
+// Longer than a turn of an overloaded event loop.
+constexpr Duration kMaxAckDelay = 80ms;
+
 }  // namespace
+
+bool LoadShedder::AdmitDatagram(Instant now, Instant receive_time) {
+  const bool is_stale = load_.HasManyLinks() && now - receive_time > kMaxDatagramAge;
+  dropping_end_time_ = is_stale ? now + kDropMemory : dropping_end_time_;
+  return !is_stale;
+}
+
+Duration LoadShedder::GetAckDelay(Instant now) const {
+  return load_.HasManyLinks() ? std::min(load_.GetLateness(now) / 2, kMaxAckDelay) : Duration();
+}
 
 Duration LoadShedder::GetMaxWait(Instant now) const {
   const bool has_queue = queue_start_time_ < now;

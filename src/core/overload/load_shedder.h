@@ -12,6 +12,8 @@ namespace vantage {
 // its own wait, and no estimate of the capacity can go stale. See docs/internals/overload.md.
 class LoadShedder {
  public:
+  static constexpr Duration kTimeoutDelay = 2s;
+
   // `load` must outlive this object.
   explicit LoadShedder(LoadMonitor& load) : load_(load) {}
 
@@ -27,19 +29,22 @@ class LoadShedder {
     return admitted_rate_.GetRate(now).ToBytesPerSecond();
   }
 
-  // True for a datagram whose sender has timed out. Dropping it costs far less than handling it,
-  // which bounds the wait.
-  bool IsStale(Instant now, Instant receive_time) const {
-    return load_.HasManyLinks() && now - receive_time > kMaxDatagramAge;
-  }
+  // Returns false for a datagram whose sender has timed out. Dropping it costs far less than
+  // handling it, which bounds the wait.
+  bool AdmitDatagram(Instant now, Instant receive_time);
+  // While this holds, a missing answer says nothing about a peer or a route. Probes of thousands of
+  // peers would take the CPU time that their answers need, so timeouts wait for kTimeoutDelay.
+  bool IsDroppingInput(Instant now) const { return now < dropping_end_time_; }
+  // How much longer the acknowledgment of a request waits for the reply, which a late event loop
+  // reads a whole turn later. The peer's timeouts allow for three times the lateness.
+  Duration GetAckDelay(Instant now) const;
 
  private:
-  static constexpr Duration kMaxDatagramAge = 400ms;
-
   Duration GetMaxWait(Instant now) const;
   void RecordRefusal(Instant now);
 
   LoadMonitor& load_;
+  Instant dropping_end_time_ = kDistantPast;
   Instant refusal_time_ = kDistantPast;
   // The streams per second that were being admitted at the last refusal.
   double stream_capacity_ = 0;

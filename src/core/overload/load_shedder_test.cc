@@ -103,9 +103,9 @@ TEST_F(LoadShedderTest, SingleHandshakeExcusesNoQueueOfStreams) {
 }
 
 TEST_F(LoadShedderTest, NodeWithFewLinksShedsNothing) {
-  EXPECT_TRUE(shedder_.IsStale(now_, now_ - 1s));
+  EXPECT_FALSE(shedder_.AdmitDatagram(now_, now_ - 1s));
   monitor_.SetLinkCount(40);
-  EXPECT_FALSE(shedder_.IsStale(now_, now_ - 1s));
+  EXPECT_TRUE(shedder_.AdmitDatagram(now_, now_ - 1s));
   EXPECT_EQ(OfferRequests(1s, 250us), 0);
 }
 

@@ -23,7 +23,7 @@ Duration GetMaxBulkDelay(ReportUrgency urgency) {
 
 Instant AckScheduler::AddPacket(Instant now, const CircuitHeader& header, uint64_t number,
                                 const PacketFrames& frames, const IncomingPayload& payload,
-                                Duration rtt, const BatchGrid& grid) {
+                                Duration rtt, const BatchGrid& grid, Duration reply_delay) {
   const Priority priority = header.priority;
   ReceivedPackets& received = received_[GetIndex(priority)];
   uint8_t queue_delay = header.queue_delay;
@@ -49,7 +49,7 @@ Instant AckScheduler::AddPacket(Instant now, const CircuitHeader& header, uint64
   } else if (priority == Priority::kInteractive) {
     deadline += frames.repair ? kRepairAckDelay : kInteractiveAckDelay;
   } else if (!frames.stream_frames.empty()) {
-    deadline += kUrgentAckDelay;
+    deadline += kUrgentAckDelay + reply_delay;
   }
   deadline_ = std::min(deadline_, deadline);
   return deadline;

@@ -15,12 +15,14 @@ class AckScheduler {
     return received_[GetIndex(priority)];
   }
   // `number` must be fresh. Returns when this packet must be acknowledged, or kDistantFuture.
+  // That of an urgent request waits `reply_delay` longer for the reply.
   Instant AddPacket(Instant now, const CircuitHeader& header, uint64_t number,
                     const PacketFrames& frames, const IncomingPayload& payload, Duration rtt,
-                    const BatchGrid& grid = {});
+                    const BatchGrid& grid = {}, Duration reply_delay = {});
   // WriteAcks() would acknowledge bulk and nothing else.
   bool HasOnlyBulk() const;
   // When WriteAcks() is due, or kDistantFuture.
+  // That of an urgent request waits `reply_delay` longer for the reply.
   Instant GetDeadline() const { return deadline_; }
   void WriteAcks(Instant now, ByteWriter& writer);
 

@@ -132,7 +132,8 @@ bool Circuit::HandlePlaintext(uint64_t number, ByteView plaintext, const Circuit
   }
   const Instant now = runtime_.GetNow();
   if (const Instant ack_time =
-          acks_.AddPacket(now, header, number, frames, payload, GetRtt(), runtime_.GetBatchGrid());
+          acks_.AddPacket(now, header, number, frames, payload, GetRtt(), runtime_.GetBatchGrid(),
+                          context_.shedder.GetAckDelay(now));
       ack_time == now) {
     Activate(Priority::kUrgent);
   } else if (ack_time != kDistantFuture) {
@@ -326,6 +327,15 @@ void Circuit::ArmRecoveryTimer() {
 
 void Circuit::HandleRecoveryTimer() {
   const Instant now = runtime_.GetNow();
+  // The opener still detects a failure of the route, but not the loss of a reply.
+  if (!is_opener_ && context_.shedder.IsDroppingInput(now)) {
+    const Instant resend_time = std::min(GetUnansweredSince(), now) + LoadShedder::kTimeoutDelay;
+    if (now >= resend_time) {
+      DetectAllLosses();
+    }
+    recovery_timer_.ArmAt(now < resend_time ? resend_time : now + LoadShedder::kTimeoutDelay);
+    return;
+  }
   const Instant retry_time =
       recovery_.LimitRetryTime(now, owner_.GetPeerLoad().GetRetryTime(), GetMargins());
   // Only a failing circuit yields again to the retries that took the budget while it waited.
@@ -349,11 +359,15 @@ void Circuit::HandleRecoveryTimer() {
     }
     NotifyHealthChange();
   }
+  DetectAllLosses();
+  ArmRecoveryTimer();
+}
+
+void Circuit::DetectAllLosses() {
   DetectLosses(Priority::kUrgent);
   DetectLosses(Priority::kInteractive);
   DetectLosses(Priority::kLargeMessage);
   bulk_pacer_.AddLostBytes(DetectLosses(Priority::kBulk));
-  ArmRecoveryTimer();
 }
 
 void Circuit::NotifyHealthChange() {

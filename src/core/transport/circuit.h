@@ -232,6 +232,7 @@ class Circuit {
   // Timeouts.
   LossRecovery::Margins GetMargins() const;
   size_t DetectLosses(Priority priority);
+  void DetectAllLosses();
   void ChargeRetry();
   void ArmRecoveryTimer();
   void HandleRecoveryTimer();
