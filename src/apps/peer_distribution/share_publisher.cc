@@ -38,27 +38,30 @@ Result<std::shared_ptr<FilePieceStore>> LoadManifest(const transfer::PublishedSn
 }  // namespace
 
 transfer::SnapshotPublisher SharePublisher::GetCallback() {
-  return [this, mailbox = mailbox_](transfer::PublishedSnapshot snapshot, const std::string& reader,
-                                    transfer::Header& header) {
-    PublishedPointer published;
-    if (!snapshot.share.allows_peers || !transfer::PieceLayout::IsDistributable(header)) {
-      return published;
+  return [this, mailbox = mailbox_](transfer::PublishedSnapshot snapshot,
+                                    const std::string& reader) -> transfer::HeaderCompleter {
+    if (!snapshot.share.allows_peers ||
+        !transfer::PieceLayout::IsDistributable(snapshot.snapshot->snapshot.header)) {
+      return nullptr;
     }
     const auto promise =
         std::make_shared<std::promise<std::pair<PublishedPointer, transfer::Header>>>();
-    auto future = promise->get_future();
     const auto publish =
-        [this, promise, header, reader_id = GetNodeId(reader),
+        [this, promise, reader_id = GetNodeId(reader),
          own = std::make_shared<const transfer::PublishedSnapshot>(std::move(snapshot))] {
-          transfer::Header changed_header = header;
-          PublishedPointer shared = PublishSnapshot(own, reader_id, changed_header);
-          promise->set_value({std::move(shared), std::move(changed_header)});
+          transfer::Header header = own->snapshot->snapshot.header;
+          PublishedPointer shared = PublishSnapshot(own, reader_id, header);
+          promise->set_value({std::move(shared), std::move(header)});
         };
-    if (mailbox->Post(publish) &&
-        future.wait_for(kPublicationTimeout) == std::future_status::ready) {
-      std::tie(published, header) = future.get();
-    }
-    return published;
+    // It holds `promise` too, which a mailbox that closes would otherwise break.
+    const auto complete_header = [promise, future = promise->get_future().share(),
+                                  deadline = std::chrono::steady_clock::now() +
+                                             kPublicationTimeout](transfer::Header& header) {
+      if (future.wait_until(deadline) == std::future_status::ready) {
+        header = future.get().second;
+      }
+    };
+    return mailbox->Post(publish) ? complete_header : transfer::HeaderCompleter();
   };
 }
 

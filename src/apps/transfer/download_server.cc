@@ -13,6 +13,9 @@ namespace {
 // Within this time of a scan, one walk over the stamps can confirm its snapshot.
 constexpr Duration kMaxSnapshotAge = 30s;
 constexpr Duration kWorkReportInterval = 500ms;
+// While readers keep arriving, a pause of this many times its duration follows each such walk.
+constexpr int kWalkPauseFactor = 4;
+constexpr Duration kMaxWalkPause = 500ms;
 
 }  // namespace
 
@@ -22,6 +25,7 @@ struct DownloadServer::Reader {
   // The events since its task began. Whoever raises it from zero schedules a task.
   std::atomic<int> wake_count = 1;
   std::shared_ptr<const SharedSnapshot> snapshot;
+  HeaderCompleter complete_header;
   std::optional<Sender> sender;
   // It only has to send this, and end.
   std::optional<Error> error;
@@ -48,32 +52,52 @@ void DownloadServer::AddDownload(AcceptedDownload download) {
   while (!state.waiting_readers.empty()) {
     Readers readers = std::exchange(state.waiting_readers, {});
     lock.unlock();
+    const Instant start_time = ReadMonotonicClock();
     std::shared_ptr<const SharedSnapshot> snapshot;
     const Result<> status = CatchThreadFailure([&] {
       return RefreshSnapshot(state, readers).map([&](auto value) { snapshot = std::move(value); });
     });
-    for (const std::shared_ptr<Reader>& reader : readers) {
-      reader->early_sender = {};
-      if (AcceptedDownload& next = reader->download; status) {
-        Header header = snapshot->snapshot.header;
-        if (next.on_snapshot) {
-          next.on_snapshot(snapshot, header);
-        }
-        next.messages.QueueMessage(MessageType::kHeader, header.Encode());
-        reader->snapshot = snapshot;
-        reader->sender.emplace(next.messages, next.source, *snapshot, next.progress);
-        if (!header.manifest_chunks.empty()) {
-          reader->sender->WithholdManifest();
-        }
-      } else {
+    const Duration walk_time = ReadMonotonicClock() - start_time;
+    if (status) {
+      StartReaders(readers, snapshot);
+    } else {
+      for (const std::shared_ptr<Reader>& reader : readers) {
         reader->Fail(status.error());
+        Schedule(reader);
       }
-      Schedule(reader);
     }
-    readers.clear();
+    const size_t reader_count = std::exchange(readers, {}).size();
     lock.lock();
+    if (status && state.scan_time < start_time && reader_count + state.waiting_readers.size() > 1) {
+      lock.unlock();
+      std::this_thread::sleep_for(std::min(kWalkPauseFactor * walk_time, kMaxWalkPause));
+      lock.lock();
+    }
   }
   state.is_scanning = false;
+}
+
+// All readers share one wait for the event loop.
+void DownloadServer::StartReaders(const Readers& readers,
+                                  const std::shared_ptr<const SharedSnapshot>& snapshot) {
+  for (const std::shared_ptr<Reader>& reader : readers) {
+    reader->early_sender = {};
+    reader->snapshot = snapshot;
+    reader->complete_header = reader->download.on_snapshot(snapshot);
+  }
+  for (const std::shared_ptr<Reader>& reader : readers) {
+    AcceptedDownload& download = reader->download;
+    Header header = snapshot->snapshot.header;
+    if (reader->complete_header) {
+      reader->complete_header(header);
+    }
+    download.messages.QueueMessage(MessageType::kHeader, header.Encode());
+    reader->sender.emplace(download.messages, download.source, *snapshot, download.progress);
+    if (!header.manifest_chunks.empty()) {
+      reader->sender->WithholdManifest();
+    }
+    Schedule(reader);
+  }
 }
 
 Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(SourceState& state,

@@ -11,6 +11,10 @@
 
 namespace vantage::transfer {
 
+// Waits until the swarm of a version knows a reader, and describes it in `header`. The swarm can
+// read the source while this function exists.
+using HeaderCompleter = std::function<void(Header& header)>;
+
 // An accepted `get`. Its references must stay valid until `on_end` runs.
 struct AcceptedDownload {
   MessageStream& messages;
@@ -20,9 +24,8 @@ struct AcceptedDownload {
   // Equal only for downloads of one open file or directory with equal patterns.
   std::string source_key;
   uint64_t device = 0;
-  // Runs before the header is sent, and may change it.
-  std::function<void(const std::shared_ptr<const SharedSnapshot>& snapshot, Header& header)>
-      on_snapshot;
+  // Runs before the header is sent. It must not wait, and may return null.
+  std::function<HeaderCompleter(const std::shared_ptr<const SharedSnapshot>& snapshot)> on_snapshot;
   // Runs once, and closes the stream. An error has been sent.
   std::function<void(const Result<Summary>& result)> on_end;
 };
@@ -56,6 +59,7 @@ class DownloadServer {
   // Returns a snapshot that was current at some instant of this call. Updates `state`.
   Result<std::shared_ptr<const SharedSnapshot>> RefreshSnapshot(SourceState& state,
                                                                 Readers& readers);
+  void StartReaders(const Readers& readers, const std::shared_ptr<const SharedSnapshot>& snapshot);
   // Tells `readers` that the scan advances, and ends those that have left.
   void ReportWork(Readers& readers);
   // The caller must own `reader`: it is waiting, or its wake count is not zero.

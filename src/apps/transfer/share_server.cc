@@ -97,9 +97,8 @@ void ShareServer::Reconfigure(const Config& config) {
   }
   StartMaintenance();
   for (Worker& worker : workers_) {
-    if (worker.request && !worker.IsFinished() &&
-        AuthorizeRequest(*config_, worker.request->request, worker.stream.GetPeer()) !=
-            *worker.request) {
+    if (worker.request && AuthorizeRequest(*config_, worker.request->request,
+                                           worker.stream.GetPeer()) != *worker.request) {
       worker.stream.Reset("the share's configuration changed");
     }
   }
@@ -149,7 +148,8 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   }
   const std::stop_callback close_listener(stop, [&] { listener->Close(); });
   Instant sweep_time = ReadMonotonicClock();
-  bool has_freed_memory = false;
+  // AdmitPeer() limits them.
+  std::optional<ThreadPool> threads(SIZE_MAX);
   for (Instant maintenance_time = ReadMonotonicClock() + kMaintenanceInterval;;) {
     Result<client::Stream> stream = listener->Accept(kSweepInterval);
     if (!stream && stream.error().code != ErrorCode::kTimeout) {
@@ -159,54 +159,74 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
     if (now >= sweep_time + kSweepInterval) {
       sweep_time = now;
       if (const bool has_dropped_snapshot = downloads_.Sweep();
-          std::exchange(has_freed_memory, false) || has_dropped_snapshot) {
+          has_freed_memory_.exchange(false) || has_dropped_snapshot) {
         TrimHeap();
       }
     }
-    std::unique_lock lock(mutex_);
     if (now >= maintenance_time) {
       maintenance_time = now + kMaintenanceInterval;
+      const std::lock_guard lock(mutex_);
       StartMaintenance();
     }
-    has_freed_memory |= workers_.remove_if(std::mem_fn(&Worker::IsFinished)) != 0;
-    if (!stream) {
-      continue;
-    }
-    const Result<> admission = AdmitPeer(stream->GetPeer());
-    Worker* worker = admission ? &workers_.emplace_back(std::move(*stream)) : nullptr;
-    lock.unlock();
-    if (worker != nullptr) {
-      StartWorker(*worker);
-    } else {
-      RefuseStream(*stream, admission.error());
+    if (stream) {
+      StartWorker(std::move(*stream), *threads);
     }
   }
-  for (Worker& worker : workers_) {
+  for (const std::lock_guard lock(mutex_); Worker & worker : workers_) {
     worker.stream.Reset("the peer's daemon is stopping");
   }
-  for (Worker& worker : workers_) {
-    worker.thread = {};
-  }
+  threads.reset();
   downloads_.Stop();
 }
 
-void ShareServer::StartWorker(Worker& worker) {
-  worker.thread = TryStartThread([this, &worker](const std::stop_token&) {
-    ServeStream(worker);
-    worker.has_thread = false;
-  });
-  if (!worker.thread.joinable()) {
-    RefuseStream(worker.stream, {ErrorCode::kOverloaded, "cannot start a thread"});
-    worker.has_thread = false;
+void ShareServer::StartWorker(client::Stream stream, ThreadPool& threads) {
+  std::unique_lock lock(mutex_);
+  if (const Result<> admission = AdmitPeer(stream.GetPeer()); !admission) {
+    lock.unlock();
+    RefuseStream(stream, admission.error());
+    return;
   }
+  ++peer_worker_counts_[stream.GetPeer().name];
+  Worker& worker = workers_.emplace_back(std::move(stream));
+  worker.position = std::prev(workers_.end());
+  threaded_workers_.insert(&worker);
+  lock.unlock();
+  if (!threads.TryAddTask([this, &worker] {
+        ServeStream(worker);
+        EndThread(worker);
+      })) {
+    RefuseStream(worker.stream, {ErrorCode::kOverloaded, "cannot start a thread"});
+    EndThread(worker);
+  }
+}
+
+void ShareServer::EndThread(Worker& worker) {
+  std::unique_lock lock(mutex_);
+  threaded_workers_.erase(&worker);
+  lock.unlock();
+  ReleaseWorker(worker);
+}
+
+void ShareServer::ReleaseWorker(Worker& worker) {
+  if (--worker.user_count != 0) {
+    return;
+  }
+  // Declared first, so that the worker is destroyed after the lock is released.
+  std::list<Worker> ended;
+  const std::lock_guard lock(mutex_);
+  ended.splice(ended.end(), workers_, worker.position);
+  if (const std::string& peer = worker.stream.GetPeer().name; --peer_worker_counts_[peer] == 0) {
+    peer_worker_counts_.erase(peer);
+  }
+  has_freed_memory_ = true;
 }
 
 Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(AuthorizedRequest authorized,
                    AuthorizeRequest(*config_, request, worker.stream.GetPeer()));
-  const size_t abandoned_count = std::ranges::count_if(workers_, [&](const Worker& other) {
-    return other.IsAbandoned() && other.request->share_path == authorized.share_path;
+  const size_t abandoned_count = std::ranges::count_if(threaded_workers_, [&](const Worker* other) {
+    return other->IsAbandoned() && other->request->share_path == authorized.share_path;
   });
   if (abandoned_count >= kMaxAbandonedTransferCount) {
     return MakeError(ErrorCode::kOverloaded,
@@ -224,18 +244,23 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
       })) {
     return MakeError(ErrorCode::kDenied, "no share allows {}", QuoteText(peer.name));
   }
-  size_t transfer_count = 0;
-  size_t thread_count = 0;
-  size_t peer_transfer_count = 0;
-  for (const Worker& worker : workers_) {
-    if (!worker.IsAbandoned()) {
-      ++transfer_count;
-      thread_count += worker.has_thread ? 1 : 0;
-      peer_transfer_count += worker.stream.GetPeer().name == peer.name ? 1 : 0;
+  const auto entry = peer_worker_counts_.find(peer.name);
+  size_t peer_transfer_count = entry != peer_worker_counts_.end() ? entry->second : 0;
+  size_t transfer_count = workers_.size();
+  size_t thread_count = threaded_workers_.size();
+  const auto is_full = [&] {
+    return transfer_count >= kMaxTransferCount || thread_count >= kMaxThreadCount ||
+           peer_transfer_count >= kMaxPeerTransferCount;
+  };
+  for (auto worker = threaded_workers_.begin(); is_full() && worker != threaded_workers_.end();
+       ++worker) {
+    if ((*worker)->IsAbandoned()) {
+      --transfer_count;
+      --thread_count;
+      peer_transfer_count -= (*worker)->stream.GetPeer().name == peer.name ? 1 : 0;
     }
   }
-  if (transfer_count >= kMaxTransferCount || thread_count >= kMaxThreadCount ||
-      peer_transfer_count >= kMaxPeerTransferCount) {
+  if (is_full()) {
     return MakeError(
         ErrorCode::kOverloaded,
         "too many transfers: max_transfers={}, max_threads={}, max_transfers_per_peer={}",
@@ -281,8 +306,12 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   }
   const Config& config = *worker.config;
   const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
-  ASSIGN_OR_RETURN(const ShareRoot root,
-                   OpenShareRoot(share, config, shared_state_->path_inspector));
+  const auto open_root = [&] {
+    return OpenShareRoot(share, config, shared_state_->path_inspector);
+  };
+  ASSIGN_OR_RETURN(const ShareRoot root, request.operation == Operation::kGet
+                                             ? download_roots_.OpenRoot(share, open_root)
+                                             : open_root());
   const OpenShare open_share{GetNativeFileSystem(), root.directory, root.unmounted_paths,
                              GetRetention(share), cache_};
   if (request.operation != Operation::kGet) {
@@ -290,17 +319,15 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   }
   ASSIGN_OR_RETURN(AcceptedDownload download,
                    AcceptDownload(worker.messages, request, open_share, worker.progress));
-  download.on_snapshot = [this, &worker, &share, source = download.source,
-                          published = std::shared_ptr<const PublishedSnapshot>()](
-                             const auto& snapshot, Header& header) mutable {
-    published = publisher_({share, source, snapshot}, worker.stream.GetPeer().name, header);
+  download.on_snapshot = [this, &worker, &share, source = download.source](const auto& snapshot) {
+    return publisher_({share, source, snapshot}, worker.stream.GetPeer().name);
   };
-  download.on_end = [&worker](const Result<Summary>& result) {
+  download.on_end = [this, &worker](const Result<Summary>& result) {
     worker.RecordResult(result.and_then(CheckFailures));
     worker.stream.Close();
-    worker.is_downloading = false;
+    ReleaseWorker(worker);
   };
-  worker.is_downloading = true;
+  ++worker.user_count;
   downloads_.AddDownload(std::move(download));
   return std::nullopt;
 }

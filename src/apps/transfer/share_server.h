@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -15,6 +16,7 @@
 #include "transfer/message_stream.h"
 #include "transfer/path_inspector.h"
 #include "transfer/request_handler.h"
+#include "transfer/share_root_batcher.h"
 #include "transfer/transfer_log.h"
 
 namespace vantage::transfer {
@@ -29,10 +31,9 @@ struct PublishedSnapshot {
   Source source;
   std::shared_ptr<const SharedSnapshot> snapshot;
 };
-// Sets the fields of `header` that describe the version's swarm to the member `reader`. The swarm
-// can read the source while the result exists.
-using SnapshotPublisher = std::function<std::shared_ptr<const PublishedSnapshot>(
-    PublishedSnapshot published, const std::string& reader, Header& header)>;
+// Begins to admit the member `reader` to the version's swarm. Returns null if there is none.
+using SnapshotPublisher =
+    std::function<HeaderCompleter(PublishedSnapshot published, const std::string& reader)>;
 
 // Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
 // daemon's local API, so disk I/O and hashing never run on the event loop. A request has a thread
@@ -55,21 +56,21 @@ class ShareServer {
     client::Stream stream;
     MessageStream messages{stream};
     std::string description;
-    std::atomic<bool> has_thread = true;
-    std::atomic<bool> is_downloading = false;
+    // Its thread, and the DownloadServer.
+    std::atomic<int> user_count = 1;
     // Set once the request is authorized.
     std::optional<AuthorizedRequest> request;
     std::shared_ptr<const Config> config;
     Progress progress;
     // Set for an authorized `get` or `put`.
     std::unique_ptr<TransferLog::Handle> log_entry;
-    std::jthread thread;
+    // Its own, in `workers_`.
+    std::list<Worker>::iterator position;
 
     // Logs the attempt.
     void RecordResult(const Result<>& result) const;
-    bool IsFinished() const { return !has_thread && !is_downloading; }
-    // True if it outlives its stream, as when it is blocked in a stalled file system.
-    bool IsAbandoned() const { return has_thread && request && stream.GetError(); }
+    // True if its thread outlives its stream, as when it is blocked in a stalled file system.
+    bool IsAbandoned() const { return request && stream.GetError(); }
   };
 
   // Outlives the server, because its detached threads can be blocked in a stalled file system.
@@ -83,7 +84,10 @@ class ShareServer {
   void AcceptTransfers(const std::stop_token& stop);
   // Records the mount of each share and deletes its expired data. Requires `mutex_`.
   void StartMaintenance();
-  void StartWorker(Worker& worker);
+  void StartWorker(client::Stream stream, ThreadPool& threads);
+  void EndThread(Worker& worker);
+  // The last of its users destroys it.
+  void ReleaseWorker(Worker& worker);
   // Fails unless `peer` may use some share and is within the limits. Requires `mutex_`.
   Result<> AdmitPeer(const client::Peer& peer) const;
   // Serves one request, logs its result and closes the stream.
@@ -96,12 +100,17 @@ class ShareServer {
   const std::shared_ptr<TransferLog> log_;
   const SnapshotPublisher publisher_;
   TransferCache cache_;
+  ShareRootBatcher download_roots_;
   const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
-  // Guards `config_`, Worker::request and changes to `workers_`.
+  // Guards Worker::request and the next four members. No request scans `workers_`, which holds
+  // thousands during a release.
   mutable std::mutex mutex_;
   std::shared_ptr<const Config> config_;
-  // Changed by `accept_thread_` only.
   std::list<Worker> workers_;
+  std::set<const Worker*> threaded_workers_;
+  std::map<std::string, size_t> peer_worker_counts_;
+  // Since the last sweep.
+  std::atomic<bool> has_freed_memory_ = false;
   DownloadServer downloads_{cache_};
   // Released when `accept_thread_` has joined the workers.
   std::binary_semaphore accept_thread_ended_{0};

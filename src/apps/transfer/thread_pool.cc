@@ -13,11 +13,31 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::AddTask(std::function<void()> task) {
+  if (!QueueTask(std::move(task))) {
+    RunTasks(0s);
+  }
+}
+
+bool ThreadPool::TryAddTask(std::function<void()> task) {
+  if (QueueTask(std::move(task))) {
+    return true;
+  }
+  const std::lock_guard lock(mutex_);
+  --thread_count_;
+  // Another thread may have become free meanwhile.
+  if (tasks_.empty()) {
+    return true;
+  }
+  tasks_.pop_back();
+  return false;
+}
+
+bool ThreadPool::QueueTask(std::function<void()> task) {
   std::unique_lock lock(mutex_);
   tasks_.push_back(std::move(task));
   changed_.notify_one();
-  if (thread_count_ >= std::min(busy_count_ + tasks_.size(), kMaxThreadCount)) {
-    return;
+  if (thread_count_ >= std::min(busy_count_ + tasks_.size(), max_thread_count_)) {
+    return true;
   }
   ++thread_count_;
   lock.unlock();
@@ -25,11 +45,11 @@ void ThreadPool::AddTask(std::function<void()> task) {
     LowerThreadPriority();
     RunTasks(1s);
   });
-  if (thread.joinable()) {
-    thread.detach();
-  } else {
-    RunTasks(0s);
+  if (!thread.joinable()) {
+    return false;
   }
+  thread.detach();
+  return true;
 }
 
 void ThreadPool::RunTasks(std::chrono::milliseconds idle_timeout) {
@@ -44,8 +64,9 @@ void ThreadPool::RunTasks(std::chrono::milliseconds idle_timeout) {
     lock.lock();
     --busy_count_;
   }
-  --thread_count_;
-  changed_.notify_all();
+  if (--thread_count_ == 0) {
+    changed_.notify_all();
+  }
 }
 
 }  // namespace vantage::transfer
