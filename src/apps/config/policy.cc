@@ -80,7 +80,8 @@ bool IsResolverAddress(const Config& config, const SocketAddress& address) {
 }
 
 // A listener there would take the port of the owner's server while that is down, and the service's
-// users would then act as this node. A name may resolve to a loopback address.
+// users would then act as this node. A name may resolve to a loopback address, and any target may
+// be an address of this host.
 bool MayBeTarget(const ServiceConfig& service, Protocol protocol, const SocketAddress& address) {
   if (!service.target || service.protocol != protocol) {
     return false;
@@ -91,12 +92,14 @@ bool MayBeTarget(const ServiceConfig& service, Protocol protocol, const SocketAd
                                 return range.Contains(address.port);
                               });
   const std::optional<SocketAddress> target = service.target->GetAddress();
-  return has_port && (!target || target->ip == address.ip || IsUnspecified(*target));
+  return has_port &&
+         (!target || target->ip == address.ip || IsUnspecified(*target) || IsUnspecified(address));
 }
 
 // The service's users would act as this node.
 bool MayTargetOwnListener(const ServiceConfig& service, const Config& config) {
-  return (config.proxy_listen && MayBeTarget(service, Protocol::kTcp, *config.proxy_listen)) ||
+  return IsResolverAddress(config, service.target.value().GetAddress().value()) ||
+         (config.proxy_listen && MayBeTarget(service, Protocol::kTcp, *config.proxy_listen)) ||
          std::ranges::any_of(config.forwards, [&](const ForwardConfig& forward) {
            return MayBeTarget(service, forward.protocol, forward.listen);
          });
@@ -186,7 +189,8 @@ class RuleMerger {
                        service.target.value().host);
     }
     if (MayTargetOwnListener(service, owner_)) {
-      return MakeError(ErrorCode::kDenied, "its target is a forward or the proxy of this node");
+      return MakeError(ErrorCode::kDenied,
+                       "its target may be a forward, the proxy or a resolver address of this node");
     }
     if (std::ranges::count(owner_.services, service.name, &ServiceConfig::name) != 0) {
       return MakeError(ErrorCode::kDenied, "this node's own configuration has that name");

@@ -102,6 +102,8 @@ TEST(PolicyTest, ServiceTakesNothingOfTheOwnerAndNeverLeadsToAListenerOfItsOffic
        {"service = [{name = 'a', allow = []}]",
         "service = [{name = 'b', target = 'b:9000', hostnames = ['a.example.com'], allow = []}]",
         "forward = [{listen = '127.0.0.1:9000', to = 'c.d'}]",
+        "forward = [{listen = '0.0.0.0:9000', to = 'c.d', allow_remote = true}]",
+        "proxy = {listen = '[::]:9000', allow_remote = true}",
         "proxy = {listen = '127.0.0.1:9000'}"}) {
     const PolicyOutcome outcome = Merge(std::string(kNetworks) + owner, rule, Role::kOffice);
     EXPECT_EQ(std::ranges::count(outcome.config.services, true, &ServiceConfig::is_from_policy), 0);
@@ -115,6 +117,14 @@ TEST(PolicyTest, ServiceTakesNothingOfTheOwnerAndNeverLeadsToAListenerOfItsOffic
   EXPECT_EQ(outcome.config.services[0].target.value().port, 9000);
   EXPECT_THAT(outcome.config.forwards, IsEmpty());
   EXPECT_THAT(outcome.problems, IsEmpty());
+}
+
+TEST(PolicyTest, ServiceNeverLeadsToAResolverAddressOfItsOffice) {
+  const std::string owner = "policy = {service_networks = ['127.0.0.0/8']}\n";
+  const std::string rule = FormatService("127.128.0.1:443");
+  EXPECT_EQ(Merge(owner, rule, Role::kOffice).config.services.size(), 1);
+  EXPECT_THAT(Merge(owner + "resolver = {domains = []}", rule, Role::kOffice).config.services,
+              IsEmpty());
 }
 
 TEST(PolicyTest, ErrorsNameEveryLine) {
