@@ -9,9 +9,10 @@ from pathlib import Path
 
 import pytest
 from cluster import VANTAGE, connect, wait_until
+from disks import mount_directory
 from emulation import requires_emulator
 from servers import assert_echoes, echo, exchange
-from shares import add_share
+from shares import add_share, write_texts
 
 pytestmark = requires_emulator
 
@@ -65,6 +66,20 @@ def test_other_share_works_beside_abandoned_transfers(office, home, forward):
         wait_until(lambda: len(os.listdir(threads)) >= old_count + 64, "64 transfers have threads")
     wait_until(lambda: home.run("ls", "london:local", expected_code=None).returncode == 0,
                "the other share answers")
+
+
+def test_get_works_once_a_stalled_share_is_mounted_again(office, home, forward, tmp_path):
+    write_texts(tmp_path / "backing", {"a": "1"})
+    arguments = ["get", "london:builds/a", tmp_path / "copy"]
+    with subprocess.Popen([VANTAGE, *arguments, "--config", home.config_path]) as stalled_get:
+        try:
+            wait_until(lambda: "builds/a" in office.run("transfers").stdout, "the get has arrived")
+        finally:
+            stalled_get.kill()
+    subprocess.run(["umount", "--lazy", "--no-canonicalize", tmp_path / "share"], check=True)
+    with mount_directory(["bindfs", tmp_path / "backing"], tmp_path / "share"):
+        home.run(*arguments)
+    assert (tmp_path / "copy").read_text() == "1"
 
 
 def test_daemon_stops_during_a_reload_that_never_ends(office):

@@ -7,6 +7,8 @@ namespace {
 
 // A call that has had to wait for another one collects further requests for this long.
 constexpr Duration kBatchTime = 10ms;
+// A call may block for ever in a file system that has since been replaced.
+constexpr Duration kMaxWaitTime = 1s;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ Result<ShareRoot> ShareRootBatcher::OpenRoot(const ShareConfig& share,
   queue = {result, call_id};
   if (previous.valid()) {
     lock.unlock();
-    previous.wait();
+    previous.wait_for(kMaxWaitTime);
     std::this_thread::sleep_for(kBatchTime);
     lock.lock();
   }

@@ -13,7 +13,7 @@ namespace vantage::transfer {
 class ShareRootBatcher {
  public:
   // Returns the result of a call of `open_root` that starts after this call does. Calls for one
-  // `share` object do not overlap.
+  // `share` object overlap only if one stalls.
   Result<ShareRoot> OpenRoot(const ShareConfig& share,
                              const std::function<Result<ShareRoot>()>& open_root);
 
