@@ -10,6 +10,7 @@ import struct
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ import vantage
 from cluster import TIMEOUT, VANTAGE, Cluster, wait_until
 from emulation import requires_emulator
 from servers import echo, exchange, is_listening
+from shares import Transfer, add_share, write_build
 
 NOBODY = 65534
 AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
@@ -107,6 +109,26 @@ def test_dns_lookup_and_reload_survive_the_thread_limit(cluster, office, start_s
             name_server.sendto(query[:2] + struct.pack(">5H", 0x8180, 1, answer_count, 0, 0)
                                + query[12:] + answer * answer_count, source)
     assert exchange(forward) == (b"ping", "eof")
+
+
+@requires_emulator
+def test_reload_ends_a_download_at_the_thread_limit(cluster, office, home):
+    share = add_share(office, cluster.directory / "share")
+    write_build(share / "game")
+    subprocess.run(["chown", "-R", str(NOBODY), office.state_directory], check=True)
+    office.start(AS_NOBODY)
+    home.start()
+    download = Transfer("get", home, share, cluster.directory / "local")
+    with download.start_paused(1_000_000, "--quiet"):
+        subprocess.run([*AS_NOBODY, "prlimit", f"--pid={office.process.pid}", "--nproc=1"],
+                       check=True)
+        # Longer than the idle timeout of the server's threads.
+        time.sleep(2)
+        office.config["share"][0] |= {"allow": [], "allow_write": []}
+        office.write_config()
+        office.run("reload", expected_code=None)
+        office.wait_for_log("operation=get")
+        assert office.get_status()["ready"]
 
 
 @requires_emulator

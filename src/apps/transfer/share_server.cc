@@ -84,7 +84,7 @@ ShareServer::ShareServer(const Config& config, std::shared_ptr<TransferLog> log,
 ShareServer::~ShareServer() = default;
 
 void ShareServer::Reconfigure(const Config& config) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   config_ = std::make_shared<const Config>(config);
   if (!config.shares.empty() && !accept_thread_.joinable()) {
     accept_thread_ = TryStartThread([this](const std::stop_token& stop) {
@@ -102,6 +102,8 @@ void ShareServer::Reconfigure(const Config& config) {
       worker.stream.Reset("the share's configuration changed");
     }
   }
+  // At the thread limit, Sweep() ends downloads on this thread, and ReleaseWorker() takes the lock.
+  lock.unlock();
   downloads_.Sweep();
 }
 
