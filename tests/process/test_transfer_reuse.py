@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import vantage
 from cluster import wait_until
 from shares import (CACHEABLE_AGE_S, LARGE_SIZE, overwrite_bytes, read_texts, update_share,
                     write_build, write_random_file, write_texts)
@@ -170,3 +171,26 @@ def test_reader_shares_a_snapshot_only_while_that_is_current(office, share, down
         time.sleep(CACHEABLE_AGE_S)
         download.run(options=["--delete"])
         download.assert_copied()
+
+
+def test_destination_is_hashed_before_the_header_arrives(office, home, share):
+    write_build(share / "game")
+    time.sleep(CACHEABLE_AGE_S)
+    # The REQUEST of a `put` of the tree "game".
+    payload = b"\3\1\6builds\4game\0\0\4game\1" + bytes(37)
+    start_size = get_read_size(office)
+    with (vantage.Client(home.socket_path) as client,
+          client.connect("vantage-share.london", bytes([1, len(payload)]) + payload)):
+        wait_until(lambda: get_read_size(office) >= start_size + LARGE_SIZE,
+                   "the office has read the old tree")
+
+
+def test_header_ends_the_hashing_of_an_extra_file(transfer):
+    write_build(transfer.source)
+    with (write_texts(transfer.destination, {"extra": ""}) / "extra").open("wb") as file:
+        file.truncate(1 << 40)
+    time.sleep(CACHEABLE_AGE_S)
+    try:
+        assert transfer.run()["transferred_bytes"] == LARGE_SIZE
+    finally:
+        (transfer.destination / "extra").unlink()
