@@ -1,6 +1,8 @@
 #include "gateway/socket_bridge.h"
 
 #include <algorithm>
+#include <array>
+#include <span>
 #include <utility>
 
 #include "gateway/drain_timeout.h"
@@ -15,6 +17,8 @@ namespace {
 
 // Per direction. Takes some tens of microseconds, after which other sockets get their turn.
 constexpr size_t kMaxBytesPerTurn = 128 << 10;
+// The chunks that so many bytes may touch.
+constexpr size_t kMaxPartCount = 9;
 // From this rate (270 Mbit/s), the window updates of a small receive buffer cost much CPU time. A
 // node has few connections that fast, so their memory does not matter.
 constexpr size_t kFastInputSize = size_t{8} << 20;
@@ -301,22 +305,24 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
         ShutdownSend(socket_.Get());
       } else if (data->bytes.empty()) {
         return;
-      } else if (total_size >= kMaxBytesPerTurn || !SendOutput(*data)) {
+      } else if (total_size >= kMaxBytesPerTurn || !SendOutput(*data, total_size)) {
         is_output_blocked_ = true;
         socket_.Wait(Readiness::kWritable);
         return;
-      } else {
-        total_size += data->bytes.size();
       }
     }
   }
 
-  // Returns false if the socket is full.
-  bool SendOutput(const ReadableData& data) {
-    // The data may share a segment, and a wake-up of the application, with the data or
-    // the end of file that follows.
-    const ssize_t size = SendBytes(socket_.Get(), data.bytes.data(), data.bytes.size(),
-                                   data.is_end || data.has_more);
+  // Sends `data` and what follows it, and adds that to `total_size`. Returns false if the socket
+  // is full.
+  bool SendOutput(const ReadableData& data, size_t& total_size) {
+    std::array<ByteView, kMaxPartCount> storage = {data.bytes};
+    const auto parts =
+        std::span(storage).first(data.has_more ? GetStreams().PeekParts(stream_, storage) : 1);
+    // The data may share a segment, and a wake-up of the application, with the end of file.
+    const ssize_t size =
+        data.has_more ? SendGathered(socket_.Get(), parts)
+                      : SendBytes(socket_.Get(), data.bytes.data(), data.bytes.size(), data.is_end);
     if (size < 0) {
       if (errno == EAGAIN) {
         return false;
@@ -325,13 +331,20 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       return true;
     }
     if (http_exchange_) {
-      http_exchange_->ObserveRequest(AsText(data.bytes.first(size)));
+      size_t remaining_size = size;
+      for (const ByteView part : parts) {
+        const ByteView sent = part.first(std::min(part.size(), remaining_size));
+        http_exchange_->ObserveRequest(AsText(sent));
+        remaining_size -= sent.size();
+      }
     }
+    const bool has_room = static_cast<size_t>(size) >= data.bytes.size();
     GetStreams().Consume(stream_, size);
+    total_size += size;
     if (drain_) {
       drain_->timeout.RecordProgress(GetContext().loop.GetRuntime().GetNow());
     }
-    return static_cast<size_t>(size) == data.bytes.size();
+    return has_room;
   }
 
   // Ends the connection if its directions allow it. May destroy this object.

@@ -81,8 +81,10 @@ uint64_t ReceiveBuffer::StoreOutOfOrder(uint64_t offset, ByteView data) {
   return new_bytes;
 }
 
-ByteView ReceiveBuffer::Peek() const {
-  return GetUnreadBytes() == 0 ? ByteView() : chunks_.Peek(consumed_, GetUnreadBytes());
+ByteView ReceiveBuffer::Peek(uint64_t skipped_size) const {
+  return GetUnreadBytes() <= skipped_size
+             ? ByteView()
+             : chunks_.Peek(consumed_ + skipped_size, GetUnreadBytes() - skipped_size);
 }
 
 void ReceiveBuffer::Consume(uint64_t size, Instant now, Duration rtt) {

@@ -31,7 +31,8 @@ class ReceiveBuffer {
   // stream's end, or if there are more gaps than loss can explain.
   Result<> Insert(uint64_t offset, ByteView data, bool has_fin, Instant now, Duration rtt);
 
-  ByteView Peek() const;
+  // Returns the contiguous unread bytes that follow the first `skipped_size`.
+  ByteView Peek(uint64_t skipped_size = 0) const;
   // `size` must not exceed GetUnreadBytes().
   void Consume(uint64_t size, Instant now, Duration rtt);
   // Releases the data and ignores all later frames.

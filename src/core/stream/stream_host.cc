@@ -275,6 +275,17 @@ Result<ReadableData> StreamHost::Peek(StreamHandle handle) {
   });
 }
 
+size_t StreamHost::PeekParts(StreamHandle handle, std::span<ByteView> parts) {
+  const Stream* stream = FindUsableStream(*table_, handle).value_or(nullptr);
+  size_t count = 0;
+  for (uint64_t size = 0;
+       stream != nullptr && count < parts.size() && size < stream->receive.GetUnreadBytes();
+       size += parts[count++].size()) {
+    parts[count] = stream->receive.Peek(size);
+  }
+  return count;
+}
+
 void StreamHost::Consume(StreamHandle handle, size_t size) {
   Stream* stream = FindUsableStream(*table_, handle).value_or(nullptr);
   if (stream == nullptr || size == 0 || stream->receive.IsDiscarded()) {

@@ -97,6 +97,8 @@ class StreamHost {
   // arrives later. Fails if the stream failed before all of the peer's data and its end arrived; a
   // complete direction stays readable after any failure.
   Result<ReadableData> Peek(StreamHandle handle);
+  // Fills the start of `parts` with those bytes and the ones that follow. Returns their number.
+  size_t PeekParts(StreamHandle handle, std::span<ByteView> parts);
   // `size` must not exceed the size that Peek() returned.
   void Consume(StreamHandle handle, size_t size);
   // Discards unread and future data, makes the peer's writes fail, and makes the commit final.

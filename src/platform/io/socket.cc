@@ -81,6 +81,9 @@ Result<Descriptor> ListenTcp(const SocketAddress& address) {
   Descriptor listener = OpenSocket(address, SOCK_STREAM);
   if (listener.IsOpen()) {
     SetTcpOptions(listener.Get(), address);
+    if (IsLoopback(address)) {
+      DisablePacing(listener.Get());
+    }
     SetSocketHint(listener.Get(), SocketHint::kReusePort);
     SetSocketHint(listener.Get(), SocketHint::kAllowUnassignedAddress);
     if (BindSocket(listener.Get(), address) && ListenOnSocket(listener.Get(), kListenBacklog)) {
@@ -99,6 +102,7 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
   SetTcpOptions(connection.Get(), target);
   if (IsLoopback(target)) {
     SetSocketHint(connection.Get(), SocketHint::kMaxSegmentSize, kLoopbackTargetSegmentSize);
+    DisablePacing(connection.Get());
   } else {
     // Lets a later `source` name this port while it is in TIME_WAIT.
     SetSocketHint(connection.Get(), SocketHint::kReusePort);

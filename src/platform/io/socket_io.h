@@ -27,6 +27,8 @@ ssize_t DiscardBytes(int socket, size_t max_size);
 // With `has_more`, the data may wait to share a segment with the data or end of file that follows.
 // After EAGAIN, the next data must start with the same bytes.
 ssize_t SendBytes(int socket, const void* data, size_t size, bool has_more = false);
+// As above, from `buffers` in turn. One call makes larger segments and fewer wake-ups than several.
+ssize_t SendGathered(int socket, std::span<const ByteView> buffers);
 // Sends an end of file. For TCP only.
 void ShutdownSend(int socket);
 // Ends both directions of a local connection, and any WaitForSocket() of another thread.

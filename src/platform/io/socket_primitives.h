@@ -25,6 +25,8 @@ enum class SocketHint : uint8_t {
   kReportIpv6Destination,
 };
 void SetSocketHint(int socket, SocketHint hint, int value = 1);
+// Replaces a congestion controller such as BBR, which starts a timer for each segment of loopback.
+void DisablePacing(int socket);
 
 // The result is non-blocking, and no child process inherits it.
 Descriptor CreateSocket(int family, int type);

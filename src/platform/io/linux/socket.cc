@@ -7,6 +7,7 @@
 
 #include <array>
 #include <fstream>
+#include <string_view>
 #include <utility>
 
 #include "io/socket_io.h"
@@ -31,6 +32,12 @@ void SetSocketHint(int socket, SocketHint hint, int value) {
   }};
   const auto [level, option] = kOptions[static_cast<size_t>(hint)];
   SetSocketOption(socket, level, option, value);
+}
+
+// Every kernel has Reno, and lets any user select it.
+void DisablePacing(int socket) {
+  constexpr std::string_view kName = "reno";
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
 }
 
 Descriptor CreateSocket(int family, int type) {

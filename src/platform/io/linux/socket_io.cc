@@ -36,6 +36,16 @@ ssize_t SendBytes(int socket, const void* data, size_t size, bool has_more) {
   return send(socket, data, size, MSG_DONTWAIT | MSG_NOSIGNAL | (has_more ? MSG_MORE : 0));
 }
 
+ssize_t SendGathered(int socket, std::span<const ByteView> buffers) {
+  std::vector<iovec> vectors(buffers.size());
+  std::ranges::transform(buffers, vectors.begin(), [](ByteView buffer) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): sendmsg() only reads it.
+    return iovec{const_cast<uint8_t*>(buffer.data()), buffer.size()};
+  });
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
 void ShutdownSend(int socket) { shutdown(socket, SHUT_WR); }
 
 void ShutdownSocket(int socket) { shutdown(socket, SHUT_RDWR); }

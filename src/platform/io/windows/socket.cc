@@ -24,6 +24,8 @@ Descriptor AdoptSocket(SOCKET socket) {
 // Windows reuses a port in TIME_WAIT by itself. Its SO_REUSEADDR would share the port.
 void SetSocketHint(int /*socket*/, SocketHint /*hint*/, int /*value*/) {}
 
+void DisablePacing(int /*socket*/) {}
+
 Descriptor CreateSocket(int family, int type) {
   Descriptor socket = AdoptSocket(
       WSASocketW(family, type, 0, nullptr, 0, WSA_FLAG_OVERLAPPED | WSA_FLAG_NO_HANDLE_INHERIT));

@@ -75,6 +75,11 @@ ssize_t SendBytes(int socket, const void* data, size_t size, bool /*has_more*/) 
   return result < 0 ? ReportSocketError(socket) : result;
 }
 
+// Only the first call's failure can be reported, and a later one may not repeat.
+ssize_t SendGathered(int socket, std::span<const ByteView> buffers) {
+  return SendBytes(socket, buffers.front().data(), buffers.front().size());
+}
+
 void ShutdownSend(int socket) { shutdown(socket, SD_SEND); }
 
 void ShutdownSocket(int socket) { Pipe::Find(socket)->Close(); }
