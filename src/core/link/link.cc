@@ -378,8 +378,10 @@ void Link::ScheduleReport(ReportUrgency urgency) {
   if (urgency == ReportUrgency::kImmediate || count >= kImmediateReportCount) {
     report_timer_.ArmNoLaterThan(now);
   } else if (const BatchGrid& grid = context_.runtime.GetBatchGrid();
-             urgency == ReportUrgency::kPrompt && grid.IsActive()) {
-    // An acknowledgment that leaves at the feedback time carries the report.
+             urgency == ReportUrgency::kPrompt && grid.IsActive() &&
+             !(was_last_packet_interactive_ && context_.load.HasManyLinks())) {
+    // An acknowledgment of bulk that leaves at the feedback time carries the report. That time may
+    // precede the acknowledgment of a request that has waited in the socket of a large office.
     report_timer_.ArmNoLaterThan(
         std::max(now, grid.GetFeedbackTime(last_in_order_time_ + kPromptReportDelay)) +
         kPacingTick);
