@@ -4,11 +4,15 @@ import contextlib
 import hashlib
 import json
 import os
+import re
+import select
 import shutil
 import signal
 import socket
+import socketserver
 import struct
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -139,6 +143,51 @@ def test_manifest_of_a_crowd_comes_from_a_swarm_or_on_request(cluster, office, h
         wait_until(lambda: all(map(get_version_count, crowd)), "two readers are in the swarm")
         run_get(reader, build)
     assert bool(list_open_files(reader, "memfd:vantage")) == reaches_swarm
+
+
+@contextlib.contextmanager
+def replace_daemon_output(node, prefix, new_bytes):
+    """Puts a proxy at the socket of `node`, which overwrites the bytes that follow `prefix`."""
+    directory = os.open(node.state_directory, os.O_PATH)
+    daemon_path, proxy_path = (f"/proc/self/fd/{directory}/{name}.sock"
+                               for name in ("daemon", "vantage"))
+
+    def relay_connection(command, *_):
+        with socket.socket(socket.AF_UNIX) as daemon, contextlib.suppress(ConnectionError):
+            daemon.connect(daemon_path)
+            while True:
+                source = select.select([command, daemon], [], [])[0][0]
+                if not (data := source.recv(1 << 20)):
+                    return
+                before, match, after = data.partition(prefix)
+                if match:
+                    data = before + match + new_bytes + after[len(new_bytes):]
+                (command if source is daemon else daemon).sendall(data)
+
+    os.rename(proxy_path, daemon_path)
+    with socketserver.ThreadingUnixStreamServer(proxy_path, relay_connection) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+            os.rename(daemon_path, proxy_path)
+            os.close(directory)
+
+
+@pytest.mark.parametrize("reader_count, expected_result", [(255, "ok"), (256, "peers")])
+def test_reader_in_a_large_crowd_closes_its_stream(cluster, office, home, reader, build,
+                                                   reader_count, expected_result):
+    """A proxy raises `reader_count` in the origin's header."""
+    cluster.start()
+    run_get(home, build)
+    sizes = [path.stat().st_size for path in build.rglob("*") if path.is_file()]
+    header_prefix = struct.pack(">QQ??", len(sizes), sum(sizes), False, True)
+    with replace_daemon_output(reader, header_prefix, struct.pack(">Q", reader_count)):
+        run_get(reader, build)
+    line = wait_until(lambda: re.search("transfer: member=reader .*", office.read_log()),
+                      "the origin logs the get")[0]
+    assert line.endswith(f"transferred_bytes=0 result={expected_result}")
 
 
 def test_get_waits_for_an_office_that_is_late_with_its_first_answer(cluster, office, home, build):
