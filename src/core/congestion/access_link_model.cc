@@ -1,6 +1,8 @@
 #include "congestion/access_link_model.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -27,6 +29,18 @@ constexpr double kMinProvisionalGain = 0.95;
 constexpr double kMaxProvisionalGain = 1.08;
 constexpr double kProvisionalGrowth = 0.1;
 constexpr double kMinProvisionalLoad = 0.8;
+// The conservative limit starts at this multiple of the typical bandwidth, or without one at the
+// initial rate. Its growth per second is linear until it has passed the error of trains, then
+// cubic.
+constexpr double kConservativeGain = 0.8;
+constexpr Bandwidth kConservativeInitialRate = Bandwidth::FromMbps(4);
+constexpr double kConservativeGrowth = 0.18;
+constexpr Duration kLinearGrowthDuration = 3s;
+constexpr double kMinConservativeLoad = 0.68;
+// Within twice this fraction of the capacity, probing slows by the factor.
+constexpr double kConservativeHeadroom = 0.03;
+constexpr double kConservativeGrowthFactor = 0.25;
+constexpr double kTypicalRetention = 0.94;
 constexpr Duration kMaxBandwidthMemory = 20s;
 // The node's rate is within these multiples of the queue's if it fills that alone. Above them, the
 // trains have measured narrower hops of their links.
@@ -45,31 +59,11 @@ constexpr double kRampGrowth = 0.7;
 
 void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonDelay& delay) {
   many_links_until_ = delay.HasManyLinks() ? now + kManyLinksMemory : many_links_until_;
-  // Without bulk, trains must still show that a light load has not built another program's queue.
-  if (delay.GetBandwidth().mean && (delay.HasBulk() || delay.GetDelay() > kStandingDelay ||
-                                    (window.is_at_receiver && window.is_limit_binding))) {
-    bandwidth_ = delay.GetBandwidth();
-  }
-  if (controller_.GetState() == State::kCompete && delay.GetBandwidth().mean) {
-    bandwidth_ = {.mean = delay.GetMaxBandwidth()};  // The busiest link may have a narrower hop.
-  }
-  // Two neighbours' queues can coincide. The rate of a link is not the uplink's if another is
-  // faster.
-  if (!window.is_at_receiver && bandwidth_.mean < max_bandwidth_ / kMinBurstRatio) {
-    bandwidth_.forecast.reset();
-  }
+  UpdateBandwidth(window, delay);
   const Bandwidth rate = Bandwidth::FromBytes(window.byte_count, window.duration);
   mean_rate_ += (rate - mean_rate_) *
                 std::min(1.0, ToSeconds(window.duration) / ToSeconds(kRateAveragingTime));
-
-  max_bandwidth_ = std::max(
-      delay.GetMaxBandwidth(),
-      max_bandwidth_ * (1 - (ToSeconds(window.duration) / ToSeconds(kMaxBandwidthMemory))));
-  if (window.is_limit_binding) {
-    provisional_duration_ += window.duration;
-  } else if (mean_rate_ < max_bandwidth_ * kMinProvisionalLoad) {
-    provisional_duration_ = {};
-  }
+  UpdateProvisionalDuration(window);
 
   // At the known capacity, a queue needs no second link to confirm it.
   const bool is_attributed =
@@ -109,18 +103,60 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
     downlink_drop_time_ = now;
   }
   const double slack = now - downlink_drop_time_ < kDropMemory ? kSlackAfterDrop : kAccessSlack;
+  const bool is_near_capacity = controller_.GetRate().IsNear(capacity, 2 * kConservativeHeadroom);
   controller_.HandleSample(
       now, sample,
       {.loop_delay = window.loop_delay,
        .threshold = (HasManyLinks(now) ? kManyLinksBusyDelay : kBusyDelay) +
                     capacity.GetTransferTime(kThresholdPackets * kFullPacketSize),
-       .headroom = window.headroom,
+       .headroom = std::max(window.headroom, is_conservative_ ? kConservativeHeadroom : 0),
        .is_rate_in_use =
            window.is_limit_binding || mean_rate_ > controller_.GetRate() * (1 - slack),
+       .growth_factor = is_near_capacity && is_conservative_ ? kConservativeGrowthFactor : 1,
        .bandwidth = bandwidth_,
        .is_own_queue = has_own_queue_,
        .is_aggregate = true});
   UpdateRampLimit(now, window.duration);
+}
+
+void AccessLinkModel::UpdateBandwidth(const Window& window, const CommonDelay& delay) {
+  // Without bulk, trains must still show that a light load has not built another program's queue.
+  if (delay.GetBandwidth().mean && (delay.HasBulk() || delay.GetDelay() > kStandingDelay ||
+                                    (window.is_at_receiver && window.is_limit_binding))) {
+    bandwidth_ = delay.GetBandwidth();
+  }
+  if (controller_.GetState() == State::kCompete && delay.GetBandwidth().mean) {
+    bandwidth_ = {.mean = delay.GetMaxBandwidth()};  // The busiest link may have a narrower hop.
+  }
+  // Two neighbours' queues can coincide. The rate of a link is not the uplink's if another is
+  // faster.
+  if (!window.is_at_receiver && bandwidth_.mean < max_bandwidth_ / kMinBurstRatio) {
+    bandwidth_.forecast.reset();
+  }
+  max_bandwidth_ = std::max(
+      delay.GetMaxBandwidth(),
+      max_bandwidth_ * (1 - (ToSeconds(window.duration) / ToSeconds(kMaxBandwidthMemory))));
+  if (const std::optional<Bandwidth> mean = delay.GetBandwidth().mean; mean && delay.HasBulk()) {
+    typical_bandwidth_.Add(kBurstAllowance, mean->GetTransferTime(kBurstAllowance),
+                           kTypicalRetention);
+    if (is_conservative_ && controller_.GetState() != State::kCompete) {
+      bandwidth_.mean = std::min(*mean, typical_bandwidth_.GetRate());
+    }
+  }
+}
+
+void AccessLinkModel::UpdateProvisionalDuration(const Window& window) {
+  if (is_conservative_) {
+    // A single train waits for a low limit too, but does not test it.
+    const bool is_tested =
+        window.is_limit_binding && mean_rate_ > GetProvisionalLimit() * kMinConservativeLoad;
+    provisional_duration_ =
+        GetCapacity() ? Duration() : provisional_duration_ + (is_tested ? window.duration : 0s);
+  } else if (window.is_limit_binding) {
+    provisional_duration_ += window.duration;
+  } else if (mean_rate_ < max_bandwidth_ * kMinProvisionalLoad) {
+    provisional_duration_ = {};
+  }
 }
 
 void AccessLinkModel::UpdateConfirmation(Instant now, const Window& window, bool has_bulk) {
@@ -133,6 +169,13 @@ void AccessLinkModel::UpdateConfirmation(Instant now, const Window& window, bool
   const bool has_dropped = controller_.GetCapacity() < peak_rate_ * kDroppedCapacityRatio;
   if (has_own_queue_ || (has_bulk && IsSaturated() && (!has_dropped || IsBusy()))) {
     confirmation_time_ = now;
+  }
+}
+
+void AccessLinkModel::SetConservative(bool is_conservative) {
+  if (std::exchange(is_conservative_, is_conservative) != is_conservative) {
+    provisional_duration_ = {};
+    earlier_rate_ = sustained_rate_;
   }
 }
 
@@ -184,6 +227,16 @@ Bandwidth AccessLinkModel::GetProvisionalLimit() const {
   // Each competing link may take half of the bottleneck, so together they would keep it full.
   if (controller_.GetState() == State::kCompete) {
     return controller_.GetRate();
+  }
+  if (is_conservative_ && !GetCapacity()) {
+    const Bandwidth start_rate = typical_bandwidth_.byte_count > 0
+                                     ? typical_bandwidth_.GetRate() * kConservativeGain
+                                     : kConservativeInitialRate;
+    const double late_seconds =
+        std::max(0.0, ToSeconds(provisional_duration_ - kLinearGrowthDuration));
+    const double growth =
+        (kConservativeGrowth * ToSeconds(provisional_duration_)) + std::pow(late_seconds, 3);
+    return std::max(peak_rate_, earlier_rate_ + (start_rate * (1 + growth)));
   }
   const double gain = kMinProvisionalGain + (kProvisionalGrowth * ToSeconds(provisional_duration_));
   const bool applies =

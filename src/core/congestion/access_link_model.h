@@ -34,6 +34,9 @@ class AccessLinkModel {
   // Behind a shallow buffer, probing would drop requests' packets. While `capacity` is set, it
   // replaces the controller's, and the limit stays below it.
   void SetShallowCapacity(std::optional<Bandwidth> capacity) { shallow_capacity_ = capacity; }
+  // While set, the limit approaches the capacity slowly and stays further below it.
+  void SetConservative(bool is_conservative);
+  bool IsConservative() const { return is_conservative_; }
   // Forgets a capacity that is far below the recent rates. Returns true if it was.
   bool DiscardDrop(Instant now);
 
@@ -55,6 +58,8 @@ class AccessLinkModel {
   bool IsSaturated() const;
 
  private:
+  void UpdateBandwidth(const Window& window, const CommonDelay& delay);
+  void UpdateProvisionalDuration(const Window& window);
   void UpdateRampLimit(Instant now, Duration duration);
   void UpdateConfirmation(Instant now, const Window& window, bool has_bulk);
 
@@ -64,6 +69,11 @@ class AccessLinkModel {
   BottleneckBandwidth bandwidth_;
   // Of any link, slowly decaying.
   Bandwidth max_bandwidth_;
+  // The mean of many links' trains, which a few inexact ones hardly move.
+  TrainAverage typical_bandwidth_;
+  bool is_conservative_ = false;
+  // Of the traffic from before that. The conservative limit adds to it.
+  Bandwidth earlier_rate_;
   Duration provisional_duration_{};
   Bandwidth mean_rate_;
   // The mean of some seconds, and its slowly decaying maximum.

@@ -261,7 +261,7 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
       SetState(now, State::kProbe);
     }
   } else if (state_ == State::kProbe && conditions_.is_rate_in_use) {
-    SetRate(rate_ * (1 + (ComputeGrowth() * seconds)));
+    SetRate(rate_ * (1 + (ComputeGrowth() * conditions_.growth_factor * seconds)));
   } else if (state_ == State::kProbe && is_dominant_ && HasTokenBucket() &&
              carried_rate_ < capacity_ / 2) {
     SetRate(std::min(rate_, capacity_));  // A pause returns the tokens that the excess has spent.

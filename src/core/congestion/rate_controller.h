@@ -41,6 +41,8 @@ class RateController {
     double headroom = 0;
     // The sender uses nearly all of GetRate(), so that its samples test that rate.
     bool is_rate_in_use = true;
+    // Multiplies the growth of the rate in kProbe.
+    double growth_factor = 1;
     // The number of bulk streams, by which senders share a bottleneck.
     double weight = 1;
     BottleneckBandwidth bandwidth;

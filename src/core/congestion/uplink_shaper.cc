@@ -65,6 +65,11 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Priority priority) {
 }
 
 bool UplinkShaper::CanContinueTurn(Instant now, Priority priority) {
+  // A conservative limit follows the trains, so it must not split them.
+  if (priority == Priority::kBulk && estimator_.IsConservative() && !estimator_.GetCapacity() &&
+      budget_.GetTokens() > -kFullPacketSize) {
+    return true;
+  }
   return GetReleaseTime(now, priority) <= now ||
          (priority == Priority::kBulk && IsShapingManyLinks(now) && !estimator_.IsBusy() &&
           std::max(budget_.GetReleaseTime(), interactive_.GetReleaseTime()) <= now + kMaxTurnDebt);

@@ -29,6 +29,7 @@ class UplinkShaper {
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
   // See AccessLinkModel.
+  void SetConservative(bool is_conservative) { estimator_.SetConservative(is_conservative); }
   void DiscardDrop(Instant now) { estimator_.DiscardDrop(now); }
   const AccessLinkModel& GetEstimator() const { return estimator_; }
   Bandwidth GetSendRate(Instant now) const { return send_rate_.GetRate(now); }
