@@ -14,7 +14,7 @@ constexpr Duration kMinSearchRtt = 10ms;
 
 }  // namespace
 
-void RouteSearch::Advance() {
+void RouteSearch::Advance(bool is_replaceable, bool is_direct) {
   const Instant now = context_.GetNow();
   const LinkMap::Report* report = context_.links.FindReport(peer_);
   if (query_time_ && report != nullptr && report->links_time > *query_time_) {
@@ -24,8 +24,9 @@ void RouteSearch::Advance() {
       ProbePeerNeighbors(best_rtt);
     }
   }
+  const bool has_new_use = std::exchange(was_replaceable_, is_replaceable) && !is_replaceable;
   if (const size_t count = ranker_.GetDegradationCount();
-      std::exchange(degradation_count_, count) != count) {
+      std::exchange(degradation_count_, count) != count || has_new_use) {
     round_count_ = 0;
     next_round_time_ = now;
   }
@@ -39,7 +40,8 @@ void RouteSearch::Advance() {
   context_.hole_puncher.RequestIntroduction(peer_);
   // The earlier measurement may be old, or from a moment of overload.
   context_.prober.Probe(peer_);
-  if (context_.UsesRelays()) {
+  // The first round's introduction usually makes the route direct.
+  if (context_.UsesRelays() && !(is_replaceable && (is_direct || index == 0))) {
     query_time_ = now;
     context_.exchange.QuerySessionPeer(peer_, LinkQuery::Scope::kAllLinks);
   }

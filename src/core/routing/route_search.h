@@ -14,8 +14,8 @@ class RouteSearch {
       : context_(context), peer_(peer), ranker_(ranker) {}
 
   // Call regularly while the session is established and in use. Rounds become rarer with time,
-  // until the route degrades.
-  void Advance();
+  // until the route degrades. For `is_replaceable`, see Router::GetReplaceableStreams().
+  void Advance(bool is_replaceable, bool is_direct);
 
  private:
   Duration GetBestRtt();
@@ -24,6 +24,7 @@ class RouteSearch {
   const RoutingContext& context_;
   NodeId peer_;
   RouteRanker& ranker_;
+  bool was_replaceable_ = false;
   size_t round_count_ = 0;
   size_t degradation_count_ = 0;
   Instant next_round_time_ = kDistantPast;

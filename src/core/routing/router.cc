@@ -172,6 +172,7 @@ class Router::Components final : public NeighborObserver {
   ShortestReplyRtt shortest_reply_rtt;
   ActionBudgets budgets;
   std::multiset<NodeId> standby_relays;
+  std::multiset<NodeId> replaceable_streams;
   RoutingContext routing{context,
                          config.tuning,
                          rpc,
@@ -185,6 +186,7 @@ class Router::Components final : public NeighborObserver {
                          shortest_reply_rtt,
                          budgets,
                          standby_relays,
+                         replaceable_streams,
                          directory,
                          hops};
   StallNotifier stall_notifier{context, directory, [this](NodeId responder, NodeId office) {
@@ -299,6 +301,8 @@ Administration& Router::GetAdministration() { return components_->administration
 NameReserver& Router::GetNameReserver() { return components_->name_reserver; }
 
 const ControlContext& Router::GetContext() const { return components_->context; }
+
+std::multiset<NodeId>& Router::GetReplaceableStreams() { return components_->replaceable_streams; }
 
 PeerHealth& Router::GetPeerHealth() { return components_->health; }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -68,6 +69,9 @@ class Router {
   PeerHealth& GetPeerHealth();
   ServiceCatalog& GetServiceCatalog();
   StateAnnouncer& GetStateAnnouncer();
+  // An application keeps the peer of each stream here that it can replace by one to another peer.
+  // A session with only such streams searches for no relay if it has a direct route.
+  std::multiset<NodeId>& GetReplaceableStreams();
 
   // Loads the saved directory, signs this node's record and contacts the seeds. `startup_callback`
   // runs once, when the node is ready and within 3 s. Until then the node holds back incoming

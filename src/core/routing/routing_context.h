@@ -72,6 +72,8 @@ struct RoutingContext {
   ActionBudgets& budgets;
   // Has one element for each session whose standby starts with that relay.
   std::multiset<NodeId>& standby_relays;
+  // See Router::GetReplaceableStreams().
+  const std::multiset<NodeId>& replaceable_streams;
   const Directory& directory;
   HopTable& hops;
 

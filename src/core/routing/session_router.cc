@@ -99,7 +99,8 @@ void SessionRouter::Update() {
   const bool is_working = current->IsWorking();
   const bool is_in_use = now < last_use_time_ + kUseTimeout;
   if (is_working && is_in_use) {
-    search_.Advance();
+    search_.Advance(/*is_replaceable=*/has_replaceable_use_ && !has_other_use_,
+                    /*is_direct=*/current->route.empty());
     context_.shortest_reply_rtt.AddSample(now, current->base_rtt);
   } else if (!is_working && circuits_.GetStreamCount() > 0 && now >= next_record_request_time_ &&
              !circuits_.IsPeerOverloaded()) {
@@ -155,6 +156,9 @@ void SessionRouter::TrackUse() {
     interactive_.StartConvergence();
   }
   last_use_time_ = std::max(last_use_time_, circuits_.GetLastActivityTime());
+  const size_t replaceable_count = context_.replaceable_streams.count(session_.GetPeer());
+  has_replaceable_use_ |= replaceable_count > 0;
+  has_other_use_ |= circuits_.GetStreamCount() > replaceable_count;
 }
 
 void SessionRouter::UpdateBulkPolicies() {

@@ -46,6 +46,9 @@ class SessionRouter {
   CircuitRoles roles_;
   // When an application's stream was last active. The control plane's own calls do not count.
   Instant last_use_time_ = kDistantPast;
+  // Since the start. See Router::GetReplaceableStreams().
+  bool has_replaceable_use_ = false;
+  bool has_other_use_ = false;
   Instant inspection_end_ = kDistantPast;
   Instant next_probe_time_ = kDistantPast;
   Instant next_dormant_update_time_ = kDistantPast;
