@@ -66,6 +66,47 @@ TEST(ReleaseTest, LoneReaderFillsALongFastPath) {
   ExpectBoundRatioBelow(runner, 1.45);
 }
 
+// Adds 6,000 readers that never announce themselves to the office's count, for five seconds.
+void AddCrowd(WorkloadRunner& runner) {
+  for (uint64_t id = 1; id <= 6000; ++id) {
+    GetRelease(runner, "office").PublishBuild(NodeId{id});
+  }
+}
+
+// Lookups saturate the office's CPU, and its limit on bulk needs 10 s for the first copy.
+TEST(ReleaseTest, LateOriginKeepsItsRateForACrowd) {
+  const Scenario scenario = MakeScenario(
+      FormatNode("office", 200, 200) + FormatNode("home", 50, 50, "buffer_ms = 100\ncount = 3") +
+      FormatNode("home-client", 50, 200, "buffer_ms = 100\ncount = 4") +
+      FormatRelease(4, "home-?") +
+      FormatTraffic("interactive", "home-client-*", "office", "rate_per_s = 300"));
+  for (const bool has_crowd : {false, true}) {
+    WorkloadRunner runner(scenario, {.packet_cost = 100us});
+    runner.GetSimulator().RunUntil(900ms);
+    if (has_crowd) {
+      AddCrowd(runner);
+    }
+    runner.GetSimulator().RunUntil(6s);
+    EXPECT_EQ(runner.GetResults().fetches.size(), has_crowd ? 3 : 0);
+  }
+}
+
+TEST(ReleaseTest, ReaderInACrowdDelaysTheAnnouncementOfItsEnd) {
+  const Scenario scenario =
+      MakeScenario(FormatNode("office", 50, 50) + FormatNode("home-0", 50, 50) + FormatRelease(1));
+  for (const bool has_crowd : {false, true}) {
+    WorkloadRunner runner(scenario);
+    runner.GetSimulator().RunUntil(900ms);
+    if (has_crowd) {
+      AddCrowd(runner);
+    }
+    runner.GetSimulator().RunUntil(5s);
+    ASSERT_EQ(runner.GetResults().fetches.size(), 1);
+    const swarm::MemberCounts counts = GetRelease(runner, "office").PublishBuild(NodeId{1});
+    EXPECT_EQ(counts.holder_count, has_crowd ? 0 : 1);
+  }
+}
+
 TEST(ReleaseTest, SilentSourcesAreReplacedWithinSeconds) {
   const Scenario scenario =
       MakeSwarmScenario(FormatEvent(4, "isolate", "node = 'home-*'\nfraction = 0.34"), 20);

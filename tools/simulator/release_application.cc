@@ -17,7 +17,8 @@ constexpr size_t kManifestSizePerFile = 60;
 constexpr Duration kManifestHoldTime = 30s;
 // Of a read or a write with its hashing and its passage between threads.
 constexpr Duration kDiskDelay = 1ms;
-constexpr Duration kRetryDelay = 1s;
+constexpr Duration kMinRetryDelay = 200ms;
+constexpr Duration kMaxRetryDelay = 4s;
 
 Bytes MakePiece(const std::vector<uint32_t>& sizes, swarm::PieceIndex index) {
   Bytes piece(index < sizes.size() ? sizes[index] : 0, static_cast<uint8_t>(index));
@@ -180,6 +181,10 @@ ReleaseApplication::ReleaseApplication(const ProcessContext& process, const Simu
 
 ReleaseApplication::~ReleaseApplication() = default;
 
+swarm::MemberCounts ReleaseApplication::PublishBuild(NodeId reader) {
+  return build_->Publish(reader);
+}
+
 void ReleaseApplication::CorruptServedPieces() { build_->GetStore().Corrupt(); }
 
 const std::vector<swarm::PieceIndex>& ReleaseApplication::ListReadPieces() const {
@@ -253,7 +258,8 @@ void ReleaseApplication::FinishFetch(const Result<>& result) {
   if (result) {
     results_.fetches[index_] = {Outcome::kSuccess, simulator_.GetNow()};
   } else {
-    retry_timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kRetryDelay));
+    retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+    retry_timer_.ArmAfter(Scale(retry_delay_, 1 - (runtime_.GetRandom().DrawFraction() / 2)));
   }
 }
 

@@ -39,6 +39,7 @@ class ReleaseApplication final : StreamListener, StreamHandler {
 
   // For tests.
   swarm::SwarmHost& GetHost() { return host_; }
+  swarm::MemberCounts PublishBuild(NodeId reader);
   void CorruptServedPieces();
   // In the order in which this node has read them for others.
   const std::vector<swarm::PieceIndex>& ListReadPieces() const;
@@ -66,6 +67,7 @@ class ReleaseApplication final : StreamListener, StreamHandler {
   // At the origin: the bytes that each reply has left to write.
   std::map<StreamHandle, size_t> unwritten_sizes_;
   size_t reply_size_ = 0;
+  Duration retry_delay_{};
   Timer retry_timer_{runtime_, [this] { StartFetch(); }};
   Timer manifest_timer_;
 };

@@ -249,6 +249,14 @@ bool Node::IsDrained() const {
 
 size_t Node::CountAborts() const { return components_->sessions.CountAborts(); }
 
+void Node::SetMinBulkRate(Bandwidth rate) {
+  components_->link_context.load.GetBulkThrottle().SetMinSendRate(rate);
+}
+
+void Node::SetConservativeUpload(bool is_conservative) {
+  components_->link_context.uplink.SetConservative(is_conservative);
+}
+
 StreamHost& Node::GetStreams() { return components_->streams; }
 RelayQuota& Node::GetRelayQuota() { return components_->relay.GetQuota(); }
 

@@ -111,6 +111,12 @@ class Node {
   // See SessionTable::CountAborts().
   size_t CountAborts() const;
 
+  // A shortage of CPU time does not limit the bulk that this node sends to less than `rate`.
+  void SetMinBulkRate(Bandwidth rate);
+  // While set, bulk leaves a few percent of the uplink unused, and takes seconds to reach the rest.
+  // Requests then meet a shorter queue there.
+  void SetConservativeUpload(bool is_conservative);
+
   StreamHost& GetStreams();
   Router& GetRouter();
   HostDirectory& GetHosts();

@@ -163,7 +163,7 @@ void BulkThrottle::HandleBulkSent(Instant now, size_t byte_count) {
 }
 
 Bandwidth BulkThrottle::GetLinkRate() const {
-  return limit_ ? std::max(*limit_ / waiting_link_count_,
+  return limit_ ? std::max(std::max(*limit_, min_send_rate_) / waiting_link_count_,
                            Bandwidth::FromBytes(kFullPacketSize, kMaxPacketInterval))
                 : Bandwidth::Unlimited();
 }

@@ -26,6 +26,8 @@ class BulkThrottle {
   // The base round trip of the node's requests scales the target delay.
   void SetRequestRtt(Duration rtt);
   void SetManyLinks(bool has_many_links) { has_many_links_ = has_many_links; }
+  // The limit on sending stays at or above `rate`.
+  void SetMinSendRate(Bandwidth rate) { min_send_rate_ = rate; }
 
   void HandleBulkSent(Instant now, size_t byte_count);
   void HandleBulkReceived(Instant now, size_t byte_count) {
@@ -86,6 +88,7 @@ class BulkThrottle {
   Instant batching_end_time_ = kDistantPast;
   // Of each direction.
   std::optional<Bandwidth> limit_;
+  Bandwidth min_send_rate_;
   std::optional<Reduction> reduction_;
   double waiting_link_count_ = 1;
   TokenBucket send_budget_;

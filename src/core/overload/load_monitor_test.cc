@@ -91,6 +91,12 @@ TEST_F(LoadMonitorTest, DelayOfAnotherCauseCostsLittleBulk) {
   EXPECT_GT(RunWithDelay(120s, 6ms) / max_rate_, 0.75);
 }
 
+TEST_F(LoadMonitorTest, LatenessKeepsTheMinimumSendRate) {
+  monitor_.GetBulkThrottle().SetMinSendRate(Bandwidth::FromMbps(20));
+  RunWithDelay(3s, 16ms);
+  EXPECT_NEAR(RunWithDelay(5s, 16ms).ToMbps(), 20, 1);
+}
+
 TEST_F(LoadMonitorTest, LatenessOfAnyCauseSlowsBulkInProportion) {
   RunWithDelay(3s, 16ms);
   EXPECT_NEAR(RunWithDelay(5s, 16ms).ToMbps(), 4, 0.5);

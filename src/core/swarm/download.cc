@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "routing/router.h"
+
 namespace vantage::swarm {
 namespace {
 
@@ -31,10 +33,9 @@ constexpr uint64_t kMaxUnverifiedSize = uint64_t{32} << 20;
 
 }  // namespace
 
-Download::Download(Runtime& runtime, StreamHost& streams, Options options,
-                   DownloadObserver& observer)
+Download::Download(Runtime& runtime, Node& node, Options options, DownloadObserver& observer)
     : runtime_(runtime),
-      streams_(streams),
+      node_(node),
       options_(std::move(options)),
       observer_(observer),
       picker_(options_.needs.size(), runtime.GetRandom()),
@@ -46,7 +47,7 @@ Download::Download(Runtime& runtime, StreamHost& streams, Options options,
       missing_size_ += options_.needs[index].size;
     }
   }
-  total_size_ = missing_size_;
+  total_piece_count_ = needed_.GetSize();
   picker_.GetUnassigned() = needed_;
   timer_.ArmAfter(kCheckInterval);
 }
@@ -76,6 +77,7 @@ void Download::HandleTrackerReply(const std::optional<TrackerReply>& reply) {
     return;
   }
   grant_ = reply->grant;
+  tracker_interval_ = reply->interval;
   if (std::chrono::abs(grant_->issued_at - sent_grant_time_) >= kGrantRenewalInterval) {
     sent_grant_time_ = grant_->issued_at;
     for (const auto& [handle, source] : sources_) {
@@ -127,6 +129,15 @@ bool Download::FinishPiece(PieceIndex index, bool is_valid) {
     SendAllRequests();
   }
   return true;
+}
+
+bool Download::NeedsCandidates() const {
+  return candidates_.empty() &&
+         (CountPeerSources() < GetTargetSourceCount() ||
+          std::ranges::any_of(sources_, [this](const auto& entry) {
+            return entry.second->GetRequests().empty() &&
+                   runtime_.GetNow() - entry.second->useful_time > kMinReplacementInterval;
+          }));
 }
 
 // Readers that start together find each other only in their second announcements.
@@ -222,7 +233,8 @@ void Download::CheckProgress() {
   if (!unverified_.empty() || budget_.GetTokens() < 0) {
     progress_time_ = now;
   }
-  if (now - progress_time_ < kPeerOnlyTimeout) {
+  // A failure sends the reader back to the origin, which a whole crowd would overload.
+  if (now - progress_time_ < std::max(kPeerOnlyTimeout, tracker_interval_)) {
     return;
   }
   bool is_origin_lacking = false;
@@ -257,8 +269,9 @@ size_t Download::CountPeerSources() const {
 // An uplink is shared equally among its readers, so those that lag catch up through more sources.
 // All then finish together, and no uplink idles while a few readers remain.
 size_t Download::GetTargetSourceCount() const {
-  return static_cast<size_t>(std::round(
-      std::clamp(kSourceCount * lag_ratio_ * lag_ratio_, kMinSourceCount, kMaxSourceCount)));
+  const double count =
+      std::min(kSourceCount * lag_ratio_ * lag_ratio_, static_cast<double>(total_piece_count_));
+  return static_cast<size_t>(std::round(std::clamp(count, kMinSourceCount, kMaxSourceCount)));
 }
 
 void Download::OpenSources() {
@@ -283,14 +296,14 @@ void Download::OpenSource(const Candidate& candidate) {
                           [&](const auto& entry) { return entry.second->id == candidate.id; })) {
     return;
   }
-  const Result<StreamHandle> handle = streams_.Open(
+  const Result<StreamHandle> handle = node_.GetStreams().Open(
       candidate.id, kPieceService, {.handler = this, .stream_class = StreamClass::kBulk});
   if (!handle) {
     return;
   }
-  auto source =
-      std::make_unique<SourceLink>(streams_, *handle, candidate, candidate.id == options_.origin,
-                                   needed_.GetPieceCount(), runtime_.GetNow());
+  auto source = std::make_unique<SourceLink>(
+      node_.GetStreams(), node_.GetRouter().GetReplaceableStreams(), *handle, candidate,
+      candidate.id == options_.origin, needed_.GetPieceCount(), runtime_.GetNow());
   source->channel.QueueFrame(FrameType::kSubscribe, Subscription{options_.swarm, *grant_}.Encode());
   source->channel.Flush();
   sources_.emplace(*handle, std::move(source));

@@ -7,6 +7,7 @@
 
 #include "base/timer.h"
 #include "base/token_bucket.h"
+#include "node/node.h"
 #include "swarm/piece_picker.h"
 #include "swarm/source_link.h"
 
@@ -43,7 +44,7 @@ class Download final : private StreamHandler {
     std::optional<Bandwidth> max_rate;
   };
 
-  Download(Runtime& runtime, StreamHost& streams, Options options, DownloadObserver& observer);
+  Download(Runtime& runtime, Node& node, Options options, DownloadObserver& observer);
   Download(const Download&) = delete;
   Download& operator=(const Download&) = delete;
   ~Download() override = default;
@@ -56,6 +57,8 @@ class Download final : private StreamHandler {
   bool FinishPiece(PieceIndex index, bool is_valid);
   bool IsComplete() const { return missing_size_ == 0; }
   bool HasFailed() const { return has_failed_; }
+  // True if it has too few sources, or one without any needed piece, and knows no other.
+  bool NeedsCandidates() const;
   // Limits the tracker's interval while the download has too few sources.
   Duration GetMaxAnnouncementDelay() const;
 
@@ -87,7 +90,7 @@ class Download final : private StreamHandler {
   void ReleasePiece(PieceIndex index);
 
   Runtime& runtime_;
-  StreamHost& streams_;
+  Node& node_;
   Options options_;
   DownloadObserver& observer_;
   PiecePicker picker_;
@@ -98,7 +101,8 @@ class Download final : private StreamHandler {
   std::map<PieceIndex, NodeId> unverified_;
   uint64_t unverified_size_ = 0;
   uint64_t missing_size_ = 0;
-  uint64_t total_size_ = 0;
+  // The size of `needed_` at the start.
+  size_t total_piece_count_ = 0;
   TokenBucket budget_;
 
   std::map<StreamHandle, std::unique_ptr<SourceLink>> sources_;
@@ -110,6 +114,7 @@ class Download final : private StreamHandler {
   // That of the grant which every source has.
   WallTime sent_grant_time_;
   TrackerReply::OriginState origin_state_ = TrackerReply::OriginState::kNoContent;
+  Duration tracker_interval_{};
   // The missing size relative to TrackerReply::median_missing_size.
   double lag_ratio_ = 1;
 

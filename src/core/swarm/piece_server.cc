@@ -27,12 +27,19 @@ constexpr Duration kLimitedWriteInterval = 10ms;
 }  // namespace
 
 struct PieceServer::Reader {
-  Reader(StreamHost& streams, const IncomingStream& stream, Instant now)
-      : handle(stream.handle),
+  Reader(StreamHost& streams, UploadLimiter& limiter, const IncomingStream& stream, Instant now)
+      : limiter(limiter),
+        handle(stream.handle),
         certificate(stream.peer_certificate),
         channel(streams, stream.handle, kMaxInputFrameSize),
-        start_time(now) {}
+        start_time(now) {
+    limiter.AddReader();
+  }
+  Reader(const Reader&) = delete;
+  Reader& operator=(const Reader&) = delete;
+  ~Reader() { limiter.RemoveReader(); }
 
+  UploadLimiter& limiter;
   StreamHandle handle;
   std::shared_ptr<const Certificate> certificate;
   FrameChannel channel;
@@ -116,7 +123,8 @@ void PieceServer::HandleIncomingStream(const IncomingStream& stream) {
                                  kMaxReaderCount, kMaxMemberStreamCount)});
     return;
   }
-  readers_.emplace(stream.handle, std::make_unique<Reader>(streams_, stream, runtime_.GetNow()));
+  readers_.emplace(stream.handle,
+                   std::make_unique<Reader>(streams_, limiter_, stream, runtime_.GetNow()));
   streams_.Accept(stream.handle, {.handler = this, .stream_class = StreamClass::kBulk});
   timer_.ArmNoLaterThan(runtime_.GetNow() + kSubscriptionTimeout);
 }

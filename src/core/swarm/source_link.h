@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "swarm/frame_channel.h"
 
@@ -15,16 +16,23 @@ class SourceLink {
     Instant time;
   };
 
-  SourceLink(StreamHost& streams, StreamHandle handle, const Candidate& candidate, bool is_origin,
-             size_t piece_count, Instant now)
+  // For `replaceable_streams`, see Router::GetReplaceableStreams().
+  SourceLink(StreamHost& streams, std::multiset<NodeId>& replaceable_streams, StreamHandle handle,
+             const Candidate& candidate, bool is_origin, size_t piece_count, Instant now)
       : id(candidate.id),
         is_origin(is_origin),
         open_time(now),
         channel(streams, handle, kMaxPayloadSize + 16),
         pieces(piece_count),
         useful_time(now),
+        replaceable_streams_(replaceable_streams),
         input_time_(now),
-        sample_time_(now) {}
+        sample_time_(now) {
+    replaceable_streams_.insert(id);
+  }
+  SourceLink(const SourceLink&) = delete;
+  SourceLink& operator=(const SourceLink&) = delete;
+  ~SourceLink() { replaceable_streams_.erase(replaceable_streams_.find(id)); }
 
   // Call for each read that returned `size` bytes, after its frames have been handled.
   void RecordInput(size_t size, Instant now);
@@ -76,6 +84,7 @@ class SourceLink {
     double seconds = 0;
   };
 
+  std::multiset<NodeId>& replaceable_streams_;
   bool has_answered_ = false;
   Duration rtt_{};
   std::deque<Request> requests_;

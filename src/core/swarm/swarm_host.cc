@@ -10,10 +10,13 @@ namespace vantage::swarm {
 namespace {
 
 constexpr Duration kAnnouncementTimeout = 10s;
-// Joining, serving and downloading usually begin within this time, and share one announcement.
-constexpr Duration kSetupDelay = 50ms;
+// Joining, serving and downloading share one announcement if serving begins within the first time,
+// and the download within the second.
+constexpr Duration kJoinDelay = 50ms;
+constexpr Duration kDownloadDelay = 1s;
 // Readers that lack sources exceed the tracker's intended load by at most this factor.
 constexpr int kMaxAnnouncementSpeedup = 8;
+constexpr Duration kCandidateCheckInterval = 500ms;
 constexpr Duration kMinRetryDelay = 500ms;
 constexpr Duration kMaxReaderRetryDelay = 4s;
 constexpr Duration kMaxHolderRetryDelay = 5min;
@@ -41,8 +44,9 @@ Participant::Participant(SwarmHost& host, const SwarmId& swarm, NodeId origin,
       swarm_(swarm),
       origin_(origin),
       count_callback_(std::move(count_callback)),
-      timer_(host.runtime_, [this] { Announce(); }) {
-  RequestAnnouncement(kSetupDelay);
+      timer_(host.runtime_, [this] { Announce(); }),
+      candidate_timer_(host.runtime_, [this] { CheckCandidates(); }) {
+  RequestAnnouncement(kJoinDelay);
 }
 
 Participant::~Participant() {
@@ -54,20 +58,22 @@ Participant::~Participant() {
 void Participant::StartServing(std::shared_ptr<PieceStore> store, size_t piece_count) {
   const auto handle_reader = [this] {
     if (!is_reading_ && !std::exchange(has_announced_readers_, true)) {
-      RequestAnnouncement();
+      RequestAnnouncement(GetChangeDelay());
     }
   };
   host_.server_.AddOffer(swarm_, {.store = std::move(store),
                                   .pieces = PieceSet(piece_count),
                                   .reader_callback = handle_reader});
-  RequestAnnouncement(kSetupDelay);
+  timer_.Cancel();
+  change_deadline_ = kDistantFuture;
+  RequestAnnouncement(kDownloadDelay);
 }
 
 void Participant::AddPiece(PieceIndex index) { host_.server_.AddPiece(swarm_, index); }
 
 void Participant::StartDownload(std::vector<PieceNeed> needs, std::optional<Bandwidth> max_rate,
                                 DownloadObserver& observer) {
-  download_.emplace(host_.runtime_, host_.node_.GetStreams(),
+  download_.emplace(host_.runtime_, host_.node_,
                     Download::Options{swarm_, origin_, std::move(needs), max_rate}, observer);
   // Its grant and candidates suffice if the origin has just failed.
   download_->HandleTrackerReply(std::exchange(last_reply_, std::nullopt));
@@ -82,17 +88,33 @@ void Participant::FinishReading() {
   download_.reset();
   count_callback_ = nullptr;
   is_reading_ = false;
-  RequestAnnouncement();
+  // Unless the tracker already lists this node as a source, the change is urgent.
+  RequestAnnouncement(has_announced_serving_ ? GetChangeDelay() : Duration());
 }
 
 void Participant::RequestAnnouncement(Duration delay) {
-  has_changed_ = true;
+  change_deadline_ = std::min(change_deadline_, host_.runtime_.GetNow() + delay);
   if (!is_announcing_) {
-    timer_.ArmNoLaterThan(host_.runtime_.GetNow() + delay);
+    timer_.ArmNoLaterThan(change_deadline_);
+  }
+}
+
+Duration Participant::GetChangeDelay() const {
+  return host_.runtime_.GetRandom().DrawInterval(
+      std::max(active_interval_ - Tracker::kMinInterval, Duration()), 0.25);
+}
+
+// The interval of a large swarm is too long to wait for sources.
+void Participant::CheckCandidates() {
+  if (download_ && download_->NeedsCandidates()) {
+    RequestAnnouncement();
+  } else if (download_) {
+    candidate_timer_.ArmAfter(kCandidateCheckInterval);
   }
 }
 
 void Participant::Announce() {
+  candidate_timer_.Cancel();
   const PieceServer::Offer* offer = host_.server_.FindOffer(swarm_);
   Announcement announcement{.swarm = swarm_,
                             .is_downloading = is_reading_,
@@ -104,7 +126,8 @@ void Participant::Announce() {
     download_->FillAnnouncement(announcement);
   }
   has_announced_readers_ = announcement.reader_count > 0;
-  has_changed_ = false;
+  has_announced_serving_ = announcement.is_serving;
+  change_deadline_ = kDistantFuture;
   is_announcing_ = true;
   host_.rpc_.Call(origin_, kTrackerService, announcement.Encode(), kAnnouncementTimeout,
                   [self = std::weak_ptr(self_)](const Result<Bytes>& response) {
@@ -134,12 +157,20 @@ void Participant::HandleReply(const std::optional<TrackerReply>& reply) {
                      ? Duration()
                      : std::clamp(2 * retry_delay_, kMinRetryDelay,
                                   is_reading_ ? kMaxReaderRetryDelay : kMaxHolderRetryDelay);
-  Duration delay = std::max(is_accepted ? reply->interval : retry_delay_, kMinRetryDelay);
+  if (is_accepted) {
+    active_interval_ =
+        Tracker::GetActiveInterval(reply->counts.reader_count + reply->counts.holder_count);
+  }
+  Duration delay = std::max({is_accepted ? reply->interval : retry_delay_, kMinRetryDelay,
+                             active_interval_ / kMaxAnnouncementSpeedup});
   if (download_ && is_accepted) {
     delay =
         std::clamp(download_->GetMaxAnnouncementDelay(), delay / kMaxAnnouncementSpeedup, delay);
   }
-  timer_.ArmAfter(has_changed_ ? Duration() : host_.runtime_.GetRandom().DrawInterval(delay, 0.25));
+  timer_.ArmAfter(host_.runtime_.GetRandom().DrawInterval(delay, 0.25));
+  timer_.ArmNoLaterThan(change_deadline_);
+  candidate_timer_.ArmAfter(host_.runtime_.GetRandom().DrawInterval(
+      std::max(active_interval_ / kMaxAnnouncementSpeedup, 2 * Tracker::kMinInterval), 0.25));
   if (is_accepted && count_callback_) {
     count_callback_(reply->counts);
   }
@@ -183,6 +214,7 @@ MemberCounts SwarmHost::Publish(const SwarmId& swarm, NodeId reader,
   publication.tracker.ExpectReader(reader);
   maintenance_timer_.ArmNoLaterThan(runtime_.GetNow() + kMaintenanceInterval);
   const MemberCounts counts = publication.tracker.CountOtherMembers(reader);
+  limiter_.SetCrowdSize(std::max(limiter_.GetCrowdSize(), counts.reader_count));
   if (counts != MemberCounts() && !HasContent(swarm)) {
     publication.content_callback();
   }
@@ -202,6 +234,7 @@ void SwarmHost::WithdrawPublications() {
   for (const auto& [swarm, publication] : std::exchange(publications_, {})) {
     server_.RemoveOffer(swarm);
   }
+  limiter_.SetCrowdSize(0);
 }
 
 Result<Bytes> SwarmHost::HandleAnnouncement(const Certificate& member, ByteView request) {
@@ -261,11 +294,13 @@ TrackerReply::OriginState SwarmHost::InviteReader(const SwarmId& swarm, Publicat
 
 void SwarmHost::RunMaintenance() {
   const Instant now = runtime_.GetNow();
+  uint64_t max_reader_count = 0;
   for (auto entry = publications_.begin(); entry != publications_.end();) {
     auto& [swarm, publication] = *entry;
     publication.tracker.RemoveExpiredMembers();
     publication.invited_readers.clear();
-    if (publication.tracker.HasReaders()) {
+    max_reader_count = std::max(max_reader_count, publication.tracker.CountReaders());
+    if (publication.tracker.CountReaders() > 0) {
       publication.use_time = now;
     } else if (now - publication.use_time >= kContentTimeout) {
       server_.RemoveOffer(swarm);
@@ -274,6 +309,7 @@ void SwarmHost::RunMaintenance() {
         publication.tracker.IsEmpty() && now - publication.use_time >= kPublicationTimeout;
     entry = has_expired ? publications_.erase(entry) : std::next(entry);
   }
+  limiter_.SetCrowdSize(max_reader_count);
   if (!publications_.empty()) {
     maintenance_timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kMaintenanceInterval));
   }

@@ -39,10 +39,14 @@ class Participant {
   bool IsDenied() const { return is_denied_; }
 
  private:
+  void CheckCandidates();
   void Announce();
   void HandleReply(const std::optional<TrackerReply>& reply);
   // Announces within `delay`, or right after an outstanding announcement.
   void RequestAnnouncement(Duration delay = {});
+  // For a change that no reader waits for. It is zero in a small swarm, and in a large one usually
+  // beyond the next regular announcement.
+  Duration GetChangeDelay() const;
 
   SwarmHost& host_;
   const SwarmId swarm_;
@@ -54,10 +58,15 @@ class Participant {
   bool is_reading_ = true;
   bool is_denied_ = false;
   bool is_announcing_ = false;
-  bool has_changed_ = false;
+  bool has_announced_serving_ = false;
   bool has_announced_readers_ = false;
+  // By when a change since the last announcement must be announced.
+  Instant change_deadline_ = kDistantFuture;
+  // See Tracker::GetActiveInterval().
+  Duration active_interval_{};
   Duration retry_delay_{};
   Timer timer_;
+  Timer candidate_timer_;
   // Expires with the participant, which a call to the tracker can outlive.
   std::shared_ptr<Participant*> self_ = std::make_shared<Participant*>(this);
 };

@@ -8,12 +8,13 @@ namespace {
 constexpr Duration kExpectedReaderTimeout = 5s;
 // The interval of active members keeps the announcements of a swarm near this period.
 constexpr Duration kAnnouncementPeriod = 10ms;
-constexpr Duration kMinInterval = 1s;
 constexpr Duration kMaxInterval = 60s;
 constexpr Duration kIdleInterval = 5min;
 constexpr size_t kSampleSize = 48;
-// Beyond its vacancies, a reader gets this many candidates, which also outlast the origin.
-constexpr size_t kSpareCandidateCount = 8;
+// Beyond its vacancies, a reader gets enough candidates to replace a source at this interval until
+// its next announcement. They also outlast the origin.
+constexpr Duration kSpareLifetime = 2s;
+constexpr size_t kMinSpareCount = 8;
 
 // Factors of a source's expected rate. Those for distance leave some distant sources.
 constexpr double kSitePreference = 16;
@@ -30,6 +31,11 @@ bool HasDirectPath(Reachability first, Reachability second) {
 
 }  // namespace
 
+Duration Tracker::GetActiveInterval(uint64_t member_count) {
+  return std::clamp<Duration>(kAnnouncementPeriod * static_cast<int64_t>(member_count),
+                              kMinInterval, kMaxInterval);
+}
+
 void Tracker::ExpectReader(NodeId reader) {
   if (!members_.contains(reader)) {
     StoreMember(reader, {.is_downloading = true,
@@ -40,8 +46,7 @@ void Tracker::ExpectReader(NodeId reader) {
 TrackerReply Tracker::HandleAnnouncement(NodeId id, const Announcement& announcement) {
   TrackerReply reply{.counts = CountOtherMembers(id)};
   reply.interval = announcement.is_downloading || announcement.reader_count > 0
-                       ? std::clamp<Duration>(kAnnouncementPeriod * std::ssize(members_),
-                                              kMinInterval, kMaxInterval)
+                       ? GetActiveInterval(members_.size())
                        : kIdleInterval;
   const Instant now = runtime_.GetNow();
   Member member{.is_downloading = announcement.is_downloading,
@@ -68,11 +73,11 @@ TrackerReply Tracker::HandleAnnouncement(NodeId id, const Announcement& announce
     }
   }
   if (member.is_downloading) {
-    std::vector<NodeId> sample;
+    Sample sample;
     for (const uint64_t key : {uint64_t{0}, member.profile.site_key, member.profile.region_key}) {
       SampleSources(key, sample);
     }
-    std::ranges::sort(sample);
+    std::ranges::sort(sample, {}, &MemberEntry::first);
     sample.erase(std::ranges::unique(sample).begin(), sample.end());
     reply.median_missing_size = EstimateMedianMissingSize(member.start_time, sample);
     reply.candidates = SelectCandidates(announcement, sample);
@@ -85,19 +90,17 @@ TrackerReply Tracker::HandleAnnouncement(NodeId id, const Announcement& announce
 
 void Tracker::RemoveMember(NodeId id) {
   if (const auto member = members_.find(id); member != members_.end()) {
-    IndexMember(id, member->second, /*is_addition=*/false);
+    IndexMember(*member, /*is_addition=*/false);
     members_.erase(member);
   }
 }
 
 void Tracker::RemoveExpiredMembers() {
-  std::erase_if(members_, [this](const auto& entry) {
-    const bool has_expired = entry.second.expiry_time <= runtime_.GetNow();
-    if (has_expired) {
-      IndexMember(entry.first, entry.second, /*is_addition=*/false);
+  for (auto entry = members_.begin(); entry != members_.end();) {
+    if (const auto& [id, member] = *entry++; member.expiry_time <= runtime_.GetNow()) {
+      RemoveMember(id);
     }
-    return has_expired;
-  });
+  }
 }
 
 MemberCounts Tracker::CountOtherMembers(NodeId id) const {
@@ -110,12 +113,12 @@ MemberCounts Tracker::CountOtherMembers(NodeId id) const {
 
 void Tracker::StoreMember(NodeId id, const Member& member) {
   if (members_.size() < kMaxMemberCount) {
-    members_.emplace(id, member);
-    IndexMember(id, member, /*is_addition=*/true);
+    IndexMember(*members_.emplace(id, member).first, /*is_addition=*/true);
   }
 }
 
-void Tracker::IndexMember(NodeId id, const Member& member, bool is_addition) {
+void Tracker::IndexMember(MemberEntry& entry, bool is_addition) {
+  const auto& [id, member] = entry;
   const auto add = [&](uint64_t& total, uint64_t value) {
     total = is_addition ? total + value : total - value;
   };
@@ -127,13 +130,13 @@ void Tracker::IndexMember(NodeId id, const Member& member, bool is_addition) {
     if (!is_addition) {
       sources_.erase({key, id});
     } else if (member.is_serving) {
-      sources_.emplace(key, id);
+      sources_.emplace(std::pair(key, id), &entry);
     }
   }
 }
 
 // IDs are hashes, so consecutive ones from a random start are a random sample.
-void Tracker::SampleSources(uint64_t key, std::vector<NodeId>& sample) {
+void Tracker::SampleSources(uint64_t key, Sample& sample) {
   const auto first = sources_.lower_bound({key, NodeId{}});
   const auto last = sources_.upper_bound({key, NodeId{UINT64_MAX}});
   const auto start = sources_.lower_bound({key, NodeId{runtime_.GetRandom()()}});
@@ -146,12 +149,11 @@ void Tracker::SampleSources(uint64_t key, std::vector<NodeId>& sample) {
 }
 
 // Later readers must not count, or they would take the sources of those that are nearly done.
-uint64_t Tracker::EstimateMedianMissingSize(Instant start_time,
-                                            std::span<const NodeId> sample) const {
+uint64_t Tracker::EstimateMedianMissingSize(Instant start_time, const Sample& sample) const {
   const Instant now = runtime_.GetNow();
   std::vector<double> sizes;
-  for (const NodeId id : sample) {
-    const Member& member = members_.at(id);
+  for (const MemberEntry* entry : sample) {
+    const Member& member = entry->second;
     if (std::chrono::abs(member.start_time - start_time) <= 2s + ((now - start_time) / 4) &&
         member.missing_size > 0 && !member.is_suspected) {
       sizes.push_back(std::max(static_cast<double>(member.missing_size) -
@@ -164,31 +166,37 @@ uint64_t Tracker::EstimateMedianMissingSize(Instant start_time,
 }
 
 std::vector<Candidate> Tracker::SelectCandidates(const Announcement& announcement,
-                                                 std::span<const NodeId> sample) {
-  std::multimap<double, Candidate, std::greater<>> ranking;
-  for (const NodeId source_id : sample) {
+                                                 const Sample& sample) {
+  struct RankedSource {
+    double score = 0;
+    Candidate candidate;
+    Member* member = nullptr;
+  };
+  std::vector<RankedSource> ranking;
+  for (MemberEntry* entry : sample) {
+    auto& [source_id, source] = *entry;
     if (std::ranges::count(announcement.known_sources, source_id) > 0) {
       continue;
     }
-    const Member& source = members_.at(source_id);
     const Bandwidth rate =
         source.profile.upload_rate / static_cast<double>(source.reader_count + 1);
     const double preference = ComputePreference(announcement.profile, source);
     const double jitter = 1 + (0.2 * runtime_.GetRandom().DrawFraction());
     // A path on one LAN does not share the source's uplink.
-    ranking.emplace(
-        rate.ToMbps() * preference * jitter,
-        Candidate{source_id,
-                  preference > kRegionPreference || preference < 1 ? rate * preference : rate});
+    const bool is_rate_scaled = preference > kRegionPreference || preference < 1;
+    ranking.push_back({rate.ToMbps() * preference * jitter,
+                       {source_id, is_rate_scaled ? rate * preference : rate},
+                       &source});
   }
+  std::ranges::stable_sort(ranking, std::greater(), &RankedSource::score);
+  const size_t spare_count =
+      std::max<size_t>(kMinSpareCount, GetActiveInterval(members_.size()) / kSpareLifetime);
+  ranking.resize(
+      std::min({ranking.size(), kMaxCandidateCount, announcement.vacancy_count + spare_count}));
   std::vector<Candidate> candidates;
-  const size_t count =
-      std::min(kMaxCandidateCount, announcement.vacancy_count + kSpareCandidateCount);
-  for (auto entry = ranking.begin(); entry != ranking.end() && candidates.size() < count; ++entry) {
-    if (candidates.size() < announcement.vacancy_count) {
-      ++members_.at(entry->second.id).reader_count;
-    }
-    candidates.push_back(entry->second);
+  for (const RankedSource& source : ranking) {
+    source.member->reader_count += candidates.size() < announcement.vacancy_count ? 1 : 0;
+    candidates.push_back(source.candidate);
   }
   return candidates;
 }

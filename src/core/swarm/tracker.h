@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <utility>
 
 #include "base/timer.h"
@@ -14,6 +13,10 @@ namespace vantage::swarm {
 class Tracker {
  public:
   static constexpr size_t kMaxMemberCount = 65'536;
+  static constexpr Duration kMinInterval = 1s;
+
+  // Returns the time between the announcements of a member that downloads or has readers.
+  static Duration GetActiveInterval(uint64_t member_count);
 
   explicit Tracker(Runtime& runtime) : runtime_(runtime) {}
 
@@ -25,7 +28,7 @@ class Tracker {
   void RemoveExpiredMembers();
 
   MemberCounts CountOtherMembers(NodeId id) const;
-  bool HasReaders() const { return counts_.reader_count > 0; }
+  uint64_t CountReaders() const { return counts_.reader_count; }
   bool IsEmpty() const { return members_.empty(); }
 
  private:
@@ -45,19 +48,21 @@ class Tracker {
     Instant expiry_time;
   };
 
+  using MemberEntry = std::pair<const NodeId, Member>;
+  using Sample = std::vector<MemberEntry*>;
+
   void StoreMember(NodeId id, const Member& member);
-  // Adds `member` to the totals and to `sources_`, or removes it.
-  void IndexMember(NodeId id, const Member& member, bool is_addition);
-  void SampleSources(uint64_t key, std::vector<NodeId>& sample);
-  uint64_t EstimateMedianMissingSize(Instant start_time, std::span<const NodeId> sample) const;
-  std::vector<Candidate> SelectCandidates(const Announcement& announcement,
-                                          std::span<const NodeId> sample);
+  // Adds the member to the totals and to `sources_`, or removes it.
+  void IndexMember(MemberEntry& entry, bool is_addition);
+  void SampleSources(uint64_t key, Sample& sample);
+  uint64_t EstimateMedianMissingSize(Instant start_time, const Sample& sample) const;
+  std::vector<Candidate> SelectCandidates(const Announcement& announcement, const Sample& sample);
   double ComputePreference(const MemberProfile& reader, const Member& source) const;
 
   Runtime& runtime_;
   std::map<NodeId, Member> members_;
   // Each serving member under its site key, its region key and zero.
-  std::set<std::pair<uint64_t, NodeId>> sources_;
+  std::map<std::pair<uint64_t, NodeId>, MemberEntry*> sources_;
   MemberCounts counts_;
   uint64_t symmetric_reader_count_ = 0;
 };

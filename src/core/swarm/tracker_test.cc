@@ -59,6 +59,16 @@ TEST_F(TrackerTest, LeavesPublicSourcesToSymmetricReaders) {
   EXPECT_EQ(SelectSource({}), translated);
 }
 
+TEST_F(TrackerTest, SpareCandidatesLastUntilTheNextAnnouncement) {
+  for (const auto& [added_count, expected_count] : {std::pair(100, 9), std::pair(5900, 31)}) {
+    for (int count = 0; count < added_count; ++count) {
+      AddHolder({});
+    }
+    const Announcement announcement{.is_downloading = true, .vacancy_count = 1};
+    EXPECT_EQ(tracker_.HandleAnnouncement({}, announcement).candidates.size(), expected_count);
+  }
+}
+
 TEST_F(TrackerTest, AvoidsAFailedSourceAndForgetsSilentMembers) {
   const NodeId failed = AddHolder({.upload_rate = Bandwidth::FromMbps(100)});
   const NodeId working = AddHolder({});

@@ -20,6 +20,14 @@ constexpr Duration kOwnerHoldTime = 1s;
 constexpr Duration kMaxBurst = 50ms;
 constexpr size_t kMaxInspectedStreamCount = 1024;
 constexpr Bandwidth kMinAssumedRate = Bandwidth::FromMbps(8);
+// So many new links together exceed a slow uplink, and each has too few packets to measure it.
+constexpr size_t kMinConservativeReaderCount = 3;
+// Every reader waits for the origin's first copy. So an origin that is short of CPU time keeps this
+// rate for each, up to a total that exceeds most uplinks of homes and takes about 6% of a core.
+constexpr Bandwidth kMinRatePerReader = Bandwidth::FromMbps(0.5);
+constexpr Bandwidth kMaxReservedRate = Bandwidth::FromMbps(64);
+// For the same reason, the origin of a larger crowd fills its uplink at once.
+constexpr uint64_t kMaxConservativeCrowdSize = 100;
 
 }  // namespace
 
@@ -46,6 +54,28 @@ size_t UploadLimiter::GetAllowance() {
   }
   budget_.Refill(runtime_.GetNow(), rate_, std::max(rate_.GetBytesIn(kMaxBurst), 2048.0));
   return static_cast<size_t>(std::max(budget_.GetTokens(), 0.0) / kWireSizeFactor);
+}
+
+void UploadLimiter::AddReader() {
+  ++reader_count_;
+  ConfigureNode();
+}
+
+void UploadLimiter::RemoveReader() {
+  --reader_count_;
+  ConfigureNode();
+}
+
+void UploadLimiter::SetCrowdSize(uint64_t crowd_size) {
+  crowd_size_ = crowd_size;
+  ConfigureNode();
+}
+
+void UploadLimiter::ConfigureNode() {
+  node_.SetConservativeUpload(reader_count_ >= kMinConservativeReaderCount &&
+                              crowd_size_ <= kMaxConservativeCrowdSize);
+  node_.SetMinBulkRate(
+      std::min(kMinRatePerReader * static_cast<double>(crowd_size_), kMaxReservedRate));
 }
 
 void UploadLimiter::Charge(size_t size) {

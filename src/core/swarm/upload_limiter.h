@@ -15,6 +15,7 @@ struct OwnerLimits {
 };
 
 // Limits what a node serves of other members' shares. Relaying and the owner's uploads come first.
+// It also tells the node how readily pieces, those of its own shares included, yield to requests.
 class UploadLimiter {
  public:
   UploadLimiter(Runtime& runtime, Node& node) : runtime_(runtime), node_(node) {}
@@ -25,10 +26,17 @@ class UploadLimiter {
   // Returns the bytes that may be written now, or SIZE_MAX without a limit.
   size_t GetAllowance();
   void Charge(size_t size);
+  // For the piece streams of all swarms, also those of this node's own shares.
+  void AddReader();
+  void RemoveReader();
+  // The most readers that any swarm of this node's own shares has, at all sources together.
+  void SetCrowdSize(uint64_t crowd_size);
+  uint64_t GetCrowdSize() const { return crowd_size_; }
   // Estimates the highest rate at which the node can serve.
   Bandwidth EstimateUploadRate();
 
  private:
+  void ConfigureNode();
   void UpdateRate();
   Bandwidth EstimateUplinkRate();
   bool IsOwnerUploading() const;
@@ -36,6 +44,8 @@ class UploadLimiter {
   Runtime& runtime_;
   Node& node_;
   OwnerLimits limits_;
+  size_t reader_count_ = 0;
+  uint64_t crowd_size_ = 0;
   Bandwidth rate_ = Bandwidth::Unlimited();
   TokenBucket budget_;
   Instant update_time_ = kDistantPast;
