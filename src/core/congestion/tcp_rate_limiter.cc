@@ -21,7 +21,7 @@ constexpr double kMaxDecrease = 0.2;
 // Per interval. It doubles after each kAccelerationCount intervals without a queue.
 constexpr double kIncrease = 0.015;
 constexpr double kAccelerationCount = 5;
-// A cap of this multiple of the delivery rate is removed.
+// A cap of this multiple of the delivery rate is not in use, and grows no further.
 constexpr double kUnusedCapRatio = 1.5;
 // The kernel's controller first finds the capacity alone.
 constexpr int kStartupIntervalCount = 25;
@@ -42,6 +42,17 @@ constexpr double kMaxOverflowRatio = 1.15;
 
 Bandwidth TcpRateLimiter::AddSample(Instant now, const Sample& sample) {
   UpdateCap(now, sample);
+  // One sample can include the wait for a retransmission.
+  const Duration rtt = std::min(sample.rtt, std::exchange(previous_rtt_, sample.rtt));
+  drain_.AddSample(now, rtt - sample.min_rtt, delivery_rate_);
+  if (const std::optional<Bandwidth> cap = drain_.GetCap()) {
+    // The queue has shown the capacity, so the startup is over.
+    interval_count_ = kStartupIntervalCount;
+    cap_ = drain_.GetShare();
+    queue_count_ = empty_count_ = 0;
+    return *cap;
+  }
+  cap_ = drain_.IsQueueForeign(now) ? Bandwidth::Unlimited() : cap_;
   return now < overflow_end_time_ ? std::min(cap_, delivery_rate_ * kMaxOverflowRatio) : cap_;
 }
 
@@ -72,14 +83,15 @@ void TcpRateLimiter::UpdateCap(Instant now, const Sample& sample) {
   interval_count_ = std::min(interval_count_ + 1, kStartupIntervalCount);
   const Duration queue = rtt - base_rtt_ - delivery_rate_.GetTransferTime(kAckedBytes);
   if (queue > kTargetDelay && interval_count_ == kStartupIntervalCount &&
-      now >= competition_end_time_) {
+      now >= competition_end_time_ && !drain_.GetCap() && !drain_.IsQueueForeign(now)) {
     HandleQueue(now, queue, interval);
     return;
   }
   queue_count_ = 0;
   empty_count_ = queue < kTargetDelay / 2 ? empty_count_ + 1 : 0;
   const double increase = kIncrease * std::exp2(std::min(5.0, empty_count_ / kAccelerationCount));
-  cap_ = cap_ > delivery_rate_ * kUnusedCapRatio ? Bandwidth::Unlimited() : cap_ * (1 + increase);
+  cap_ = cap_ > delivery_rate_ * kUnusedCapRatio ? std::max(cap_, drain_.GetResumeRate(now))
+                                                 : cap_ * (1 + increase);
 }
 
 void TcpRateLimiter::MeasureRate(Bandwidth rate) {
@@ -95,7 +107,7 @@ void TcpRateLimiter::HandleQueue(Instant now, Duration queue, Duration interval)
   const double decrease = ToSeconds(queue) / (kDrainIntervalCount * ToSeconds(interval));
   cap_ = delivery_rate_ * (1 - std::min(decrease, kMaxDecrease));
   if (++queue_count_ > kMaxQueueIntervalCount || mean_rate_ < peak_rate_ * kMinRateFraction) {
-    cap_ = Bandwidth::Unlimited();
+    cap_ = std::max(peak_rate_, drain_.GetResumeRate(now));
     competition_end_time_ = now + kCompetitionDuration;
     peak_rate_ = mean_rate_;
     // One early sample may have had little jitter, or the route may have changed.

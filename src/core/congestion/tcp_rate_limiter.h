@@ -3,13 +3,14 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "congestion/long_queue_drain.h"
 
 namespace vantage {
 
 // Caps the rate of a TCP connection of bulk, so that it keeps the bottleneck's queue short. BBR
 // alone keeps about a round trip of queue. If the cap does not shorten the queue, that belongs to
-// other programs or to jitter, and the kernel's controller is left to compete. See
-// journal/tcp_links.md.
+// other programs or to jitter, and the kernel's controller is left to compete, within the limits
+// of a LongQueueDrain. See journal/tcp_links.md.
 class TcpRateLimiter {
  public:
   // The kernel's measurements, which no retransmission distorts.
@@ -30,6 +31,8 @@ class TcpRateLimiter {
   void MeasureRate(Bandwidth rate);
   void HandleQueue(Instant now, Duration queue, Duration interval);
 
+  LongQueueDrain drain_;
+  Duration previous_rtt_{};
   // The start of the interval, and the lowest round trip since.
   Instant sample_time_ = kDistantPast;
   Duration lowest_rtt_ = Duration::max();

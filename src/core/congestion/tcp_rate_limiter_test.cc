@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
+#include <vector>
 
 #include "base/random.h"
 
@@ -44,6 +46,88 @@ Outcome RunBottleneck(Duration foreign_queue, Duration jitter = {}, double capac
   }
   outcome.utilization = delivered_bytes / capacity_bytes;
   return outcome;
+}
+
+// A connection of the model below. Its kernel stays in BBR's startup.
+struct Connection {
+  static constexpr double kInitialWindow = 12'000;
+
+  Duration rtt;
+  // It sends from this time on, and pauses for one second in every four if `has_pauses`.
+  Duration start_time{};
+  bool has_pauses = false;
+
+  TcpRateLimiter limiter;
+  Bandwidth cap = Bandwidth::Unlimited();
+  TcpRateLimiter::Sample sample;
+  std::deque<std::pair<Duration, TcpRateLimiter::Sample>> acks;
+  double delivered_bytes = 0;
+
+  // Returns the bytes that it sends in this step.
+  double Advance(Duration time, Duration step, Bandwidth startup_rate) {
+    for (; !acks.empty() && acks.front().first <= time; acks.pop_front()) {
+      sample = acks.front().second;
+    }
+    if (time < start_time || (has_pauses && (time - start_time) % 4s >= 3s)) {
+      return 0;
+    }
+    cap = limiter.IsSampleDue(Instant(time)) ? limiter.AddSample(Instant(time), sample) : cap;
+    const Bandwidth window_rate =
+        Bandwidth::FromBytes(kInitialWindow + static_cast<double>(sample.delivered_bytes), rtt);
+    return std::min({cap, window_rate, startup_rate}).GetBytesIn(step);
+  }
+};
+
+struct UplinkOutcome {
+  double utilization = 0;
+  // The longest period in which the queue exceeded 100 ms.
+  Duration longest_queue_period{};
+};
+
+// A fluid model of connections that share an uplink of 10 Mbit/s with a buffer of 300 ms.
+UplinkOutcome RunUplink(std::vector<Connection> connections) {
+  constexpr Bandwidth kCapacity = Bandwidth::FromMbps(10);
+  constexpr Duration kStep = 5ms;
+  constexpr Duration kDuration = 60s;
+  UplinkOutcome outcome;
+  Duration queue{};
+  Duration queue_period{};
+  std::vector<double> sizes(connections.size());
+  for (Duration time{}; time < kDuration; time += kStep) {
+    double total_size = 0;
+    for (size_t index = 0; index < connections.size(); ++index) {
+      total_size += sizes[index] = connections[index].Advance(time, kStep, kCapacity * 2.3);
+    }
+    const double accepted_size = std::min(total_size, kCapacity.GetBytesIn(300ms + kStep - queue));
+    queue = std::max(queue + kCapacity.GetTransferTime(accepted_size) - kStep, Duration());
+    for (size_t index = 0; index < connections.size(); ++index) {
+      Connection& connection = connections[index];
+      connection.delivered_bytes += sizes[index] * accepted_size / std::max(total_size, 1.0);
+      connection.acks.push_back({time + queue + connection.rtt,
+                                 {queue + connection.rtt, connection.rtt,
+                                  static_cast<uint64_t>(connection.delivered_bytes)}});
+    }
+    outcome.utilization += accepted_size / kCapacity.GetBytesIn(kDuration);
+    queue_period = queue > 100ms ? queue_period + kStep : Duration();
+    outcome.longest_queue_period = std::max(outcome.longest_queue_period, queue_period);
+  }
+  return outcome;
+}
+
+// A failover behind that queue would take six times its round trips.
+TEST(TcpRateLimiterTest, ConnectionsOfOneHomeDrainTheirLongQueue) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    SeededRandom random(seed);
+    std::vector<Connection> connections(1 + (seed % 4));
+    for (Connection& connection : connections) {
+      connection.rtt = 20ms + Scale(230ms, random.DrawFraction());
+      connection.start_time = Scale(5s, random.DrawFraction());
+      connection.has_pauses = random() % 2 == 0;
+    }
+    const UplinkOutcome outcome = RunUplink(std::move(connections));
+    EXPECT_LT(outcome.longest_queue_period, 2s) << "seed=" << seed;
+    EXPECT_GT(outcome.utilization, 0.6) << "seed=" << seed;
+  }
 }
 
 TEST(TcpRateLimiterTest, KeepsItsOwnQueueShort) {
