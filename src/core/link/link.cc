@@ -141,7 +141,7 @@ bool Link::IsSuppressingPackets() const {
 }
 
 size_t Link::SendPacket(PacketSource& source) {
-  const bool is_suppressed = IsSuppressingPackets();
+  const bool is_suppressed = IsSuppressingPackets() || IsDroppedAtTunnel(source.GetPriority());
   // Any one packet of a first flight may be the first to arrive.
   if (IsAwaitingPeer() && !IsDown() && !is_suppressed) {
     SendHello();

@@ -141,6 +141,8 @@ class Link {
   // Starts the path's measurements afresh if the link has moved between UDP and TCP.
   void UpdateTransport();
   Instant GetTunnelReleaseTime(Priority priority);
+  // True if the interactive lane is full. It is then offered a packet only behind a silent peer.
+  bool IsDroppedAtTunnel(Priority priority) const;
   size_t TransmitPacket(Priority priority, PayloadKind kind, size_t size);
   void ReportUdpLosses();
   bool CanDialTcp() const;

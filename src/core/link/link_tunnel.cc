@@ -43,19 +43,23 @@ void Link::UpdateTransport() {
   }
 }
 
-// TCP's own congestion control sets the rate. Behind a silent peer, requests must leave and time
-// out, so that their circuits fail over.
+// TCP's own congestion control sets the rate. Data that a lane cannot send soon stays in its
+// session, where a failover can move it without a duplicate. Behind a silent peer, requests must
+// leave and time out, so that their circuits fail over.
 Instant Link::GetTunnelReleaseTime(Priority priority) {
-  const Instant now = context_.runtime.GetNow();
-  if (priority == Priority::kUrgent || (!IsPaced(priority) && IsPeerSilent())) {
-    return now;
-  }
   const std::optional<Instant> retry_time = context_.tcp->GetTunnels().GetBlockedUntil(
       tunnel_, IsPaced(priority) ? Lane::kBulk : Lane::kInteractive);
-  if (retry_time) {
-    path_.HandleFullTunnel();
+  if (!retry_time || (!IsPaced(priority) && IsPeerSilent())) {
+    return context_.runtime.GetNow();
   }
-  return retry_time.value_or(now);
+  path_.HandleFullTunnel();
+  return *retry_time;
+}
+
+// Such a request would arrive long after its retransmission, and ahead of current packets.
+bool Link::IsDroppedAtTunnel(Priority priority) const {
+  return tunnel_ != 0 && !IsPaced(priority) &&
+         context_.tcp->GetTunnels().GetBlockedUntil(tunnel_, Lane::kInteractive).has_value();
 }
 
 // What a home has measured of its uplink may be a policer's limit on UDP alone.

@@ -28,6 +28,7 @@ class Neighbor final : public EgressPort, private Link::Owner {
     return active_link_ != nullptr && active_link_->GetPath().IsSendingBulk();
   }
   bool IsPeerSilent() const { return active_link_ != nullptr && active_link_->IsPeerSilent(); }
+  bool IsOverTcp() const { return active_link_ != nullptr && active_link_->IsOverTcp(); }
   bool HasFullBuffer() const {
     return active_link_ != nullptr && active_link_->GetPath().HasFullBuffer();
   }

@@ -359,7 +359,14 @@ void Session::UpdateBacklog() {
   admission_.SetRelay(is_relayed ? std::optional(interactive_->GetNextHop().GetId())
                                  : std::nullopt);
   admission_.AddRequeuedBytes(streams_->TakeRequeuedBytes());
-  admission_.SetBacklog(IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes());
+  uint64_t backlog_bytes = IsStalled() ? 0 : streams_->GetInteractiveBacklogBytes();
+  if (interactive_ != nullptr && interactive_->GetNextHop().IsOverTcp()) {
+    if (!interactive_->IsAnswering()) {
+      tcp_backlog_.Reset();
+    }
+    backlog_bytes = tcp_backlog_.FilterBacklog(runtime_.GetNow(), backlog_bytes);
+  }
+  admission_.SetBacklog(backlog_bytes);
 }
 
 void Session::SendAdmissionFrame() {

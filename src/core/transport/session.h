@@ -7,6 +7,7 @@
 #include "transport/circuit.h"
 #include "transport/session_context.h"
 #include "transport/stall_tracker.h"
+#include "transport/tcp_backlog_filter.h"
 
 namespace vantage {
 
@@ -168,6 +169,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   CircuitNumber peer_alternative_ = 0;
   Instant peer_alternative_until_ = kDistantPast;
 
+  TcpBacklogFilter tcp_backlog_;
   SessionAdmission admission_{context_.admission, is_opener_, [this] { SendAdmissionFrame(); }};
   Timer maintenance_timer_;
 };

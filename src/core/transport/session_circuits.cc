@@ -85,6 +85,7 @@ void Session::SelectCircuits() {
   }
   if (previous != nullptr && previous != interactive_) {
     admission_.HandleRouteChange();
+    tcp_backlog_.Reset();
   }
   ResendFromFormerCircuits(previous);
   UpdateStall();

@@ -20,7 +20,8 @@ constexpr Duration kBulkStallTimeout = 3s;
 constexpr Duration kExpiryInterval = 1s;
 // About 0.1 ms of work for each connection and turn.
 constexpr size_t kReadSize = 64 << 10;
-constexpr size_t kMaxBacklog = 512 << 10;
+// Data waits in the scheduler while a lane is full, so this is for a link's own packets.
+constexpr size_t kMaxBacklog = 64 << 10;
 constexpr size_t kMaxUnconfirmedBacklog = 32 << 10;
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 50ms;
@@ -177,11 +178,12 @@ std::optional<Instant> TcpTunnels::GetBlockedUntil(TunnelId id, Lane lane) const
   if (connection == nullptr) {
     return lane == Lane::kBulk ? std::optional(now + kMaxPollInterval) : std::nullopt;
   }
-  if (connection->socket->HasRoom()) {
+  const std::optional<Instant> block_time = connection->socket->GetBlockTime();
+  if (!block_time) {
     return std::nullopt;
   }
-  const Duration block_duration = now - connection->socket->GetBlockTime().value_or(now);
-  return now + std::clamp(block_duration / 2, kMinPollInterval, kMaxPollInterval);
+  return now + std::clamp((now - *block_time) / (lane == Lane::kBulk ? 2 : 16), kMinPollInterval,
+                          kMaxPollInterval);
 }
 
 void TcpTunnels::SendDatagram(TunnelId id, Lane lane, ByteView datagram) {

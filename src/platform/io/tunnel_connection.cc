@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kWriteSize = 16 << 10;
 constexpr Duration kRestartInterval = 5s;
 constexpr Duration kMaxStallDuration = 1500ms;
-constexpr size_t kMaxStallBacklog = 448 << 10;
 // Smaller datagrams of the bulk lane are acknowledgments, whose rate needs no cap.
 constexpr size_t kMinDataSize = 800;
 
@@ -81,13 +80,6 @@ void TunnelConnection::Flush() {
 
 bool TunnelConnection::HasLastingBacklog() const {
   return backlog_start_time_ < runtime_.GetNow() - kMaxStallDuration;
-}
-
-// Slow start and timeouts stall the interactive lane briefly. If the node held that backlog, its
-// admission would take the stall for an overload, and refuse streams.
-bool TunnelConnection::HasRoom() const {
-  return !block_time_ || (lane_ != Lane::kBulk &&
-                          output_.size() < (HasLastingBacklog() ? kWriteSize : kMaxStallBacklog));
 }
 
 // Every 10 s, BBR holds its window at four segments for 200 ms to drain its queue. A lane that is

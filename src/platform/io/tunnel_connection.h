@@ -31,8 +31,6 @@ class TunnelConnection {
   void Flush();
   // Starts to adapt the kernel's congestion control to that lane.
   void SetLane(Lane lane) { lane_ = lane; }
-  // False while further output would only wait.
-  bool HasRoom() const;
   // Since when the kernel has taken no output, if it has refused some.
   std::optional<Instant> GetBlockTime() const { return block_time_; }
 
