@@ -256,9 +256,6 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
     HandleTcpFeedback(packet, delay);
     return;
   }
-  if (!delay && pacer_.GetController().GetQueueDelay() < kMaxPolicerDelay) {
-    ++unqueued_loss_counts_[static_cast<size_t>(Direction::kOutbound)];
-  }
   const Instant now = context_.runtime.GetNow();
   if (gso_fallback_.AddFeedback(packet.send_time, packet.datagram_size, packet.is_gso, !delay)) {
     model_.ResetLoss();
@@ -269,6 +266,9 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   }
   // Such a loss says nothing about congestion, and would leave the rate near its minimum.
   const bool is_too_large = !delay && (is_black_hole || mtu_.IsTooLarge(packet.datagram_size));
+  if (!delay && !is_too_large && pacer_.GetController().GetQueueDelay() < kMaxPolicerDelay) {
+    ++unqueued_loss_counts_[static_cast<size_t>(Direction::kOutbound)];
+  }
   // Overflow in an incast or behind a long queue ends with it. MTU probes, and redundancy sized for
   // it, would keep the queue full.
   const bool is_overflowing = IsOverflowing();

@@ -24,6 +24,8 @@ constexpr int kSilencePerDialBackoff = 16;
 constexpr size_t kMaxRecentCount = 8;
 // Of a link that carries a route or a standby.
 constexpr Duration kActiveTime = 8s;
+// From the first unanswered probe. One retransmission timeout takes less.
+constexpr Duration kMaxTunnelSilence = 700ms;
 constexpr Duration kLingerDuration = 2s;
 constexpr Duration kEchoInterval = 1s;
 constexpr int kReturnEchoCount = 3;
@@ -68,8 +70,7 @@ TcpFallback::Peer* TcpFallback::AcquirePeer(const SocketAddress& remote) {
   }
   const Instant now = runtime_.GetNow();
   cleanup_timer_.ArmNoLaterThan(now + kPeerIdleTimeout);
-  return &peers_.emplace(remote, Peer{runtime_.GetRandom()(), now, ThrottleDetector(now)})
-              .first->second;
+  return &peers_.emplace(remote, Peer{runtime_.GetRandom()(), now}).first->second;
 }
 
 TunnelId TcpFallback::FindTunnel(const AddressPair& address) const {
@@ -101,13 +102,19 @@ void TcpFallback::SendOnLane(const AddressPair& address, size_t size, Lane lane)
   } else {
     udp_.SendDatagram(address, size);
   }
+  CountDatagram(datagram, /*is_outbound=*/true, tunnel != 0);
   if (entry != peers_.end()) {
-    entry->second.throttle.AddDatagram(runtime_.GetNow(), datagram, /*is_outbound=*/true,
-                                       tunnel != 0);
     FollowUpSend(address.remote, entry->second);
   }
   if (is_request) {
     HandleSetupRequest(address.remote);
+  }
+}
+
+// Outside a trial, a tunnel belongs to an office whose UDP was blocked, and says nothing.
+void TcpFallback::CountDatagram(ByteView datagram, bool is_outbound, bool is_tcp) {
+  if (IsDialling() && (!is_tcp || throttle_.PrefersTcp())) {
+    throttle_.AddDatagram(runtime_.GetNow(), datagram, is_outbound, is_tcp);
   }
 }
 
@@ -123,11 +130,11 @@ void TcpFallback::FollowUpSend(const SocketAddress& remote, Peer& peer) {
     TestTransports(remote, peer);
   }
   if (peer.tunnel == 0) {
-    if (peer.throttle.PrefersTcp()) {
+    if (throttle_.PrefersTcp()) {
       DialTunnels(remote, peer);
     }
   } else if (!peer.is_blocked) {
-    if (!peer.throttle.PrefersTcp()) {
+    if (!throttle_.PrefersTcp()) {
       ReturnToUdp(peer);
     }
   } else if (now >= peer.next_echo_time) {
@@ -176,39 +183,50 @@ void TcpFallback::TestTransports(const SocketAddress& remote, Peer& peer) {
 }
 
 void TcpFallback::HandleUdpLosses(const SocketAddress& remote, size_t count, Bandwidth bandwidth) {
-  if (Peer* peer = AcquirePeer(remote)) {
-    peer->throttle.AddLosses(count, bandwidth);
-  }
+  AcquirePeer(remote);
+  throttle_.AddLosses(count, bandwidth);
 }
 
 bool TcpFallback::HandleDatagram(AddressPair& address, ByteView datagram) {
   if (const auto owner = owners_.find(address.tunnel); owner != owners_.end()) {
     address.remote = owner->second;
   }
+  CountDatagram(datagram, /*is_outbound=*/false, address.tunnel != 0);
   const auto entry = peers_.find(address.remote);
   if (entry == peers_.end()) {
     return false;
   }
   Peer& peer = entry->second;
   peer.request_time = kDistantFuture;
-  peer.throttle.AddDatagram(runtime_.GetNow(), datagram, /*is_outbound=*/false,
-                            address.tunnel != 0);
   if (address.tunnel != 0) {
     // A working bulk lane does not show that the other one works.
     if (address.tunnel == peer.tunnel && !IsBulkPacket(datagram)) {
-      CancelDialling(peer);
+      HandleTunnelAnswer(peer);
     }
   } else if (!IsLinkPacket(datagram) && IsEchoReply(datagram, peer.nonce)) {
     HandleEchoReply(address.remote, peer);
     return true;
   } else {
     peer.echo_only_count = 0;
+    peer.udp_receive_time = runtime_.GetNow();
     peer.silence_time = peer.tunnel == 0 ? kDistantFuture : peer.silence_time;
     if (peer.candidates.empty()) {
       peer.recent_datagrams.clear();
     }
   }
   return false;
+}
+
+// After a long silence the kernel resends the tunnel's old data first, from a window of one
+// segment. A new tunnel is faster, so its dial goes on.
+void TcpFallback::HandleTunnelAnswer(Peer& peer) {
+  if (peer.silence_time < runtime_.GetNow() - kMaxTunnelSilence) {
+    peer.is_tunnel_stale = true;
+    peer.silence_time = kDistantFuture;
+  }
+  if (!peer.is_tunnel_stale || peer.candidates.empty()) {
+    CancelDialling(peer);
+  }
 }
 
 void TcpFallback::HandleEchoReply(const SocketAddress& remote, Peer& peer) {
@@ -219,12 +237,14 @@ void TcpFallback::HandleEchoReply(const SocketAddress& remote, Peer& peer) {
   if (peer.tunnel == 0) {
     ++peer.echo_only_count;
     peer.is_blocked = false;
-    if (!peer.throttle.PrefersTcp()) {
+    if (!throttle_.PrefersTcp()) {
       CancelDialling(peer);
     }
   } else if (++peer.echo_count < kReturnEchoCount) {
     peer.next_echo_time = now + kEchoInterval;
     SendEchoRequest(remote, peer);
+  } else if (throttle_.PrefersTcp()) {
+    peer.is_blocked = false;
   } else {
     peer.return_time = now;
     ReturnToUdp(peer);
@@ -259,10 +279,14 @@ void TcpFallback::DialTunnels(const SocketAddress& remote, Peer& peer) {
 void TcpFallback::HandleTunnelReady(TunnelId tunnel) {
   Peer& peer = peers_.at(owners_.at(tunnel));
   const Instant now = runtime_.GetNow();
-  if (peer.tunnel != 0) {
+  if (peer.is_tunnel_stale) {
+    RetireTunnel(peer);
+  } else if (peer.tunnel != 0) {
     CloseTunnel(peer.tunnel);
   } else if (peer.is_blocked) {
-    TestOtherPeers(peer);
+    if (peer.silence_time != kDistantFuture) {
+      TestOtherPeers(peer);
+    }
     peer.return_delay = now < peer.return_time + kRelapseTime
                             ? std::clamp(2 * peer.return_delay, kMinReturnDelay, kMaxReturnDelay)
                             : Duration();
@@ -279,15 +303,11 @@ void TcpFallback::HandleTunnelReady(TunnelId tunnel) {
   CancelDialling(peer);
 }
 
-// UDP that is blocked to one office is probably blocked to all. A failover needs the others at
-// once.
+// UDP that is blocked to one office is probably blocked to all that have been silent for as long. A
+// failover needs the others at once.
 void TcpFallback::TestOtherPeers(const Peer& blocked) {
-  if (std::ranges::any_of(peers_ | std::views::values,
-                          [](const Peer& peer) { return peer.is_blocked && peer.tunnel != 0; })) {
-    return;
-  }
   for (auto& [remote, peer] : peers_) {
-    if (&peer != &blocked && peer.tunnel == 0 &&
+    if (&peer != &blocked && peer.tunnel == 0 && peer.udp_receive_time < blocked.silence_time &&
         runtime_.GetNow() < peer.last_send_time + kActiveTime) {
       TestTransports(remote, peer);
     }
@@ -310,14 +330,19 @@ void TcpFallback::CancelDialling(Peer& peer) {
   }
   peer.recent_datagrams.clear();
   peer.dial_backoff = {};
+  peer.is_tunnel_stale = false;
   peer.silence_time = kDistantFuture;
 }
 
 void TcpFallback::ReturnToUdp(Peer& peer) {
   CancelDialling(peer);
+  RetireTunnel(peer);
+  peer.is_blocked = false;
+}
+
+void TcpFallback::RetireTunnel(Peer& peer) {
   CloseTunnel(std::exchange(peer.previous_tunnel, std::exchange(peer.tunnel, 0)));
   peer.previous_tunnel_expiry = runtime_.GetNow() + kLingerDuration;
-  peer.is_blocked = false;
 }
 
 void TcpFallback::CloseTunnel(TunnelId tunnel) {

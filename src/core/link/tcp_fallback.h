@@ -70,11 +70,13 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
     // Random, so that only a host on the path can answer an echo request.
     uint64_t nonce = 0;
     Instant last_send_time;
-    ThrottleDetector throttle;
+    Instant udp_receive_time = kDistantPast;
     TunnelId tunnel = 0;
-    // Otherwise a `tunnel` is in use because of `throttle`.
+    // Otherwise a `tunnel` is in use because of `throttle_`.
     bool is_blocked = false;
-    // After a return to UDP, it delivers what was on its way.
+    // `tunnel` has answered after a long silence, and serves until a candidate is ready.
+    bool is_tunnel_stale = false;
+    // After a move to UDP or to another tunnel, it delivers what was on its way.
     TunnelId previous_tunnel = 0;
     Instant previous_tunnel_expiry;
     // Of the first setup request since a datagram arrived.
@@ -103,6 +105,8 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
   // Returns null if the table is full.
   Peer* AcquirePeer(const SocketAddress& remote);
   void HandleSetupRequest(const SocketAddress& remote);
+  void CountDatagram(ByteView datagram, bool is_outbound, bool is_tcp);
+  void HandleTunnelAnswer(Peer& peer);
   void HandleEchoReply(const SocketAddress& remote, Peer& peer);
   void FollowUpSend(const SocketAddress& remote, Peer& peer);
   void TestTransports(const SocketAddress& remote, Peer& peer);
@@ -110,6 +114,7 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
   void DialTunnels(const SocketAddress& remote, Peer& peer);
   void CancelDialling(Peer& peer);
   void ReturnToUdp(Peer& peer);
+  void RetireTunnel(Peer& peer);
   void CloseTunnel(TunnelId tunnel);
   void SendEchoRequest(const SocketAddress& remote, const Peer& peer);
   void RemoveIdlePeers();
@@ -118,6 +123,8 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
   DatagramSink& udp_;
   TunnelSockets& tunnels_;
   PortLookup list_ports_;
+  // A policer limits the sum of the home's traffic, which failovers move between peers.
+  ThrottleDetector throttle_{runtime_.GetNow()};
   std::map<SocketAddress, Peer> peers_;
   // The peer of each dialled tunnel.
   std::map<TunnelId, SocketAddress> owners_;

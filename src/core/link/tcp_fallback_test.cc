@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <utility>
 
 #include "wire/link_packet.h"
@@ -63,6 +64,8 @@ class TcpFallbackTest : public testing::Test, public DatagramSink, public Tunnel
     return silence;
   }
 
+  // True if the latest dial has yet to become ready.
+  bool HasNewCandidate() const { return tunnels.rbegin()->second.age < 2; }
   bool UsesTcp() const { return fallback.FindTunnel({kOffice}) != 0; }
 
   struct Tunnel {
@@ -112,6 +115,44 @@ TEST_F(TcpFallbackTest, ReplacesASilentTunnel) {
   EXPECT_EQ(tunnels.size(), 1);
 }
 
+TEST_F(TcpFallbackTest, ReplacesATunnelThatAnswersAfterALongSilence) {
+  RunFor(10s);
+  const uint16_t port = tcp_port;
+  for (const Duration silence : {300ms, 2000ms}) {
+    AddressPair address{.remote = kOffice, .tunnel = fallback.FindTunnel({kOffice})};
+    tcp_port = 0;
+    fallback.HandleSilence(kOffice);
+    RunFor(silence);
+    tcp_port = port;
+    while (!HasNewCandidate()) {
+      RunFor(100ms);
+    }
+    fallback.HandleDatagram(address, Bytes(100, 0x80));
+    RunFor(5s);
+    EXPECT_EQ(fallback.FindTunnel({kOffice}) == address.tunnel, silence < 1s);
+    EXPECT_EQ(tunnels.size(), 1);
+  }
+}
+
+TEST_F(TcpFallbackTest, MovesAllOfficesIfTheirSumIsPoliced) {
+  passes_echo = passes_packets = true;
+  std::array<AddressPair, 2> offices = {
+      {{kOffice}, {SocketAddress::FromIpv4(0x0a'00'00'02, 7400)}}};
+  // The traffic changes its route too often for a steady rate at either office.
+  for (int step = 0; step < 20; ++step) {
+    AddressPair& office = offices[(step / 4) % 2];
+    for (int index = 0; index < 20; ++index) {
+      fallback.HandleDatagram(office, Bytes(1250, kBulkFlags));
+    }
+    fallback.HandleUdpLosses(office.remote, 10, Bandwidth::FromMbps(50));
+    fallback.SendCopy(office, Bytes(100, 0x80));
+    RunFor(100ms);
+  }
+  for (const AddressPair& office : offices) {
+    EXPECT_NE(fallback.FindTunnel(office), 0);
+  }
+}
+
 TEST_F(TcpFallbackTest, ReachesAnOfficeWithinASecondOfItsRecovery) {
   RunFor(10s);
   for (Duration outage = 1s; outage < 12s; outage += 1s) {
@@ -144,6 +185,22 @@ TEST_F(TcpFallbackTest, TestsTheOtherOfficesOnceOneIsBlocked) {
   fallback.SendCopy({other}, Bytes(100, 0x80));
   RunFor(600ms);
   EXPECT_NE(fallback.FindTunnel({other}), 0);
+}
+
+// The first office has kept its tunnel since UDP was last blocked.
+TEST_F(TcpFallbackTest, TestsOnlyTheSilentOfficesBesideAnOlderTunnel) {
+  const SocketAddress blocked = SocketAddress::FromIpv4(0x0a'00'00'02, 7400);
+  const SocketAddress silent = SocketAddress::FromIpv4(0x0a'00'00'03, 7400);
+  AddressPair answering{SocketAddress::FromIpv4(0x0a'00'00'04, 7400)};
+  RunFor(10s);
+  for (const SocketAddress& office : {silent, answering.remote}) {
+    fallback.HandleUdpLosses(office, 0, Bandwidth());
+  }
+  fallback.HandleSilence(blocked);
+  fallback.HandleDatagram(answering, Bytes(100, 0x80));
+  RunFor(600ms);
+  EXPECT_NE(fallback.FindTunnel({silent}), 0);
+  EXPECT_EQ(fallback.FindTunnel(answering), 0);
 }
 
 TEST_F(TcpFallbackTest, BacksOffAtAnOfficeWithoutTcp) {

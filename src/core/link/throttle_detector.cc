@@ -15,6 +15,13 @@ constexpr size_t kMinBulkSize = 800;
 // A lossy window. Random loss stays far below it.
 constexpr size_t kMinLostCount = 10;
 constexpr double kMinLossRate = 0.1;
+// The first loss rate starts a trial at any rate, which retransmissions and failovers keep
+// unsteady. At the second, UDP is as good as blocked, however the last trial ended.
+constexpr double kSevereLossRate = 0.2;
+constexpr double kBlockingLossRate = 0.4;
+constexpr int kMinSevereWindowCount = 3;
+// Late reports can make the rate of those windows read as zero.
+constexpr Bandwidth kMinPolicedRate = Bandwidth::FromMbps(0.5);
 constexpr Duration kSuspicionDuration = 5s;
 // The first window holds the policer's burst.
 constexpr int kMinBulkWindowCount = 3;
@@ -30,6 +37,8 @@ constexpr Duration kMaxTrialDuration = 8s;
 constexpr Duration kTcpIdleTimeout = 10s;
 constexpr Duration kMinUdpRetryInterval = 30s;
 constexpr Duration kMaxUdpRetryInterval = 4min;
+// Nothing else would show that a policer has been lifted.
+constexpr Duration kMaxLoadedTcpDuration = 30min;
 constexpr Duration kMinTrialBackoff = 1min;
 constexpr Duration kMaxTrialBackoff = 4h;
 
@@ -68,27 +77,39 @@ void ThrottleDetector::FinishWindow(Instant now) {
     JudgeTcp(now, has_tcp_ ? rate : Bandwidth(),
              Bandwidth::FromBytes(static_cast<double>(flow.interactive_byte_count), duration));
   } else {
-    JudgeUdp(now, has_tcp_ ? Bandwidth() : rate,
-             lost_count >= kMinLostCount && loss_rate >= kMinLossRate);
+    const bool has_loss = lost_count >= kMinLostCount && now >= last_tcp_time_ + kSettlingTime;
+    JudgeUdp(now, has_tcp_ ? Bandwidth() : rate, has_loss ? loss_rate : 0);
   }
   inbound_ = outbound_ = {};
   has_tcp_ = false;
 }
 
-void ThrottleDetector::JudgeUdp(Instant now, Bandwidth rate, bool is_lossy) {
-  if (now < last_tcp_time_ + kSettlingTime) {
-    suspicion_end_ = kDistantPast;
-  } else if (is_lossy) {
+void ThrottleDetector::JudgeUdp(Instant now, Bandwidth rate, double loss_rate) {
+  // The losses of an outage are reported together, in one window.
+  const bool is_lossy = loss_rate >= kMinLossRate;
+  const bool is_loss_lasting = std::exchange(was_lossy_, is_lossy) && is_lossy;
+  if (is_loss_lasting) {
     suspicion_end_ = now + kSuspicionDuration;
   }
   const Bandwidth previous_rate = std::exchange(previous_rate_, rate);
   const bool is_steady =
       std::max(rate, previous_rate) < std::min(rate, previous_rate) * kMaxSteadyRatio;
   bulk_window_count_ = rate > Bandwidth() ? bulk_window_count_ + 1 : 0;
+  const bool is_severe =
+      loss_rate >= (now < next_trial_time_ ? kBlockingLossRate : kSevereLossRate);
+  severe_window_count_ = is_severe ? severe_window_count_ + 1 : 0;
+  severe_rate_sum_ = rate + (severe_window_count_ > 1 ? severe_rate_sum_ : Bandwidth());
+  const bool is_confirmed =
+      is_loss_lasting && (is_steady || policed_rate_ || loss_rate >= kBlockingLossRate);
+  if (severe_window_count_ == kMinSevereWindowCount) {
+    StartTrial(now, std::max(kMinPolicedRate, severe_rate_sum_ / kMinSevereWindowCount),
+               is_confirmed);
+    return;
+  }
   if (bulk_window_count_ < kMinBulkWindowCount || now < next_trial_time_) {
     return;
   }
-  if (policed_rate_ && rate > *policed_rate_ * kMinGain) {
+  if (policed_rate_ && rate > *policed_rate_ * kMinGain && !is_lossy) {
     policed_rate_.reset();
     udp_retry_interval_ = {};
   }
@@ -96,16 +117,24 @@ void ThrottleDetector::JudgeUdp(Instant now, Bandwidth rate, bool is_lossy) {
   const bool is_at_policed_rate = policed_rate_ && rate * kMinGain > *policed_rate_;
   if (is_steady &&
       (is_at_policed_rate || (now < suspicion_end_ && rate * kMinBandwidthRatio < bandwidth_))) {
-    policed_rate_ = std::max(rate, policed_rate_.value_or(rate));
-    tcp_start_time_ = now;
-    trial_end_ = now + kMaxTrialDuration;
-    bulk_window_count_ = 0;
+    StartTrial(now, rate, is_confirmed);
   }
 }
 
+void ThrottleDetector::StartTrial(Instant now, Bandwidth udp_rate, bool is_confirmed) {
+  policed_rate_ = std::max(udp_rate, policed_rate_.value_or(udp_rate));
+  is_policer_confirmed_ = is_confirmed;
+  tcp_start_time_ = now;
+  trial_end_ = now + kMaxTrialDuration;
+  suspicion_end_ = kDistantPast;
+  bulk_window_count_ = severe_window_count_ = 0;
+}
+
 void ThrottleDetector::JudgeTcp(Instant now, Bandwidth rate, Bandwidth interactive_rate) {
-  interactive_load_time_ =
-      interactive_rate * kMinGain > *policed_rate_ ? now : interactive_load_time_;
+  if (is_policer_confirmed_ && interactive_rate * kMinGain > *policed_rate_ &&
+      now < *tcp_start_time_ + kMaxLoadedTcpDuration) {
+    interactive_load_time_ = now;
+  }
   // The first window on TCP also holds the rest of UDP, and fills the sockets' buffers.
   if (has_tcp_ && ++bulk_window_count_ > 1 && rate > *policed_rate_ * kMinGain) {
     tcp_gain_time_ = now;

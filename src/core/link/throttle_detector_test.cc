@@ -70,6 +70,65 @@ TEST_F(ThrottleDetectorTest, IgnoresTheRecoveryFromAnOutage) {
   }
 }
 
+TEST_F(ThrottleDetectorTest, IgnoresAnOutageUnderASlowSender) {
+  loss_rate = 0;
+  RunFor(2100ms);
+  loss_rate = 100;
+  RunFor(10ms);
+  loss_rate = 0;
+  EXPECT_EQ(RunFor(1min), 0s);
+}
+
+TEST_F(ThrottleDetectorTest, ReturnsUnderRequestsIfTheLossHadEndedBeforeTheTrial) {
+  interactive_rate = 2;
+  RunFor(800ms);
+  loss_rate = 0;
+  ASSERT_GT(RunFor(3s), 1s);
+  udp_rate = 45;
+  RunFor(1min);
+  EXPECT_EQ(RunFor(10min), 0s);
+}
+
+TEST_F(ThrottleDetectorTest, LeavesSevereLossAtAnUnsteadyRateSoonAfterAFailedTrial) {
+  tcp_rate = 2;
+  ASSERT_GT(RunFor(10s), 0s);
+  ASSERT_FALSE(detector.PrefersTcp());
+  loss_rate = 10;
+  for (const int rate : {1, 3, 1, 3}) {
+    udp_rate = rate;
+    RunFor(410ms);
+  }
+  EXPECT_TRUE(detector.PrefersTcp());
+}
+
+TEST_F(ThrottleDetectorTest, LeavesLastingLossAtAnUnsteadyRate) {
+  for (const int rate : {3, 9, 3, 9}) {
+    udp_rate = rate;
+    loss_rate = rate / 3;
+    RunFor(400ms);
+  }
+  EXPECT_TRUE(detector.PrefersTcp());
+}
+
+TEST_F(ThrottleDetectorTest, DoesNotRetryUdpUnderRequestsAfterExtremeLossAtAnUnsteadyRate) {
+  interactive_rate = 5;
+  loss_rate = 20;
+  for (const int rate : {6, 1, 3, 1}) {
+    udp_rate = rate;
+    RunFor(400ms);
+  }
+  EXPECT_EQ(RunFor(10min), 10min);
+}
+
+TEST_F(ThrottleDetectorTest, NoticesTheEndOfAPolicerUnderLastingRequests) {
+  interactive_rate = 5;
+  RunFor(3s);
+  udp_rate = 45;
+  loss_rate = 0;
+  RunFor(31min);
+  EXPECT_EQ(RunFor(1min), 0s);
+}
+
 TEST_F(ThrottleDetectorTest, IgnoresASlowSenderAndALossyFullLink) {
   loss_rate = 0;
   EXPECT_EQ(RunFor(1min), 0s);
