@@ -131,7 +131,8 @@ bool Link::IsHoldingBulk() const {
 }
 
 bool Link::IsPeerSilent() const {
-  return probe_count_ > 0 && context_.runtime.GetNow() - last_receive_time_ > kMinSilenceTime;
+  return context_.runtime.GetNow() - last_receive_time_ > kMinSilenceTime &&
+         (probe_count_ > 0 || IsTunnelReportOverdue());
 }
 
 // Retransmissions from thousands of nodes would keep an overloaded office from recovering. While

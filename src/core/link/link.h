@@ -114,7 +114,7 @@ class Link {
   bool IsHoldingBulk() const;
   // Probes have timed out, or the peer lacks the link.
   bool IsDown() const { return is_unknown_at_peer_ || probe_count_ > kMaxProbeCount; }
-  // A probe is unanswered, and nothing else has arrived for a while.
+  // A probe, or over TCP any packet, is unanswered, and nothing else has arrived for a while.
   bool IsPeerSilent() const;
   bool IsUnknownAtPeer() const { return is_unknown_at_peer_; }
   // This node opened the link and has received nothing on it.
@@ -144,6 +144,7 @@ class Link {
   // True if the interactive lane is full. It is then offered a packet only behind a silent peer.
   bool IsDroppedAtTunnel(Priority priority) const;
   size_t TransmitPacket(Priority priority, PayloadKind kind, size_t size);
+  bool IsTunnelReportOverdue() const;
   void ReportUdpLosses();
   bool CanDialTcp() const;
 

@@ -32,6 +32,14 @@ std::optional<Duration> Link::GetMaxTimeoutExcess(bool is_repeated) const {
          (is_repeated && tunnel_ != 0 ? path_.GetRtt().GetUpperBound() : Duration());
 }
 
+// The link's own samples include each backlog of a lane, and would postpone its first probe by
+// seconds.
+bool Link::IsTunnelReportOverdue() const {
+  return (tunnel_ != 0 || has_lost_tunnel_) && unanswered_since_ != kDistantFuture &&
+         context_.runtime.GetNow() - std::max(unanswered_since_, last_receive_time_) >
+             (2 * path_.GetBaseRtt()) + kMinTcpTimeout + GetLimits().liveness_margin;
+}
+
 void Link::UpdateTransport() {
   const TunnelId tunnel = context_.tcp != nullptr ? context_.tcp->FindTunnel(address_) : 0;
   if ((std::exchange(tunnel_, tunnel) != 0) != (tunnel != 0)) {

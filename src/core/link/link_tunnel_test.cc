@@ -1,4 +1,4 @@
-// What a link sends to a full lane.
+// A link whose lane is full, or delivers late.
 
 #include <gtest/gtest.h>
 
@@ -78,6 +78,21 @@ TEST_F(LinkTunnelTest, FullLaneToASilentPeerLosesPacketsAndKeepsProbes) {
   office.links.SendMessage(home.id, AsBytes("current"));
   RunFor(1s);
   EXPECT_EQ(home.messages, Messages{"current"});
+}
+
+TEST_F(LinkTunnelTest, EarlierBacklogDoesNotPostponeTheSilence) {
+  for (int round = 0; round < 30; ++round) {
+    is_full = true;
+    office.links.FindNeighbor(home.id)->SendProbe();
+    RunFor(230ms);
+    DrainLane();
+  }
+  ASSERT_GT(office.links.GetLinkMetrics(home.id)->smoothed_rtt, 200ms);
+  ASSERT_FALSE(office.links.GetLinkMetrics(home.id)->is_peer_silent);
+  is_home_silent = true;
+  office.links.FindNeighbor(home.id)->SendProbe();
+  RunFor(350ms);
+  EXPECT_TRUE(office.links.GetLinkMetrics(home.id)->is_peer_silent);
 }
 
 }  // namespace
