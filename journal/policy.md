@@ -57,7 +57,9 @@ A withdrawn service resets its streams, unlike one of the owner, because the wit
 | **One datagram to the home's office every 20 s** | About 100 bytes each: 0.12% of 200 Mbit/s even with one office | A listing is one call for each office |
 
 A home without a link to an office sends its report on a stream. At first it drew another office each time, and in the run with 6,000 homes one of 300 such homes had no current report. It now stays with an
-office until a call fails, and the second run had every report. We did not find why that one home's calls failed, and runs with 500 to 700 homes did not show it.
+office until a call fails, and the second run had every report. A later run lacked 27 of the 300, and at least 2 of 30 with 600 homes, where a trace showed why. The test blocks whole groups of homes of one site.
+Such a home's races go to its blocked neighbours, whose reports still list all 40 offices, and to those offices themselves. A call ends after 2.8 s, before it reaches a neighbour that works, and the next call, 20 s later and to another office, began
+the search again. While it has a lease, a home now retries the same office at once, which continues the search. Runs with 600 and 900 homes then had every report, and that with 6,000 lacked one, which we did not trace. An application's stream meets the same early `unreachable`, and routing would have to distrust those reports to avoid it.
 
 Reports are not signed, because the link authenticates the home and offices are trusted.
 

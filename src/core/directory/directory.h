@@ -106,7 +106,7 @@ class Directory {
   std::set<NodeId> waiting_peers_;
   std::vector<NodeId> rendezvous_offices_;
   PolicyReplica policy_{context_, replica_};
-  HealthExchange health_exchange_{context_, replica_, rendezvous_offices_};
+  HealthExchange health_exchange_{context_, replica_, catch_up_.GetLease(), rendezvous_offices_};
   size_t reported_member_count_ = 0;
   // Of the log's group changes, at the latest PublishGroupChanges().
   size_t published_change_count_ = 0;

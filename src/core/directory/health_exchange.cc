@@ -8,6 +8,7 @@ namespace {
 constexpr std::string_view kHealthService = "_reports";
 constexpr Duration kMinReportInterval = 1s;
 constexpr Duration kCallTimeout = 4500ms;
+constexpr size_t kMaxCallsPerOffice = 4;
 
 struct ListJob {
   std::function<void(HealthExchange::HealthMap)> callback;
@@ -30,9 +31,11 @@ struct ListJob {
 }  // namespace
 
 HealthExchange::HealthExchange(const ControlContext& context, const Replica& replica,
+                               const OfficeLease& lease,
                                const std::vector<NodeId>& rendezvous_offices)
     : context_(context),
       replica_(replica),
+      lease_(lease),
       rendezvous_offices_(rendezvous_offices),
       rpc_(context),
       report_timer_(context.runtime, kMinReportInterval, kReportInterval,
@@ -79,11 +82,20 @@ void HealthExchange::SendReport() {
   if (relayed_office_ && !rpc_.IsCalling(*relayed_office_) &&
       !context_.neighbors.ListNeighbors().empty()) {
     rpc_.Call(*relayed_office_, kHealthService, EncodeHealthMessage(CreateReport()), kCallTimeout,
-              [this](const Result<Bytes>& response) {
-                if (!response) {
-                  relayed_office_.reset();
-                }
-              });
+              [this](const Result<Bytes>& response) { FinishRelayedCall(response.has_value()); });
+  }
+}
+
+// One call tries only some of the routes. A prompt retry to the same office continues that search,
+// which is worthwhile while the lease shows that a neighbour reaches an office.
+void HealthExchange::FinishRelayedCall(bool has_succeeded) {
+  if (has_succeeded) {
+    failed_call_count_ = 0;
+  } else if (lease_.GetExpiry() <= context_.GetNow() ||
+             ++failed_call_count_ % kMaxCallsPerOffice == 0) {
+    relayed_office_.reset();
+  } else if (failed_call_count_ == 1) {
+    report_timer_.Restart();
   }
 }
 

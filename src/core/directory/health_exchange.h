@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "directory/backoff_timer.h"
+#include "directory/office_lease.h"
 #include "directory/replica.h"
 #include "directory/rpc.h"
 
@@ -24,7 +25,7 @@ class HealthExchange {
   using HealthMap = std::map<NodeId, ListedHealth>;
 
   // `rendezvous_offices` is read at each report.
-  HealthExchange(const ControlContext& context, const Replica& replica,
+  HealthExchange(const ControlContext& context, const Replica& replica, const OfficeLease& lease,
                  const std::vector<NodeId>& rendezvous_offices);
 
   // The node neither sends nor keeps reports before this call.
@@ -45,17 +46,20 @@ class HealthExchange {
 
   HealthReport CreateReport() const;
   void SendReport();
+  void FinishRelayedCall(bool has_succeeded);
   void StoreReport(NodeId peer, HealthReport report, bool is_relayed);
   HealthList ListOwnReports() const;
   Result<Bytes> ServeRequest(NodeId peer, ByteView request);
 
   const ControlContext& context_;
   const Replica& replica_;
+  const OfficeLease& lease_;
   const std::vector<NodeId>& rendezvous_offices_;
   Rpc rpc_;
   Reporter reporter_;
-  // Gets the reports while no link to an office is up, until a call to it fails.
+  // Gets the reports while no link to an office is up, until calls to it keep failing.
   std::optional<NodeId> relayed_office_;
+  size_t failed_call_count_ = 0;
   // Only of members whose record is held.
   std::map<NodeId, Entry> entries_;
   BackoffTimer report_timer_;
