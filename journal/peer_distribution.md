@@ -133,8 +133,50 @@ narrower downlinks stayed at their rate for 3.7 s, so the slower growth had to g
 | Real, 3 seeds, steal 0.4 before and 0.1 after | 1.26-1.28 | 1.27, 1.29, **1.49** | 1.62-1.76 | 1.48, 1.58, **2.20** |
 | Real, 3 seeds, steal 0.1 before and 0.24 after | 1.27-1.30 | 1.26-1.31 | 1.50-1.55 | 1.61-1.68 |
 
-**It is not merged.** It does not reach 1.3, it adds about 100 lines, and it has not been tested with the present bandwidth estimator. It is the best next step, after the 1.8 ms.
-The last home at 1.49, whose median was normal, is unexplained. One of six earlier real runs without the change had 1.50.
+It was not merged, because it changed every uplink. [A conservative mode](#a-conservative-uplink) for nodes that serve a swarm replaced it.
+
+## A conservative uplink
+
+A trace of each uplink's model, with `--timing-error-us 50 --wakeup-us 100`, showed that the worst requests were not probes. They had three causes:
+
+| Cause | Queue in a home's modem |
+|---|---|
+| One fast train of a new link ends a known capacity. The provisional limit has already expired, so the links send five times the uplink | 280-570 ms |
+| Six new links start at 2 Mbit/s each, before any train has been reported | 120 ms |
+| The first limit follows the fastest of a few trains | 30-45 ms |
+
+Seeds 301 to 304, the first 19 s of the release. "Misses" are the requests at 20 ms that exceed their floor by 6.5 ms; 4% in all would meet the target.
+
+| Change, each on top of those above | Misses in the first 3.5 s | Later | p96 of a home's queue in the first 3 s, ms |
+|---|---|---|---|
+| None | 24% | 5.6% | 17.5 |
+| The mean of the links' trains instead of their maximum, and a gradual end of a known capacity | 25% | 4.8% | 9.4 |
+| Start at 0.78 of it, never lift the limit at once, headroom of 4% | 24% | 4.0% | 5.4 |
+| At most 3.5 Mbit/s for 0.8 s | 15% | 5.6% | 2.9 |
+| Probe at a quarter of the speed, with 0.4 ms of pacing credit | 11% | 3.3% | 2.4 |
+| The same without the slow start of the third row | 20% | 2.9% | 56 |
+
+The small credit alone gave 2.9% against 3.2%, and was dropped. So was a veto by a link with faster trains: the emulator's tick makes some of an office's trains 50% too fast.
+The remaining rules apply only while a node has three readers. That leaves every other traffic unchanged, and an uplink that serves others can afford the slow start. Whole releases, on the same seeds:
+
+| Start; growth per second; headroom | Lookups | Last / bound |
+|---|---|---|
+| 0.78; 10%; 4% | 1.30-1.44 | 1.31-1.36 |
+| 0.85; 14%; 2.5% | 1.30-1.38 | 1.27-1.31 |
+| 0.8; 18%; 2.5% (chosen, with 3%) | 1.29-1.34 | 1.28-1.31 |
+
+On seeds 501 to 504, which had not been used, lookups fell from 1.39-1.65 to 1.28-1.34, and the last home stayed at 1.27-1.29 against 1.26-1.30.
+`release_churn` did not gain on two seeds: 1.37-1.51 before, and 1.39-1.76 after, with the last home at 1.50-1.57 and 1.53-1.62.
+
+The mode delays a release by 1 to 2 s, whatever its size: 300 homes took a median of 12.9 s for 20 MB, against 11.1 s without it, and their lookups 1.19 against 1.33.
+At an office whose lookups took 75 Mbit/s, it held the first copy back for 3 s. So its limit adds to the earlier traffic, and the origin of a crowd does not use it.
+
+**What stands in the way of 1.3.** The median request at 20 ms already takes 3 ms of the 6.5. One packet takes 2.4 ms on an uplink of 5 Mbit/s, and a request can wait behind a whole one, so
+only smaller bulk packets would shorten that. Real daemons add the 1.8 ms above. They could not be compared on this build: two pairs of runs, on a machine at a load of 120 to 133, had timing errors of up to 60 ms at p99.
+Last home and lookups were 1.57 and 3.81, then 1.77 and 1.68. The earlier build gave 1.64 with 36 failed requests, then 1.32 and 1.57 with a timing error of only 0.4 ms.
+
+**The late last home** appears with stalls. With `--network-stall-percent 10 --process-stall-percent 6 --stall-ms 6` and 12 MB, it finished 0.1 to 3.8 s after the 95th percentile, before and after these changes.
+In the two cases that were traced, it was behind from the middle of its download, so the endgame is not the cause. Which of its limits the stalls had lowered was not found.
 
 ## A crowd at its origin
 
@@ -144,6 +186,33 @@ That is 1 Mbit/s for the first copy, near the least that an overloaded node allo
 - A get waits a minute for the first answer of an office whose record lists the share. A wrong name still fails at once.
 - Only the first 256 readers keep their stream. Each stream cost keepalives and a step in every scan of the server's transfers. The origin's log no longer shows how the others ended.
 - Joining, serving and downloading share one announcement. A reader that lacks sources announces at most eight times as often as the tracker asks, where it used to start at 150 ms in any swarm.
+
+### The first copy
+
+[The measurement at full size](where_the_time_goes.md#what-paced-the-release) confirmed the inference for the first 13 s. A simulation of all 6,040 nodes reproduced it, with 675 lookups a second at the
+origin and 20 us for each of its datagrams. To make it affordable, readers fetched only one piece from their peers. One seed:
+
+| 8 s after the start | Origin's limit on bulk | Distinct pieces sent | Announcements |
+|---|---|---|---|
+| Before | 1.6-3.2 Mbit/s | 25% | 11,600, with readers still to come |
+| With a minimum rate, and fewer announcements | 64 Mbit/s | 100% | 10,900; 12,600 once all had joined |
+
+Admission did not change: 5,995 readers had their header after 10.7 s, through 24,000 refusals. That is the cost of a session and a stream for each reader, and it remains.
+
+| Change | Reason |
+|---|---|
+| The origin keeps 0.5 Mbit/s of bulk for each reader, up to 64 | The throttle's floor of 1.6 Mbit/s needs 100 s for 20 MB. The first value, 0.064, did nothing for 60 homes |
+| One announcement for each swarm instead of three or four | Serving and downloading share one, and the end waits for the regular one |
+| The timeouts that lead back to the origin's stream grow to the tracker's interval | A crowd that starves for 10 s would otherwise start again, all at once |
+| Up to 30 spare candidates, and a new announcement when they run out | At full size, 21% of the homes ended with sources that sent nothing, and could wait 60 s for others |
+| Three sources for a manifest of two pieces | Six sessions each |
+| No search for relays on a direct route to a source | 300 homes, 20 MB: 37 links per home instead of 57, 17% less CPU time in the simulator, and a median of 12.9 s instead of 13.4 |
+| The tracker's index points to its members | It looked each of about 100 sampled members up twice. Not measured |
+
+On 30 real homes with 10 MB, whose origin was stopped for 35 of every 50 ms, the last copy took 34.5 s instead of 58.0, and the origin spent 42 ms of CPU time per reader instead of 80.
+That is one pair of runs, on two cores at a load of 120.
+
+Peers that exchange candidates were not built. With the tracker's interval at 60 s, as it is for 6,000 readers, 300 homes took a median of 11.1 s, against 11.9 s for the earlier build at 3 s.
 
 ## Serving after a restart
 
@@ -161,4 +230,5 @@ The first version recorded any passed descriptor, even one without read access, 
 - Peers send no deltas. A signature would disclose the reader's old files to any member, and a crowd's update is therefore whole chunks.
 - A source shares its uplink equally among its readers. Sending one piece at a time would shorten each hop, which matters where the origin's uplink is near the bound:
   12 homes and 6 MB take 1.7 times the bound, of which 4 s follow the origin's first copy.
+- An office is a source only for the path that it has fetched. Serving a subtree of a mirror needs pieces that are addressed by digest instead of by version.
 - With `any:`, each office has its own swarm. Sharing one needs grants that another office's readers can verify. Forty swarms of 150 homes still use every uplink, so it would help only small crowds.
