@@ -1,6 +1,7 @@
 #include "overload/load_shedder.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -41,9 +42,17 @@ constexpr Duration kMaxAckDelay = 80ms;
 }  // namespace
 
 bool LoadShedder::AdmitDatagram(Instant now, Instant receive_time) {
-  const bool is_stale = load_.HasManyLinks() && now - receive_time > kMaxDatagramAge;
-  dropping_end_time_ = is_stale ? now + kDropMemory : dropping_end_time_;
-  return !is_stale;
+  if (!load_.HasManyLinks() || now - receive_time <= kMaxDatagramAge) {
+    return true;
+  }
+  if (now - std::exchange(last_drop_time_, now) > kDropMemory) {
+    first_drop_time_ = now;
+  }
+  // The backlog of a pause had arrived before its first datagram was dropped.
+  if (receive_time > first_drop_time_) {
+    dropping_end_time_ = now + kDropMemory;
+  }
+  return false;
 }
 
 Duration LoadShedder::GetAckDelay(Instant now) const {

@@ -32,8 +32,9 @@ class LoadShedder {
   // Returns false for a datagram whose sender has timed out. Dropping it costs far less than
   // handling it, which bounds the wait.
   bool AdmitDatagram(Instant now, Instant receive_time);
-  // While this holds, a missing answer says nothing about a peer or a route. Probes of thousands of
-  // peers would take the CPU time that their answers need, so timeouts wait for kTimeoutDelay.
+  // True once drops have outlasted the backlog that began them. A missing answer then says nothing
+  // about a peer or a route. Probes of thousands of peers would take the CPU time that their
+  // answers need, so timeouts wait for kTimeoutDelay.
   bool IsDroppingInput(Instant now) const { return now < dropping_end_time_; }
   // How much longer the acknowledgment of a request waits for the reply, which a late event loop
   // reads a whole turn later. The peer's timeouts allow for three times the lateness.
@@ -44,6 +45,9 @@ class LoadShedder {
   void RecordRefusal(Instant now);
 
   LoadMonitor& load_;
+  // Of a series of drops without a long gap.
+  Instant first_drop_time_ = kDistantPast;
+  Instant last_drop_time_ = kDistantPast;
   Instant dropping_end_time_ = kDistantPast;
   Instant refusal_time_ = kDistantPast;
   // The streams per second that were being admitted at the last refusal.

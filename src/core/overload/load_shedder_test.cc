@@ -102,6 +102,20 @@ TEST_F(LoadShedderTest, SingleHandshakeExcusesNoQueueOfStreams) {
   EXPECT_LT(max_wait_, 100ms);
 }
 
+TEST_F(LoadShedderTest, OnlyLastingDropsPostponeTimeouts) {
+  const Instant pause_start_time = now_ - 3s;
+  for (int index = 0; index < 200; ++index, now_ += 1ms) {
+    EXPECT_FALSE(shedder_.AdmitDatagram(now_, pause_start_time + (index * 10ms)));
+  }
+  EXPECT_FALSE(shedder_.IsDroppingInput(now_));
+
+  for (int index = 0; index < 500; ++index, now_ += 1ms) {
+    EXPECT_FALSE(shedder_.AdmitDatagram(now_, now_ - 410ms));
+  }
+  EXPECT_TRUE(shedder_.IsDroppingInput(now_));
+  EXPECT_FALSE(shedder_.IsDroppingInput(now_ + 1s));
+}
+
 TEST_F(LoadShedderTest, NodeWithFewLinksShedsNothing) {
   EXPECT_FALSE(shedder_.AdmitDatagram(now_, now_ - 1s));
   monitor_.SetLinkCount(40);
