@@ -14,6 +14,8 @@ constexpr Duration kKeepaliveMargin = 200ms;
 constexpr Duration kStallReportInterval = 500ms;
 constexpr int kStopNoticeCount = 3;
 constexpr Duration kStopNoticeInterval = 60ms;
+// An opener retries several times within it, so a longer silence suggests a failed route.
+constexpr Duration kMaxOverloadSilence = 4s;
 
 SessionKeys BuildSessionKeys(const CircuitSetup& setup,
                              const HandshakeService::Acceptance& acceptance) {
@@ -61,6 +63,12 @@ void ResponderSession::CheckOpenerIncarnation() {
   } else if (IsStalled() && opener_incarnation_ && opener_incarnation_ != record->incarnation) {
     Close(CreateLostSessionError(ErrorCode::kPeerRestarted));
   }
+}
+
+bool ResponderSession::IsIgnoringNewRoutes() const {
+  const Instant now = runtime_.GetNow();
+  return context_.link_context.shedder.IsDroppingInput(now) && interactive_ != nullptr &&
+         now - last_receive_time_ < kMaxOverloadSilence;
 }
 
 Circuit* ResponderSession::AcceptCircuit(NodeId previous_hop, const CircuitHeader& header,

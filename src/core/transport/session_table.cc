@@ -169,7 +169,7 @@ bool SessionTable::HandlePacket(Neighbor& from, const IncomingPayload& payload,
   }
   ResponderSession* session =
       setup.IsEarly() ? FindEarlySession(from, payload, id, setup) : FindSession(from, id, setup);
-  if (session == nullptr) {
+  if (session == nullptr || (!setup.relays.empty() && session->IsIgnoringNewRoutes())) {
     return true;
   }
   Circuit* circuit = session->AcceptCircuit(from.GetId(), header, setup, body);
