@@ -99,5 +99,8 @@ Three scripts of the 58 about lost data cannot complete their setup, because eac
 | `unrelated_put_clears_incomplete_marker` | The same | Kills the `put` after 5 MB are staged. A `get` reports `is incomplete`. After the second `put`, whose source has that directory with every file excluded, a `get` returns it empty. The script calls that its bug, but it is the second `put`'s version and has nothing of the first, which never committed |
 | `stale_hash_cache_after_disconnect` | Hashes that are cached while the data is not on the disk. The sync that prevents this is the fix of 0.2.1, and a test requires it | Changes the block on the unmounted device instead, and passes |
 
+The last of those three fails in the same way on 0.2.1. The second passes there, and cannot pass while a commit is all or nothing. All three are now tests with other triggers:
+`test_resumed_put_of_a_new_tree_does_not_replace_a_later_file_in_it`, `test_put_that_excludes_an_interrupted_tree_publishes_none_of_its_files` and `test_get_repairs_an_uploaded_file_whose_disk_lost_a_write`.
+
 A second review of the deleted tests found five promises that had lost theirs: a transfer that only waits creates nothing, waiting transfers keep their order, cancelled ones do not count
 as a stalled share, a long refusal makes a `put` late, and a destination that is renamed during an outage is an error. All five held, and have tests again.

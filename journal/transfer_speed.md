@@ -142,6 +142,51 @@ The rows for compression and `--reuse` were repeated with trees from the machine
 So "faster than rsync" holds for trees with many small or repeated files, and not for large binaries. The bytes on the link are within 7%. On the busy machine the control loses 17% too, because daemons wait for a core and
 the kernel's TCP does not. That does not explain all of the gap, and the quiet run loses 0.3 s as well, probably to the scan, the start and the commit.
 
+## A crowd at the origin
+
+In a release to 6,000 daemons, the origin answered about 300 readers a second. Four causes were in the share server. `bench.reader_crowd` isolates them: 3,000 readers of 2,000 files, on a busy machine.
+
+| Cause | Change |
+|---|---|
+| Each reader waited alone for a turn of the event loop, on the one thread that scans | A batch posts all its readers, and then waits once |
+| Each request scanned all workers three times, and started a thread | Counters, and a pool |
+| The walk that confirms a snapshot ran without a pause while readers arrived | A pause of four times the walk |
+| Each request read the mount table up to four times | Simultaneous gets share one check, which starts after they came. A cache that `poll()` invalidates would miss a renamed mount point |
+
+| Code | CPU outside the loop, per reader | Median wait at 1,000/s on two cores | At 3,000/s on one core | Peak memory at 1,000/s |
+|---|---|---|---|---|
+| Before | 1.39-1.44 ms | 20-21 ms | 1.9 and 2.2 s | 123 MB |
+| The first three changes, one run under `perf` | 0.78 ms | | | 60 MB |
+| All | 0.46-0.47 ms | 34-40 ms | 0.39 and 0.53 s | 46 MB |
+
+The pauses cost an office that keeps up about 15 ms. An independent reading found two faults in the first version: a get waited for ever behind one in a stalled mount, and a reload deadlocked at the thread limit.
+
+## Updates
+
+The receiver hashed its files only once the manifest named them, so an update waited for both scans in turn. It now hashes its whole destination until the header arrives. That can read extra files, and its end can wait for one part of 256 MiB.
+
+| Busy | Before | After |
+|---|---|---|
+| 40,000 unchanged files, not alternating | 3.7-4.9 s | 3.2-3.9 s |
+| `touched`, 500 MB | 2.6-3.2 s | 2.5-3.0 s |
+| `overwritten`, 500 MB | 4.8-5.3 s | 4.5-6.3 s |
+
+Only the first row suggests a gain, and the ranges overlap. Both ends shared four cores and one disk, where an overlap has little to win; two machines were not measured. No data flows during the scan, because the sender cannot know which the receiver lacks.
+
+From eight readers on, an update used peers, which send whole chunks. With an origin's uplink U, N readers with uplinks u, and deltas that are r times smaller than chunks, peers win if N u > (r - 1) U. The constant 8 is that rule for r = 2.
+Each reader now measures r on its first MiB, so the origin sends at most about seven copies as deltas. With 8 readers and 10 changed bytes in each 20 KB, an update takes under a quarter of the file instead of all of it.
+Beyond 64 readers nobody measures, because the samples would delay the swarm's first copy. Deltas between peers would need pieces of their own for each old version.
+
+## What stands in the way
+
+| Target | Measurement | Obstacle |
+|---|---|---|
+| 3.2 CPU s/GB for many gets | Of 7.4 s/GB, the event loop took 68%: 26% in the program, 25% in the kernel, 10% in the C library, which is mostly copies, and 5% for encryption. The other threads took 19% in the kernel, 5% in the C library, and 2% each for SQLite and for the sample of compression | The loop alone needs 3.7-5.4 s/GB. Holding back write credit until a backlogged stream needs data cut the other threads' context switches from 7.0% to 4.4% of a profile. The totals do not resolve that: 5.3-7.8 s/GB against 5.2-8.7 |
+| The link's rate for 40,000 cold files | CPU seconds of the receiving thread while the link is idle: manifest 0.17, plan 0.15, checking the staged files 0.28, renames 0.90, the rest of the commit 0.05, offering the files to peers 0.23. That was one busy run, whose sum matches the quiet gap of 1.8 s | The kernel serializes renames between directories. Avoiding them needs a second layout of partial data, in the code that recovers from crashes. Not built |
+| 17 ms for a lone `put` | In a trace on a busy disk, syncs took about 100 ms of the office's time, and renames and deletions that free a block 15 ms | Saving `observed` once instead of twice, and not syncing the committed file again, would remove 4 of 27 syncs. Replying before the cleanup would let the next command miss the commit in `history`. Not built |
+
+On a host with about 9% steal, the 40 gets once took 63 s and once 67 s, before and after these changes, with the office's core 30% busy; 0.2.1 took 39 s. The throttle on bulk data is the suspect, which was not confirmed.
+
 ## Size
 
 The aim was a third less than the 10,499 lines of 0.2.1. It was not reached: the directory has about 14,000 without tests, and `FileSystem` with its Linux side 1,100 more.
@@ -157,6 +202,7 @@ The aim was a third less than the 10,499 lines of 0.2.1. It was not reached: the
 | Peers | 1,050 |
 
 One codec for all structs, one resolver of share paths, one test for containment and two layers less in the receiver removed about as much as portability and early data added.
+A search for unused functions and for repeated lines found nothing to delete, and the admission of crowds added about 250 lines.
 These merges were considered and save nothing, or lose a property:
 
 | Merge | Why not |
