@@ -139,6 +139,30 @@ TEST_P(RecoveryTest, TrafficReturnsToTheBetterRoute) {
 
 INSTANTIATE_TEST_SUITE_P(OutageSeconds, RecoveryTest, testing::Values(3, 150));
 
+// The copies of one burst exceed the standby's window, and no other interactive data follows them.
+TEST(RoutingTest, CopiesThatWaitForTheWindowOfTheStandbyAreSent) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 200, 200) + FormatNode("office", 200, 200) +
+          FormatNode("relay", 200, 200) + FormatPath("*", "*", 100) +
+          FormatTraffic("interactive", "home", "office",
+                        "rate_per_s = 5\nrequest_bytes = 100\nresponse_bytes = 100") +
+          FormatTraffic("interactive", "home", "office",
+                        "rate_per_s = 1000\nrequest_bytes = 200\nresponse_bytes = 10000\n"
+                        "start_s = 1\nstop_s = 1.03"),
+      "settle_s = 8\nduration_s = 4\nwarmup_s = 0");
+  WorkloadRunner runner(scenario, {.tuning = {.standby_copy = true}});
+  runner.GetSimulator().RunUntil(3s);
+
+  const std::vector<SessionMetrics> sessions =
+      GetNode(runner.GetSimulator(), "home").ListSessions();
+  const auto session = std::ranges::find(sessions, GetNodeId("office"), &SessionMetrics::peer);
+  ASSERT_EQ(session->circuits.size(), 2);
+  for (const CircuitMetrics& circuit : session->circuits) {
+    EXPECT_GT(circuit.interactive_bytes_received, 200'000)
+        << "relay_count=" << circuit.route.size();
+  }
+}
+
 TEST(RoutingTest, CandidatesRaceWhenTheStandbyFailsToo) {
   const Scenario scenario = MakeTestScenario(
       FormatDetour() + FormatRequests() + FormatEvent(20, "pause", "node = 'relay-*'"), kTiming);

@@ -208,7 +208,7 @@ void Circuit::HandleAck(const AckFrame& ack, Instant receive_time) {
   } else if (ack.priority == Priority::kInteractive) {
     interactive_delivery_rate_.Add(now, static_cast<double>(result->acked_bytes));
   }
-  if (ack.priority != Priority::kUrgent && owner_.HasStreamData(*this, ack.priority)) {
+  if (ack.priority != Priority::kUrgent && HasWaitingData(ack.priority)) {
     Activate(ack.priority);
   }
   ArmRecoveryTimer();
@@ -304,7 +304,7 @@ size_t Circuit::DetectLosses(Priority priority) {
       bulk_pacer_.HandleTimeout();
     }
   }
-  if (result.lost_count > 0 && owner_.HasStreamData(*this, priority)) {
+  if (result.lost_count > 0 && HasWaitingData(priority)) {
     Activate(priority);
   }
   return result.lost_bytes;

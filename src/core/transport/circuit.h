@@ -240,6 +240,8 @@ class Circuit {
 
   // Sending.
   bool HasPacket(Priority priority);
+  // The session's stream data or a copy waits, perhaps for a window.
+  bool HasWaitingData(Priority priority);
   bool HasInteractiveData();
   // Another circuit has interactive data left to send.
   bool ExpectsCopies();

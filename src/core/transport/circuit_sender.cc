@@ -67,10 +67,13 @@ bool Circuit::HasPacket(Priority priority) {
   return false;
 }
 
+bool Circuit::HasWaitingData(Priority priority) {
+  return (!IsPaced(priority) && redundancy_.HasCopy(priority)) ||
+         owner_.HasStreamData(*this, priority);
+}
+
 bool Circuit::HasInteractiveData() {
-  return (redundancy_.HasCopy(Priority::kInteractive) ||
-          owner_.HasStreamData(*this, Priority::kInteractive)) &&
-         !IsInteractiveWindowFull();
+  return HasWaitingData(Priority::kInteractive) && !IsInteractiveWindowFull();
 }
 
 // Copies arrive one at a time. A block for each would need several repair packets per copy.
