@@ -16,7 +16,7 @@ constexpr double kMaxBottleneckBandwidthError = 0.25;
 constexpr int kJitterEstimateSpread = 2;
 // Among hundreds of links some always read too low: a new link's base includes the queue, and an
 // idle link's base has drifted. So beyond this many reference links, one in
-// kReferenceLinksPerOutlier is ignored.
+// kReferenceLinksPerOutlier is ignored, unless most packets have met no queue.
 constexpr size_t kTrustedReferenceCount = 12;
 constexpr size_t kReferenceLinksPerOutlier = 3;
 constexpr size_t kMaxReferenceSampleCount = 1024;
@@ -26,6 +26,7 @@ constexpr size_t kMaxReferenceSampleCount = 1024;
 void CommonDelay::Add(const SampledLink& link, Duration delay,
                       const UnfilteredQueueDelay& unfiltered) {
   min_delay_ = std::min(min_delay_, delay);
+  queued_majority_ += unfiltered.delay > kReferenceTolerance ? 1 : -1;
   min_unfiltered_delay_ = std::min(min_unfiltered_delay_, unfiltered.delay);
   min_jitter_ = std::min(min_jitter_, unfiltered.jitter.value_or(Duration::max()));
   AddLink(link.id, link.bulk_rate, link.bandwidth);
@@ -49,6 +50,7 @@ void CommonDelay::Merge(const CommonDelay& other) {
     return;
   }
   min_delay_ = std::min(min_delay_, other.min_delay_);
+  queued_majority_ += other.queued_majority_;
   min_reference_delay_ = std::min(min_reference_delay_, other.min_reference_delay_);
   min_unfiltered_delay_ = std::min(min_unfiltered_delay_, other.min_unfiltered_delay_);
   min_jitter_ = std::min(min_jitter_, other.min_jitter_);
@@ -100,7 +102,7 @@ bool CommonDelay::HasManyLinks() const {
 Duration CommonDelay::GetDelay() const {
   std::vector<ReferenceSample> references = ListReferenceLinks();
   Duration unfiltered_delay = min_unfiltered_delay_;
-  if (references.size() > kTrustedReferenceCount) {
+  if (references.size() > kTrustedReferenceCount && queued_majority_ > 0) {
     std::ranges::sort(references, {}, &ReferenceSample::second);
     unfiltered_delay =
         references[(references.size() - kTrustedReferenceCount) / kReferenceLinksPerOutlier].second;

@@ -60,6 +60,8 @@ class CommonDelay {
   Duration min_unfiltered_delay_ = Duration::max();
   Duration min_jitter_ = Duration::max();
   std::vector<ReferenceSample> reference_samples_;
+  // The packets that met a queue, less the others.
+  int queued_majority_ = 0;
   // Of the fastest link with bulk.
   Bandwidth bulk_rate_;
   BottleneckBandwidth bandwidth_;

@@ -35,6 +35,20 @@ TEST(CommonDelayTest, FewLowReadingsAmongManyLinksDoNotHideTheQueue) {
   EXPECT_EQ(common.GetDelay(), 8ms);
 }
 
+TEST(CommonDelayTest, ManyLinksBehindOneNarrowPathDoNotOutvoteMostOfThePackets) {
+  CommonDelay common;
+  for (uint32_t id = 1; id <= 100; ++id) {
+    CommonDelay bin;
+    bin.Add({.id = id}, 40ms, {.delay = 40ms, .jitter = 0ms});
+    for (uint32_t relay_id = 101; relay_id <= 104; ++relay_id) {
+      bin.Add({.id = relay_id}, 0ms, {.delay = 0ms, .jitter = 0ms});
+    }
+    common.Merge(bin);
+  }
+
+  EXPECT_EQ(common.GetDelay(), 0ms);
+}
+
 TEST(CommonDelayTest, QueuesOfLinksThatFillTheirOwnHopsAreNotCommon) {
   CommonDelay common;
   for (uint32_t id = 1; id <= 100; ++id) {
