@@ -91,7 +91,7 @@ constexpr double kObsoleteCapacityRatio = 1.5;
 constexpr double kSpareBandwidthRatio = 0.7;
 // The multiple behind a token bucket, where startup's bursts overshoot less than acceleration does.
 constexpr double kObsoleteFillRatio = 1.1;
-// A sender that has not been dominant for kDominanceMemory first probes for longer than a cycle.
+// A sender that has shared a queue and not been dominant lately first probes for over a cycle.
 constexpr Duration kSharedProbeDuration = 2s;
 constexpr Duration kDominanceMemory = 5s;
 
@@ -326,8 +326,12 @@ bool RateController::HasExceededCapacity() const {
 }
 
 bool RateController::HasSpareCapacity(Instant now) const {
-  const bool was_dominant = is_dominant_ || now - last_dominant_time_ < kDominanceMemory;
-  if (now - state_start_time_ < (was_dominant ? conditions_.loop_delay : kSharedProbeDuration)) {
+  // A first startup can end for lack of data, as behind a relay, without having met any queue.
+  const bool is_unmeasured = model_.GetMeasurementCount() == 0 && !model_.HasDepth() &&
+                             confidence_ != Confidence::kObsolete;
+  const bool is_alone = is_dominant_ || now - last_dominant_time_ < kDominanceMemory ||
+                        (is_unmeasured && conditions_.is_rate_in_use);
+  if (now - state_start_time_ < (is_alone ? conditions_.loop_delay : kSharedProbeDuration)) {
     return false;
   }
   const Bandwidth rate = std::min(rate_, carried_rate_);
