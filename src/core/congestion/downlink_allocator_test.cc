@@ -78,15 +78,17 @@ TEST_F(DownlinkAllocatorTest, RequestsOnALinkDoNotCountAgainstItsBulk) {
   links[1].interactive_rate = Bandwidth::FromMbps(5);
   RunFor(8s);
   EXPECT_NEAR(GetBulkRate(0) / GetBulkRate(1), 7, 1);
-  // The total exceeds the capacity at the end of each probe, so its mean counts.
-  constexpr int kSampleCount = 80;
-  Bandwidth mean_rate = links[1].interactive_rate;
+  // Only a probe exceeds the capacity, briefly and slightly. The samples span three of them.
+  constexpr int kSampleCount = 240;
+  int excess_count = 0;
   for (int index = 0; index < kSampleCount; ++index) {
-    RunFor(100ms);
-    mean_rate += (GetBulkRate(0) + GetBulkRate(1)) / kSampleCount;
+    const Bandwidth total_rate = GetBulkRate(0) + GetBulkRate(1) + links[1].interactive_rate;
+    excess_count += total_rate >= kCapacity ? 1 : 0;
+    EXPECT_LT(total_rate / kCapacity, 1.007) << "index=" << index;
     EXPECT_LT(idle_time - now, 2ms) << "index=" << index;
+    RunFor(100ms);
   }
-  EXPECT_LT(mean_rate, kCapacity);
+  EXPECT_LE(excess_count, kSampleCount / 20);
 }
 
 }  // namespace
