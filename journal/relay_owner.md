@@ -32,3 +32,6 @@ sender can still fill a neighbour's downlink, as it could with any UDP traffic.
 **Demotion needs memory.** Demoting only the packets that find a long queue keeps that queue
 backlogged, so it keeps the whole link. A demoted circuit now stays demoted while its packets are
 backlogged at bulk priority, and for 1 s more.
+
+**The floor of the limit decided the owner's rate.** On the downlink the owner's median had fallen to 11.6-12.6 Mbit/s in 12 placebo runs, around the test's limit of 12. A steeper
+limit changed nothing: 11.8-12.6 with a factor of 2.5, and 11.8-12.2 from 45%. With a floor of 5% of the capacity instead of 10%, it is 14.4-15.0.

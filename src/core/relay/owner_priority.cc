@@ -10,7 +10,6 @@ constexpr Bandwidth kMinOwnBulkRate = Bandwidth::FromMbps(0.05);
 constexpr double kOwnerGrowthFactor = 1.4;
 // Fractions of the capacity.
 constexpr double kMaxContendedShare = 0.6;
-constexpr double kMinContendedShare = 0.1;
 constexpr double kMinBulkShare = 0.05;
 // Relayed requests ignore the downlink's rate limits, so beyond this they would fill its queue.
 constexpr double kMaxInteractiveShare = 0.6;
@@ -23,10 +22,8 @@ SpareRates ComputeLimits(Bandwidth capacity, Bandwidth own_bulk_rate,
   if (!is_contended || capacity == Bandwidth()) {
     return {};
   }
-  const Bandwidth bulk =
-      std::max(capacity * kMinContendedShare,
-               (capacity * kMaxContendedShare) - (own_bulk_rate * kOwnerGrowthFactor));
-  const Bandwidth interactive = std::max(bulk, capacity * kMaxInteractiveShare);
+  const Bandwidth bulk = (capacity * kMaxContendedShare) - (own_bulk_rate * kOwnerGrowthFactor);
+  const Bandwidth interactive = capacity * kMaxInteractiveShare;
   // The bulk limit counts interactive packets too, which must not starve bulk.
   const Bandwidth min_bulk =
       std::min(relayed_interactive_rate, interactive) + (capacity * kMinBulkShare);
