@@ -17,3 +17,5 @@ These are 100 fresh generated meshes, chosen to have such a home and several off
 
 It changed 64 of the runs, but its gain does not exceed the placebo's, and it spends office uplink. It stays off. Unlike the
 prototype it skips offices without spare capacity; whether that or the new controller explains the difference was not tested.
+
+The switch has since been [deleted](routing_ablation.md). Commit cca189dd has it.

@@ -240,3 +240,17 @@ Two causes of refusing demand that fits turned up on the way:
 sanitizer build's `UploadsSeed3` had a p99 of 132.05 ms against a limit of 132, and the release build passed. Keeping only GCC's order would have dropped the failing workload, as a review pointed out.
 So the cases with four seeds now run both orders in both builds, with the same limits, and the miss is an expected failure. It is not fixed, and the commit that caused it was not sought.
 The CPU and sixfold cases keep only GCC's order.
+
+No commit had to cause it. On 48 other workloads the p99 was 123.6 ms with a standard deviation of 5.2, and three exceeded 132. An opener uses its turn at a random time,
+so the tail follows from the utilization, and only a lower one buys margin:
+
+| 48 workloads | Mean p99; highest, ms | Over 132 | Served load |
+|---|---|---|---|
+| Uploads' delay weighs 1.5 | 123.6; 143.9 | 3 | 0.654 |
+| 1.7, with 2.5 times the gain of the gaps | 121.6; 133.6 | 4 | 0.631 |
+| 1.9, with that gain | 120.5; 131.6 | 0 | 0.619 |
+| 2.3, with that gain | 118.7; 133.8 | 1 | 0.591 |
+| **1.8** | UPROW |
+
+On 24 workloads the gain alone moved the mean by 2 ms, which is noise, so it stayed. A weight of 2 served relayed uploads below the sixfold test's 0.55, and so did 1.8 until a relay's delay weighed
+1.6 instead of 1.9. The expected failure is gone, but a workload can still exceed the limit by chance.

@@ -1,8 +1,6 @@
 // P5 for interactive demand: streams beyond what a link carries are refused quickly, those that are
 // accepted stay fast, and demand that fits is never refused.
 
-#include <gtest/gtest-spi.h>
-
 #include <cmath>
 #include <map>
 #include <random>
@@ -220,15 +218,7 @@ TEST_P(InteractiveOverloadTest, DemandThatFitsIsNotRefused) { ExpectNoRefusalOfD
 class SharedDownlinkOverloadTest : public InteractiveOverloadTest {};
 
 TEST_P(SharedDownlinkOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
-  const auto expect_quick_refusals = [this] {
-    ExpectQuickRefusals(0.6, 6s, 12s, /*onset=*/4s, /*min_utilization=*/1.0 / 3);
-  };
-  if (bottleneck_.name == "Uploads" && std::get<int>(GetParam()) == -3) {
-    // Known bug: accepted uploads just exceed their limit.
-    EXPECT_NONFATAL_FAILURE(expect_quick_refusals(), "max_floor_ratio");
-  } else {
-    expect_quick_refusals();
-  }
+  ExpectQuickRefusals(0.6, 6s, 12s, /*onset=*/4s, /*min_utilization=*/1.0 / 3);
 }
 
 TEST_P(SharedDownlinkOverloadTest, DemandThatFitsIsNotRefused) {

@@ -55,21 +55,6 @@ TEST(BulkRoutingTest, PushDoesNotTakeTheRoutesOfAPull) {
   EXPECT_GT(max_route_count, 1);
 }
 
-TEST(BulkRoutingTest, NearestLastHopIsUsedOnlyWhileItHasSpareCapacity) {
-  const Scenario scenario = MakeTestScenario(
-      FormatNode("home", 10, 10) + FormatNode("office", 50, 50) + FormatNode("near", 50, 50) +
-          FormatNode("home-other", 10, 100) + FormatPath("*", "*", 120) +
-          FormatPath("home*", "near", 20) + FormatRequests("home", "near") +
-          FormatTraffic("bulk", "home", "office") +
-          FormatTraffic("bulk", "home-other", "near", "start_s = 15"),
-      kTiming);
-  WorkloadRunner runner(scenario, {.tuning = {.nearest_last_hop = true}});
-  runner.GetSimulator().RunUntil(15s);
-  EXPECT_EQ(ListBulkRoutes(runner.GetSimulator()), std::set<Names>{{"near"}});
-  runner.GetSimulator().RunUntil(22s);
-  EXPECT_FALSE(ListBulkRoutes(runner.GetSimulator()).contains({"near"}));
-}
-
 // The push's trial of a second route falls within the measured time.
 TEST(BulkRoutingTest, TrialOnAFullUplinkBarelyDelaysRequests) {
   const Scenario scenario = MakeTestScenario(

@@ -65,6 +65,38 @@ TEST(NarrowPathTest, SessionsLeaveAllRelaysBehindANarrowPath) {
   EXPECT_LT(metrics.labels.at(0).floor_ratio.p99, 2);
 }
 
+// The requests overflow the short buffer, which the home takes for an overload of its downlink.
+TEST(NarrowPathTest, SessionLeavesAPathThatPassesForItsOwnDownlink) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const Scenario scenario = MakeTestScenario(
+        FormatNode("home", 20, 120) + FormatNode("office", 40, 40) +
+            FormatNode("home-relay", 34, 90) + FormatPath("*", "*", 70, "loss_percent = 1") +
+            FormatPath("home", "office", 112, "loss_percent = 1") +
+            FormatTraffic("interactive", "home", "office",
+                          "rate_per_s = 70\nrequest_bytes = 200\nresponse_bytes = 10000") +
+            FormatTraffic("bulk", "home", "office") +
+            FormatEvent(12, "set_path",
+                        "between = ['home', 'office']\nrate_mbit = 2\nbuffer_ms = 20"),
+        fmt::format("seed = {}\nsettle_s = 12\nduration_s = 19\nwarmup_s = 15", seed));
+    const Metrics metrics = WorkloadRunner(scenario).Run();
+    SCOPED_TRACE(FormatTextReport(metrics));
+    ExpectNoFailure(metrics);
+  }
+}
+
+TEST(NarrowPathTest, PullReturnsToADirectPathThatHasOnlyBecomeLonger) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("home", 20, 80) + FormatNode("office", 200, 200) +
+          FormatNode("home-relay", 20, 60) + FormatPath("*", "*", 32) +
+          FormatPath("home", "office", 54) +
+          FormatTraffic("interactive", "home", "office",
+                        "rate_per_s = 18\nrequest_bytes = 200\nresponse_bytes = 10000") +
+          FormatTraffic("bulk", "home", "office") +
+          FormatEvent(12, "set_path", "between = ['home', 'office']\nrtt_ms = 132"),
+      "settle_s = 12\nduration_s = 26\nwarmup_s = 20");
+  EXPECT_GT(WorkloadRunner(scenario).Run().bulk.goodput_mbit, 55);
+}
+
 TEST(NarrowPathTest, PullSpreadsOverSeveralHomesWithinSixSeconds) {
   const Scenario scenario = MakeTestScenario(
       FormatNode("home", 20, 200) + FormatNode("office", 200, 200) +

@@ -22,7 +22,6 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"queue_time_admission", &queue_time_admission},
       {"defer_sessions", &defer_sessions},
       {"large_mesh", &large_mesh},
-      {"nearest_last_hop", &nearest_last_hop},
       {"own_probes", &remedies.own_probes},
       {"random_choice", &remedies.random_choice},
       {"hysteresis", &remedies.hysteresis},

@@ -55,10 +55,6 @@ struct Tuning {
   bool defer_sessions = false;
   // Makes the node shared (CpuLoad) whatever its load, so that small tests cover that behavior.
   bool large_mesh = false;
-  // A slow home pulls through its nearest office while that has spare capacity, so that gaps for
-  // replies arrive in time. Off because it lowers p99 by only about 1% and spends office uplink;
-  // turn it on where offices are mostly idle. See journal/nearest_last_hop.md.
-  bool nearest_last_hop = false;
   // "default"; "direct" uses no relay; "single_path" sends bulk on the interactive route; "naive"
   // sends it through the relay that looked best in shared, stale reports.
   std::string routing = "default";

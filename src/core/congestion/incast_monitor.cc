@@ -24,7 +24,7 @@ constexpr Duration kRelayedWindowDuration = 20ms;
 // fraction of their bytes.
 constexpr double kMinFullRelayFraction = 0.85;
 // A relay serves its circuits in turn, which gives a longer tail than a FIFO with the same mean.
-constexpr double kRelayDelayWeight = 1.9;
+constexpr double kRelayDelayWeight = 1.6;
 // Eight full packets.
 constexpr double kDelayAveragingBytes = 11'000;
 // What overflows a short buffer waits in its sender instead. So loss beyond any random loss counts

@@ -33,11 +33,12 @@ bool BulkCandidates::IsEligible(const RouteCandidate& candidate,
          });
 }
 
-std::optional<RouteCandidate> BulkCandidates::FindDirectPath(
-    const std::vector<Route>& used_routes) {
-  const RouteCandidate& direct =
-      *std::ranges::find(ranker_.ListCandidates(), Route(), &RouteCandidate::route);
-  return IsEligible(direct, used_routes) ? std::optional(direct) : std::nullopt;
+std::optional<RouteCandidate> BulkCandidates::Find(const Route& route,
+                                                   const std::vector<Route>& used_routes) {
+  const std::vector<RouteCandidate>& candidates = ranker_.ListCandidates();
+  const auto found = std::ranges::find(candidates, route, &RouteCandidate::route);
+  return found != candidates.end() && IsEligible(*found, used_routes) ? std::optional(*found)
+                                                                      : std::nullopt;
 }
 
 bool BulkCandidates::StartLoadQuery(const std::vector<Route>& used_routes, Duration rtt) {
@@ -117,7 +118,7 @@ std::vector<RouteCandidate> BulkCandidates::FinishLoadQuery(const BulkDemand& de
     }
   };
   choose(/*is_home=*/false, prefers_home ? 0 : std::max<size_t>(free_count, 1));
-  if (const auto direct = FindDirectPath(used_routes); direct && chosen.size() < free_count) {
+  if (const auto direct = Find({}, used_routes); direct && chosen.size() < free_count) {
     chosen.push_back(*direct);
   }
   if (home != offers.end() && (chosen.empty() || (prefers_home && chosen.size() < free_count))) {

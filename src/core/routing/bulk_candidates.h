@@ -14,8 +14,8 @@ class BulkCandidates {
   BulkCandidates(const RoutingContext& context, NodeId peer, RouteRanker& ranker)
       : context_(context), peer_(peer), ranker_(ranker) {}
 
-  // Returns the direct path, unless it is in `used_routes`, suspect or rejected.
-  std::optional<RouteCandidate> FindDirectPath(const std::vector<Route>& used_routes);
+  // Returns the candidate on `route`, if bulk may use that beside `used_routes`.
+  std::optional<RouteCandidate> Find(const Route& route, const std::vector<Route>& used_routes);
   // Samples routes through one relay that none of `used_routes` has, and asks the relays for their
   // load. Returns false if there is no such route. `rtt` is the interactive route's.
   bool StartLoadQuery(const std::vector<Route>& used_routes, Duration rtt);
@@ -27,14 +27,13 @@ class BulkCandidates {
                                               const std::vector<Route>& used_routes,
                                               size_t free_count);
 
-  // False if `candidate` is suspect, unmeasured or rejected, or overlaps one of `used_routes`.
-  bool IsEligible(const RouteCandidate& candidate, const std::vector<Route>& used_routes) const;
-
  private:
   struct Offer : RelayOffer {
     RouteCandidate candidate;
   };
 
+  // False if `candidate` is suspect, unmeasured or rejected, or overlaps one of `used_routes`.
+  bool IsEligible(const RouteCandidate& candidate, const std::vector<Route>& used_routes) const;
   std::vector<Offer> TakeOffers(const BulkDemand& demand);
   const NodeLoad* FindFreshLoad(const RouteCandidate& candidate) const;
 

@@ -58,7 +58,6 @@ BulkPlanner::BulkPlanner(const RoutingContext& context, NodeId peer, CircuitTabl
       direction_(direction),
       routes_(circuits, direction),
       candidates_(context, peer, ranker),
-      last_hops_(context, peer, ranker, candidates_),
       removal_backoff_(kMinRemovalBackoff),
       plateau_lifetime_(kMinPlateauLifetime) {}
 
@@ -176,20 +175,26 @@ void BulkPlanner::ShedOverloadedRoute() {
   }
 }
 
-// The office must have 1.5 times the pull's rate to spare, and the pull leaves once it has none.
+// A distant sender leaves its gap for a large reply too late, so a pull moves to the office that
+// keeps sending those. That must have 1.5 times the pull's rate to spare, and is left once it has
+// none.
 void BulkPlanner::UpdateLastHop() {
   if (!pending_routes_.empty()) {
     return;
   }
   if (nearest_route_) {
     const bool is_used = Contains(routes_.ListUsed(), *nearest_route_);
-    if (!is_used || last_hops_.FetchSpareRate(nearest_route_->front()) == Bandwidth()) {
+    if (!is_used || FetchSpareRate(nearest_route_->front()) == Bandwidth()) {
       ranker_.RecordBulkLimit(*nearest_route_);
       routes_.Remove(*std::exchange(nearest_route_, std::nullopt));
     }
   } else if (ClassifyLocalLink() != AccessState::kHasRoom) {
-    const std::optional<RouteCandidate> nearer = last_hops_.FindNearerRoute(routes_.ListUsed());
-    if (nearer && last_hops_.FetchSpareRate(nearer->route.front()) > GetLocalLoad().rate * 1.5) {
+    const auto sender = context_.control.neighbors.GetAccessMetrics().preempting_neighbor;
+    const auto nearer =
+        sender && context_.control.IsOffice(*sender) && !context_.IsSharedOffice(*sender)
+            ? candidates_.Find({*sender}, {})
+            : std::nullopt;
+    if (nearer && FetchSpareRate(*sender) > GetLocalLoad().rate * 1.5) {
       nearest_route_ = nearer->route;
       OpenCandidate(*nearer);
     }
@@ -222,7 +227,7 @@ void BulkPlanner::SelectRoutes() {
                                   kMinDecisionInterval, kMaxDecisionInterval));
 
   LeaveSaturatedOffice();
-  const std::optional<RouteCandidate> direct = candidates_.FindDirectPath(routes_.ListUsed());
+  const std::optional<RouteCandidate> direct = candidates_.Find({}, routes_.ListUsed());
   if (direct && preferred_route_.empty() && state_ != AccessState::kHasRoom) {
     OpenCandidate(*direct);
     return;
@@ -232,9 +237,7 @@ void BulkPlanner::SelectRoutes() {
       state_ == AccessState::kFull || local_state == AccessState::kAtBottleneckBandwidth;
   const bool is_on_plateau =
       now < plateau_expiry_ && demand_.rate > plateau_rate_ * kMinPlateauFraction;
-  const bool has_needless_route =
-      (is_limited && state_ == previous_state) || (is_on_plateau && routes_.DuplicatesDirectPath());
-  if (has_needless_route && TryRemoveRoute()) {
+  if (is_limited && state_ == previous_state && TryRemoveRoute()) {
     return;
   }
   if (state_ != AccessState::kFull && !is_on_plateau) {
@@ -275,21 +278,18 @@ const AccessLoad* BulkPlanner::FetchRemoteLoad() {
   return nullptr;
 }
 
-AccessState BulkPlanner::ClassifyLocalLink() const {
-  const AccessState state = ClassifyAccessLink(GetLocalLoad(), demand_);
-  const ConfirmedBottleneck& bottleneck = GetConfirmedBottleneck();
-  const bool is_confirmed = context_.GetNow() < bottleneck.expiry &&
-                            GetLocalLoad().rate > bottleneck.rate * kMinPlateauFraction;
-  return state == AccessState::kAtBottleneckBandwidth && is_confirmed ? AccessState::kFull : state;
+std::optional<Bandwidth> BulkPlanner::FetchSpareRate(NodeId office) const {
+  const LinkMap::Report* report = context_.links.FindReport(office);
+  if (report != nullptr && context_.GetNow() <= report->load_time + kMaxLoadAge) {
+    return ComputeRelayOffer(report->load, /*is_office=*/true, {}).spare_rate;
+  }
+  context_.control.Send(office, LinkQuery{LinkQuery::Scope::kLoadOnly});
+  return std::nullopt;
 }
 
 const AccessLoad& BulkPlanner::GetLocalLoad() const {
   const NodeLoad& load = context_.links.GetOwnLoad();
   return IsPull() ? load.downlink : load.uplink;
-}
-
-ConfirmedBottleneck& BulkPlanner::GetConfirmedBottleneck() const {
-  return IsPull() ? context_.bottlenecks.downlink : context_.bottlenecks.uplink;
 }
 
 // A failed route stays in the set while it may recover, but carries none of the rate.
@@ -353,13 +353,11 @@ void BulkPlanner::AddRoute(const Route& route) {
     trial = &StartTrial(BulkTrial::Kind::kAddition, demand_.rate);
   }
   if (is_replacement) {
-    routes_.Remove(
-        routes_.FindSlowest(routes_.DuplicatesDirectPath() ? std::optional(Route()) : std::nullopt)
-            .route);
+    routes_.Remove(routes_.FindSlowest(std::nullopt).route);
   }
   routes_.Add(route);
   if (route != preferred_route_ && trial != nullptr) {
-    trial->RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
+    trial->RestartMeasurement(context_.GetNow(), rtt_);
   }
   ramp_end_time_ = context_.GetNow() + GetRampTime(rtt_) + kBulkRateWindow;
 }
@@ -375,7 +373,7 @@ bool BulkPlanner::TryRemoveRoute() {
     return false;
   }
   StartTrial(BulkTrial::Kind::kRemoval, rates_.GetRate(kBulkRateWindow))
-      .RestartMeasurement(context_.GetNow(), rtt_, routes_.DuplicatesDirectPath());
+      .RestartMeasurement(context_.GetNow(), rtt_);
   routes_.Remove(slowest.route);
   return true;
 }
@@ -407,7 +405,9 @@ void BulkPlanner::EvaluateTrial() {
     routes_.Assign(trial.GetPreviousRoutes());
   }
   if (is_success == trial.IsRemoval()) {
-    RecordPlateau();
+    plateau_rate_ = demand_.rate;
+    plateau_expiry_ = now + context_.control.DrawInterval(plateau_lifetime_);
+    plateau_lifetime_ = std::min(kBackoffFactor * plateau_lifetime_, kMaxBackoff);
   } else if (trial.IsRemoval()) {
     ramp_end_time_ = now + GetRampTime(rtt_) + kBulkRateWindow;
     failed_removal_rate_ = trial.GetPreviousRate();
@@ -415,18 +415,6 @@ void BulkPlanner::EvaluateTrial() {
     removal_backoff_ = std::min(kBackoffFactor * removal_backoff_, kMaxBackoff);
   } else {
     plateau_lifetime_ = kMinPlateauLifetime;
-  }
-}
-
-// If this node's link explains the plateau, no other session needs to repeat the trial.
-void BulkPlanner::RecordPlateau() {
-  const Instant now = context_.GetNow();
-  plateau_rate_ = demand_.rate;
-  plateau_expiry_ = now + context_.control.DrawInterval(plateau_lifetime_);
-  plateau_lifetime_ = std::min(kBackoffFactor * plateau_lifetime_, kMaxBackoff);
-  if (ClassifyLocalLink() != AccessState::kHasRoom) {
-    GetConfirmedBottleneck() = {.rate = GetLocalLoad().rate,
-                                .expiry = now + context_.control.DrawInterval(kMaxBackoff)};
   }
 }
 

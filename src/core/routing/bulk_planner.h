@@ -9,7 +9,6 @@
 #include "routing/bulk_rate_history.h"
 #include "routing/bulk_route_set.h"
 #include "routing/bulk_trial.h"
-#include "routing/last_hop_selector.h"
 
 namespace vantage {
 
@@ -55,12 +54,12 @@ class BulkPlanner final : public BulkPolicy {
   bool IsDecisionDue() const;
   void SelectRoutes();
   void LeaveSaturatedOffice();
-  // Returns null while it waits for the peer's answer.
+  // Each returns nothing while it waits for the answer to its query.
   const AccessLoad* FetchRemoteLoad();
-  // All three concern this node's access link, in the direction of the bulk.
-  AccessState ClassifyLocalLink() const;
+  std::optional<Bandwidth> FetchSpareRate(NodeId office) const;
+  // Both concern this node's access link, in the direction of the bulk.
+  AccessState ClassifyLocalLink() const { return ClassifyAccessLink(GetLocalLoad(), demand_); }
   const AccessLoad& GetLocalLoad() const;
-  ConfirmedBottleneck& GetConfirmedBottleneck() const;
 
   // The number of routes that may be added without replacing one.
   size_t CountFreeSlots() const;
@@ -70,7 +69,6 @@ class BulkPlanner final : public BulkPolicy {
   void AddRoute(const Route& route);
   bool TryRemoveRoute();
   void EvaluateTrial();
-  void RecordPlateau();
 
   const RoutingContext& context_;
   NodeId peer_;
@@ -79,8 +77,7 @@ class BulkPlanner final : public BulkPolicy {
   BulkDirection direction_;
   BulkRouteSet routes_;
   BulkCandidates candidates_;
-  LastHopSelector last_hops_;
-  // The route that `last_hops_` has chosen, while it is pending or in use.
+  // The route that UpdateLastHop() has chosen, while it is pending or in use.
   std::optional<Route> nearest_route_;
   BulkRateHistory rates_;
   std::vector<Route> pending_routes_;

@@ -11,12 +11,13 @@ constexpr Duration kMaxRecoveryWait = 30s;
 // Twice the wait that DelayController keeps inside a relay.
 constexpr Duration kMaxExcessQueueDelay = 40ms;
 
+// The circuit's own round trips would show a path that has become longer as a queue, for seconds.
 Duration GetQueueDelay(const TrackedCircuit& circuit, BulkDirection direction) {
   Duration delay{};
   for (const HopMetrics& hop : circuit.GetHops(direction)) {
     delay += hop.queue_delay;
   }
-  return std::max(delay, circuit.smoothed_rtt - circuit.base_rtt);
+  return delay;
 }
 
 }  // namespace
@@ -44,17 +45,6 @@ std::vector<Route> BulkRouteSet::ListUsed() const {
 size_t BulkRouteSet::CountFailed() const {
   return static_cast<size_t>(std::ranges::count_if(
       ListUsed(), [this](const Route& route) { return !circuits_.Find(route)->IsWorking(); }));
-}
-
-bool BulkRouteSet::DuplicatesDirectPath() const {
-  const auto is_short = [](const HopMetrics& hop) { return hop.base_rtt < kMaxCollocatedRtt; };
-  const auto is_duplicate = [&](const Route& route) {
-    const TrackedCircuit& circuit = *circuits_.Find(route);
-    return route.empty() ||
-           (std::ranges::any_of(circuit.GetHops(direction_), is_short) &&
-            std::chrono::abs(circuit.base_rtt - circuits_.Find({})->base_rtt) < kMaxCollocatedRtt);
-  };
-  return Contains(ListUsed(), Route()) && std::ranges::all_of(routes_, is_duplicate);
 }
 
 double BulkRouteSet::GetStreamCount() const {

@@ -22,9 +22,6 @@ class BulkRouteSet {
   // Never empty.
   std::vector<Route> ListUsed() const;
   size_t CountFailed() const;
-  // True if the direct path is in use, and every other route has one relay next to an endpoint and
-  // about the same round trip. Such routes probably share one bottleneck.
-  bool DuplicatesDirectPath() const;
   // The number of backlogged streams, at least 1.
   double GetStreamCount() const;
   // Returns the circuit that carries least, and that on `spared_route` only if it is alone.

@@ -24,8 +24,7 @@ constexpr double kMinUndisturbedRate = 0.8;
 
 Duration GetRampTime(Duration rtt) { return std::max(kMinRampTime, kRampRoundTripCount * rtt); }
 
-void BulkTrial::RestartMeasurement(Instant now, Duration rtt, bool needs_large_effect) {
-  needs_large_effect_ = needs_large_effect;
+void BulkTrial::RestartMeasurement(Instant now, Duration rtt) {
   end_time_ = now + GetRampTime(rtt) + kBulkRateWindow;
 }
 
@@ -37,17 +36,14 @@ void BulkTrial::ExpectRamp() {
 BulkTrial::Outcome BulkTrial::Evaluate(Instant now, Bandwidth rate) const {
   const bool is_evident =
       IsRemoval() ? rate < previous_rate_ * kEvidentLoss : rate > previous_rate_ * kEvidentGain;
-  if (now < end_time_ && (!is_evident || expects_ramp_ || (needs_large_effect_ && !IsRemoval()))) {
+  if (now < end_time_ && (!is_evident || expects_ramp_)) {
     return Outcome::kPending;
   }
-  if (!IsRemoval() && !needs_large_effect_ && rate < previous_rate_ * kMinUndisturbedRate) {
+  if (!IsRemoval() && rate < previous_rate_ * kMinUndisturbedRate) {
     return Outcome::kVoid;
   }
   if (expects_ramp_) {
     return rate >= previous_rate_ * kMinUndisturbedRate ? Outcome::kSuccess : Outcome::kFailure;
-  }
-  if (needs_large_effect_) {
-    return is_evident != IsRemoval() ? Outcome::kSuccess : Outcome::kFailure;
   }
   return rate >= previous_rate_ * (IsRemoval() ? kMinRateAfterRemoval : kMinRateAfterAddition)
              ? Outcome::kSuccess

@@ -26,8 +26,7 @@ class BulkTrial {
       : kind_(kind), previous_routes_(std::move(routes)), previous_rate_(rate) {}
 
   // Call after each change that is part of the trial.
-  // If `needs_large_effect`, a route is worth keeping only for a change beyond any noise.
-  void RestartMeasurement(Instant now, Duration rtt, bool needs_large_effect = false);
+  void RestartMeasurement(Instant now, Duration rtt);
   // The remaining route starts at a low rate, so the trial must not end early.
   void ExpectRamp();
   // `rate` is the mean over kBulkRateWindow.
@@ -41,7 +40,6 @@ class BulkTrial {
   Kind kind_;
   std::vector<Route> previous_routes_;
   Bandwidth previous_rate_;
-  bool needs_large_effect_ = false;
   bool expects_ramp_ = false;
   Instant end_time_ = kDistantFuture;
 };

@@ -36,17 +36,5 @@ TEST(BulkTrialTest, FallOfTheRateVoidsAnAddition) {
   EXPECT_EQ(EvaluateTrial(Kind::kAddition, 4s, 5), Outcome::kVoid);
 }
 
-TEST(BulkTrialTest, ProbableDuplicateStaysOnlyForALargeEffect) {
-  const auto evaluate = [](BulkTrial::Kind kind, double mbit) {
-    BulkTrial trial(kind, {}, Bandwidth::FromMbps(10));
-    trial.RestartMeasurement(Instant(1h), 50ms, /*needs_large_effect=*/true);
-    return trial.Evaluate(Instant(1h + 3s), Bandwidth::FromMbps(mbit));
-  };
-  EXPECT_EQ(evaluate(BulkTrial::Kind::kAddition, 14), BulkTrial::Outcome::kFailure);
-  EXPECT_EQ(evaluate(BulkTrial::Kind::kAddition, 16), BulkTrial::Outcome::kSuccess);
-  EXPECT_EQ(evaluate(BulkTrial::Kind::kRemoval, 8), BulkTrial::Outcome::kSuccess);
-  EXPECT_EQ(evaluate(BulkTrial::Kind::kRemoval, 6), BulkTrial::Outcome::kFailure);
-}
-
 }  // namespace
 }  // namespace vantage

@@ -118,7 +118,12 @@ void CircuitTable::Refresh() {
   if (IsActive() && context_.GetNow() > capacity_time_ + kSettlingTime) {
     SampleAccessCapacities();
   }
-  if (is_endpoint_overloaded_ || !HasRoomForCopies() || is_limit_recovering) {
+  // A limit far below the downlink's recent capacity is more likely that of one path.
+  const bool is_limit_doubtful =
+      route_limits_.downlink_capacity.value_or(Bandwidth::Unlimited()) <
+      received_.local_capacity.GetRate(context_.GetNow()) * kMinOverloadShare;
+  if ((is_endpoint_overloaded_ && !is_limit_doubtful) || !HasRoomForCopies() ||
+      is_limit_recovering) {
     overload_time_ = context_.GetNow();
   }
   // The losses and the backlog of an outage say nothing about a route either.
@@ -127,14 +132,6 @@ void CircuitTable::Refresh() {
   }
   for (TrackedCircuit& circuit : circuits_) {
     UpdateCost(circuit);
-  }
-  // Bulk has no probes that could compare its routes.
-  for (const TrackedCircuit& circuit : circuits_) {
-    if (circuit.heavy_loss_start_time < context_.GetNow() - kSettlingTime &&
-        !ranker_.HasNewPenalty(circuit.route) && circuit.number != roles_.interactive &&
-        circuit.hidden_delay > Duration::zero() && !circuit.route.empty()) {
-      ChargePenalty(circuit.route, circuit.hidden_delay);
-    }
   }
   refresh_time_ = context_.GetNow();
 }
@@ -181,9 +178,6 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
   if (circuit.GetRecentLoss() > kNormalLoss && now < common_loss_time_ + kCommonLossTime) {
     common_loss_time_ = now;
   }
-  circuit.heavy_loss_start_time = circuit.IsWorking() && circuit.GetRecentLoss() > kHeavyLoss
-                                      ? std::min(circuit.heavy_loss_start_time, now)
-                                      : kDistantFuture;
 }
 
 void CircuitTable::UpdateCost(TrackedCircuit& circuit) {

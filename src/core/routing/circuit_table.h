@@ -35,8 +35,6 @@ struct TrackedCircuit : CircuitMetrics {
   size_t probe_reply_count = 0;
   RecentLossMeter inbound_loss;
   RecentLossMeter outbound_loss;
-  // Since when the circuit has worked and either has shown heavy loss.
-  Instant heavy_loss_start_time = kDistantFuture;
   // Valid if IsWorking(). `penalty` is a part of `cost`.
   Duration cost{};
   Duration penalty{};

@@ -95,6 +95,9 @@ void DegradationDetector::FinishRound(const TrackedCircuit& current, const Track
   if (++comparison.win_count >= kMinWinCount &&
       comparison.saving >= ToSeconds(detour + kDetourMargin) * ToSeconds(comparison.horizon)) {
     circuits_.ChargePenalty(current.route, current.excess_delay);
+    // The peer announces this route's limit until it has heard of the change.
+    circuits_.ExpectRouteChange(context_.GetNow() + kRouteChangeTime);
+    comparison_time_ = kDistantPast;
     comparison_.reset();
   } else {
     OpenAlternatives(current, *winner);

@@ -54,7 +54,7 @@ class DegradationDetector {
   CircuitTable& circuits_;
   RouteRanker& ranker_;
   std::optional<Comparison> comparison_;
-  // When the last one started.
+  // When the last one started, unless that found a better route.
   Instant comparison_time_ = kDistantPast;
 };
 

@@ -168,8 +168,6 @@ class Router::Components final : public NeighborObserver {
   NeighborSelector neighbor_selector{context, directory, links, prober, exchange, map};
   HopTable hops{context.runtime.GetRandom()};
   RelayRecovery relay_recovery{context, links, hops, prober, hole_puncher};
-  ConfirmedBottlenecks bottlenecks;
-  ShortestReplyRtt shortest_reply_rtt;
   ActionBudgets budgets;
   std::multiset<NodeId> standby_relays;
   std::multiset<NodeId> replaceable_streams;
@@ -182,8 +180,6 @@ class Router::Components final : public NeighborObserver {
                          exchange,
                          hole_puncher,
                          relay_recovery,
-                         bottlenecks,
-                         shortest_reply_rtt,
                          budgets,
                          standby_relays,
                          replaceable_streams,

@@ -15,36 +15,6 @@
 
 namespace vantage {
 
-// This node's access link is known to limit its bulk at `rate`: a trial found that another route
-// gains nothing, so no session needs to repeat it.
-struct ConfirmedBottleneck {
-  Bandwidth rate;
-  Instant expiry = kDistantPast;
-};
-
-struct ConfirmedBottlenecks {
-  ConfirmedBottleneck uplink;
-  ConfirmedBottleneck downlink;
-};
-
-// The lowest round trip among the sessions that applications have used in the last seconds.
-class ShortestReplyRtt {
- public:
-  void AddSample(Instant now, Duration rtt) {
-    if (rtt <= GetRtt(now)) {
-      rtt_ = rtt;
-      expiry_ = now + kLifetime;
-    }
-  }
-  Duration GetRtt(Instant now) const { return now < expiry_ ? rtt_ : Duration::max(); }
-
- private:
-  static constexpr Duration kLifetime = 3s;
-
-  Duration rtt_{};
-  Instant expiry_ = kDistantPast;
-};
-
 // Limits what all sessions together spend on trials, races and searches. When timeouts come from
 // overload, an unlimited response would add to it and keep the mesh from recovering.
 struct ActionBudgets {
@@ -67,8 +37,6 @@ struct RoutingContext {
   LinkExchange& exchange;
   HolePuncher& hole_puncher;
   RelayRecovery& relay_recovery;
-  ConfirmedBottlenecks& bottlenecks;
-  ShortestReplyRtt& shortest_reply_rtt;
   ActionBudgets& budgets;
   // Has one element for each session whose standby starts with that relay.
   std::multiset<NodeId>& standby_relays;

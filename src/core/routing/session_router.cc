@@ -101,7 +101,6 @@ void SessionRouter::Update() {
   if (is_working && is_in_use) {
     search_.Advance(/*is_replaceable=*/has_replaceable_use_ && !has_other_use_,
                     /*is_direct=*/current->route.empty());
-    context_.shortest_reply_rtt.AddSample(now, current->base_rtt);
   } else if (!is_working && circuits_.GetStreamCount() > 0 && now >= next_record_request_time_ &&
              !circuits_.IsPeerOverloaded()) {
     // The peer may have moved to another address or office.

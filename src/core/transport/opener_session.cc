@@ -69,6 +69,11 @@ PeerAvailability OpenerSession::GetAvailability() const {
 SessionMetrics OpenerSession::GetMetrics() const {
   SessionMetrics metrics = GetSessionMetrics();
   metrics.is_peer_overloaded = GetAdmission().IsPeerOverloaded();
+  if (const OpenLimitFrame limit = GetAdmission().GetNodeLimit();
+      limit.IsLimiting() && limit.bottleneck == Bottleneck::kDownlink &&
+      !metrics.is_peer_overloaded) {
+    metrics.route_limits.downlink_capacity = limit.capacity;
+  }
   if (!metrics.is_endpoint_overloaded) {
     metrics.route_limits.is_outbound_limited =
         GetAdmission().IsOverloaded() || GetAdmission().GetWait() > kMaxBacklogWait;

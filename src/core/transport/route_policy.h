@@ -67,6 +67,8 @@ struct RouteLimits {
   bool is_outbound_limited = false;
   // The rate at which the responder has found the route full.
   std::optional<Bandwidth> inbound_capacity;
+  // The rate at which this node has found its own downlink full. A narrow path can pass for that.
+  std::optional<Bandwidth> downlink_capacity;
 };
 
 struct SessionMetrics {

@@ -404,7 +404,8 @@ Result<> Session::AdmitStream() {
          link != nullptr ? link->GetPath().GetPacer().GetController().GetQueueDelay() : Duration()},
         interactive_->GetUnansweredSince(),
         is_relayed ? interactive_->GetNextHop().GetPeerIncastDelay() : Duration(),
-        link != nullptr && link->GetPath().IsBufferOverflowing()};
+        link != nullptr && link->GetPath().IsBufferOverflowing(),
+        circuits_.size() > 1};
   }
   return admission_.AdmitStream(streams_->GetOpenCounts(), route);
 }

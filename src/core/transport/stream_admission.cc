@@ -25,7 +25,7 @@ constexpr double kMaxBurstRefusalCount = 3;
 constexpr Duration kRefusalAveragingTime = 300ms;
 // Packets of several peers arrive unevenly, however their streams are paced, so the mean delay must
 // be this much lower for the same tail.
-constexpr double kUploadDelayWeight = 1.5;
+constexpr double kUploadDelayWeight = 1.8;
 constexpr double kReplyDelayWeight = 1.1;
 // For the same reason, requests can replace only this part of what a downlink carries with bulk.
 constexpr double kUsableDownlinkFraction = 0.6;
@@ -36,6 +36,8 @@ constexpr Duration kMaxAckLateness = 200ms;
 constexpr Duration kMaxRelayIncastDelay = 300ms;
 // Behind a buffer that another program keeps full, uploads that fit wait for less than this.
 constexpr Duration kMaxFirstHopWait = 250ms;
+// An opener that is about to leave its route ignores the pause, and its change crosses the queue.
+constexpr Duration kRouteChangeGrace = 1100ms;
 // Keeps waits finite.
 constexpr Bandwidth kMinRate = Bandwidth::FromMbps(0.1);
 // Streams that wait behind less are about to leave.
@@ -531,7 +533,8 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
   }
   const AdmissionController::Sample sample = SampleRoute(route);
   route_.AddArrival(now, arrival, sample);
-  if ((is_opener_ ? now >= route_change_time_ : !route_.IsInGracePeriod(now)) &&
+  const Instant grace_time = now - (route.has_alternative ? kRouteChangeGrace : Duration());
+  if ((is_opener_ ? now >= route_change_time_ : !route_.IsInGracePeriod(grace_time)) &&
       !route_.TryAdmit(now, sample)) {
     return MakeRefusal(route_.GetOpenLimit(now));
   }

@@ -107,6 +107,8 @@ class SessionAdmission {
     Duration relay_incast_delay{};
     // Of the first hop. See BottleneckModel::IsBufferOverflowing().
     bool has_full_buffer = false;
+    // The session has another circuit.
+    bool has_alternative = false;
   };
 
   // What a circuit has delivered at the interactive priority.
@@ -159,6 +161,7 @@ class SessionAdmission {
     return node_.GetOpenLimit().IsLimiting() || IsPeerOverloaded();
   }
   bool IsPeerOverloaded() const;
+  OpenLimitFrame GetNodeLimit() const { return node_.GetOpenLimit(); }
   // At the opener: the limit that the responder has last announced.
   const OpenLimitFrame& GetLimit() const { return throttle_.GetLimit(); }
   // The longest recent wait of the opener's uploads behind those of others, or zero. Its
