@@ -48,6 +48,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Choosing routes](route_selection.md)
 - [Leaving a degraded route, and one memory of bad hops](hop_state.md)
 - [When to return to a route, and bulk after a degradation](returning_routes.md)
+- [Collapses after a degradation, and what routing can lose](routing_ablation.md)
 - [A latency map of sites](latency_map.md)
 - [Herding](herding.md)
 - [Relays that fail, return or become lossy](relay_churn.md)

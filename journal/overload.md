@@ -250,7 +250,7 @@ so the tail follows from the utilization, and only a lower one buys margin:
 | 1.7, with 2.5 times the gain of the gaps | 121.6; 133.6 | 4 | 0.631 |
 | 1.9, with that gain | 120.5; 131.6 | 0 | 0.619 |
 | 2.3, with that gain | 118.7; 133.8 | 1 | 0.591 |
-| **1.8** | UPROW |
+| **1.8** | 120.5; 131.5 | 0 | 0.630 |
 
 On 24 workloads the gain alone moved the mean by 2 ms, which is noise, so it stayed. A weight of 2 served relayed uploads below the sixfold test's 0.55, and so did 1.8 until a relay's delay weighed
 1.6 instead of 1.9. The expected failure is gone, but a workload can still exceed the limit by chance.
