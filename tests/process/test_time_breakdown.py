@@ -30,11 +30,14 @@ def scenario(tmp_path):
 
 
 def make_timeline(node, steal_cores=0.0, statuses=()):
-    """For 100 s, the node computes a tenth of the time and sends 4 Mbit/s, on two cores."""
+    """For 100 s, the node computes a tenth of the time and sends 4 Mbit/s, on two cores.
+
+    It sends 400 packets a second, each of which queues for 2 ms, and receives 100.
+    """
     machine = Machine(2, [MachineSample(time_s, time_s, 0, steal_cores * time_s, 0)
                           for time_s in range(101)])
-    usage = [UsageSample(time_s, time_s / 10, time_s / 10, 0, 0, 0, 500_000 * time_s, 0)
-             for time_s in range(101)]
+    usage = [UsageSample(time_s, time_s / 10, time_s / 10, 0, 0, 0, 500_000 * time_s, 0,
+                         400 * time_s, 100 * time_s, 0.8 * time_s, 0) for time_s in range(101)]
     return NodeTimeline(node, machine, 0, 0, usage, list(statuses))
 
 
@@ -51,7 +54,8 @@ def test_phase_has_its_quantiles_its_shares_and_the_cause_of_its_tail(scenario):
     rows = dict(describe_phase(Phase("Release", 10, finish_times_s), timelines, None))
     assert rows["Release: 50%, 90%, last"] == "5.0 s, 9.0 s, never (1 of 10 unfinished)"
     assert rows["Release, up to 90%: homes"] == (
-        "event loop computing 10.0%, sending 50.0%, machine busy 50.0%, steal 5.0%")
+        "event loop computing 10.0%, sending 50.0%, machine busy 50.0%, steal 5.0%; "
+        "per packet 200 us of CPU, and queues of 2.0 ms up, 0.0 ms down")
     assert "steal 50.0% / 0.0%" in rows["Release: last tenth / others"]
 
 
@@ -99,24 +103,26 @@ def test_run_reports_every_phase(tmp_path):
     last_s = report["metrics"]["release"]["fetches"][0]["time_s"]["max"]
     assert rows["Release: 50%, 90%, last"].endswith(f"{last_s:.1f} s")
     assert "receiving" in rows["Release, up to 90%: homes"]
+    assert "per packet" in rows["Release, up to 90%: homes"]
     assert "event loop computing" in rows["Release, up to 90%: origin"]
     assert "served by office 100% / 100%" in rows["Slowest 1% of requests / all"]
 
 
 @requires_emulator
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
-def test_office_that_is_alone_gets_cores_of_its_own(tmp_path):
+def test_office_gets_cores_of_its_own(tmp_path):
     *other_cores, last_core = sorted(os.sched_getaffinity(0))
     print_cores = [sys.executable, "-c", "import os; print(sorted(os.sched_getaffinity(0)))"]
-    scenario = make_scenario(tmp_path, make_node("office", "office"))
+    scenario = make_scenario(tmp_path, make_node("office", "office"), make_node("home"))
     with EmulatedNetwork(scenario, tmp_path) as network:
         with pytest.raises(BenchError, match="office_cores=0"):
             network.reserve_office_cores(0)
         network.reserve_office_cores(1)
-        network.add_daemon("office", "cores", print_cores)
-        network.start_daemons()
-        [daemon] = network.daemons["office"]
-        wait_until(daemon.has_exited, "the program exits")
-        assert json.loads(daemon.log_file.read_text()) == [last_core]
+        for node, expected_cores in (("office", [last_core]), ("home", other_cores)):
+            network.add_daemon(node, "cores", print_cores)
+            [daemon] = network.daemons[node]
+            daemon.start()
+            wait_until(daemon.has_exited, "the program exits")
+            assert json.loads(daemon.log_file.read_text()) == expected_cores
         assert json.loads(network.run_command("office", print_cores)) == other_cores
         assert os.sched_getaffinity(network.emulator.process.pid) == set(other_cores)

@@ -63,6 +63,8 @@ def parse_arguments() -> argparse.Namespace:
              f"{DISTRIBUTED_TICK_US} on several machines)")
     add("--emulator-threads", type=int, metavar="COUNT",
         help="threads that move packets (default: by the link rates, up to half of the cores)")
+    add("--office-cores", type=int, metavar="COUNT",
+        help="give each office's daemon this many cores of its own")
     add("--keep-awake", action="store_true",
         help="keep the emulator's cores from halting, which lowers its timing error in a VM")
     add("--json", type=Path, metavar="FILE", help="also write the full report there")
@@ -85,8 +87,6 @@ def parse_arguments() -> argparse.Namespace:
     add("--port", type=int, default=DEFAULT_PORT, help="TCP and UDP port between machines")
     add("--no-forwarding", action="store_true",
         help="send each packet directly to its destination's machine")
-    add("--office-cores", type=int, metavar="COUNT",
-        help="give an office that is alone on a machine this many cores, apart from the test bed")
     add("--output", type=Path, metavar="FILE", help="write this machine's results for --merge")
     arguments = parser.parse_args()
     if arguments.hosts and not arguments.output:

@@ -119,7 +119,7 @@ class Network:
         # The system under test, by node: what kill, restart, pause and resume act on.
         self.daemons: dict[str, list[Daemon]] = defaultdict(list)
         self._background: list[Daemon] = []
-        self._daemon_prefix: Command = []
+        self._daemon_prefixes: dict[str, Command] = {}
         self._ports: dict[tuple[str, int], int] = {}
         directory.mkdir(parents=True, exist_ok=True)
 
@@ -172,7 +172,8 @@ class Network:
 
     def add_daemon(self, node: str, name: str, command: Command) -> None:
         """Register a program of the system under test, which logs to NODE/NAME.log."""
-        self.daemons[node].append(self._make_daemon(node, name, [*self._daemon_prefix, *command]))
+        self.daemons[node].append(self._make_daemon(
+            node, name, [*self._daemon_prefixes.get(node, []), *command]))
 
     def start_daemons(self) -> None:
         for daemons in self.daemons.values():
@@ -277,19 +278,25 @@ class EmulatedNetwork(Network):
         os.sched_setaffinity(pid, self._program_cores)
 
     def reserve_office_cores(self, core_count: int) -> None:
-        """On a machine that runs one office alone, give its daemon cores that the test bed leaves.
+        """Give each local office's daemon cores that the test bed and the other nodes leave.
 
-        A real office's machine runs neither an emulator nor load generators.
+        A real office shares its machine with neither. On shared cores its event loop waits about as
+        long as it computes, and then sends in bursts. See journal/where_the_time_goes.md.
         """
-        if [self.scenario.nodes[node].role for node in self.local_nodes] != ["office"]:
-            return
+        offices = [node for node in self.local_nodes if self.scenario.nodes[node].role == "office"]
         cores = sorted(self._program_cores)
-        if not 0 < core_count < len(cores):
-            raise BenchError(f"office_cores={core_count} is not between 1 and {len(cores) - 1}")
-        self._program_cores = set(cores[:-core_count])
-        self._daemon_prefix = ["taskset", "--cpu-list", ",".join(map(str, cores[-core_count:]))]
+        if core_count < 1 or core_count * len(offices) >= len(cores):
+            raise BenchError(f"office_cores={core_count} must be positive, and leave one of "
+                             f"{len(cores)} cores beside {len(offices)} offices")
+        for office in offices:
+            reserved_cores = [cores.pop() for _ in range(core_count)]
+            self._daemon_prefixes[office] = ["taskset", "--cpu-list",
+                                             ",".join(map(str, reserved_cores))]
+        self._program_cores = set(cores)
         for thread_id in (self.emulator.process.pid, *self._emulator_thread_ids):
-            os.sched_setaffinity(thread_id, self._program_cores)
+            # A thread that has a core of its own keeps it.
+            if len(os.sched_getaffinity(thread_id)) > 1:
+                os.sched_setaffinity(thread_id, self._program_cores)
 
     def set_congestion_control(self, algorithm: str) -> None:
         # A namespace's default may only be an algorithm that the whole machine allows; a route's
@@ -330,7 +337,7 @@ class EmulatedNetwork(Network):
     def get_sent_bytes(self) -> dict[str, int]:
         """Return the IP bytes that each local node has sent."""
         return {self.scenario.node_names[index]: sent_bytes
-                for index, sent_bytes, _ in self.call_emulator("list_counters")["counters"]}
+                for index, sent_bytes, *_ in self.call_emulator("list_counters")["counters"]}
 
     def inject_event(self, action: str, **fields: Any) -> None:
         """Apply an event now. The arguments are the keys of a scenario's [[event]] table."""

@@ -115,6 +115,17 @@ def format_shares(shares: dict[str, float]) -> str:
     return ", ".join(f"{name} {share:.1%}" for name, share in shares.items() if share > 0) or "none"
 
 
+def describe_packets(timelines: list[NodeTimeline], window: Window) -> str:
+    """Return the mean packet's cost and waits, after a semicolon."""
+    total = UsageSample(*map(sum, zip(*(window.compute_rates(each.usage) for each in timelines))))
+    if not (total.sent_packet_count and total.received_packet_count):
+        return ""
+    packet_count = total.sent_packet_count + total.received_packet_count
+    return (f"; per packet {1e6 * total.daemon_cpu_s / packet_count:.0f} us of CPU, and queues of "
+            f"{1e3 * total.uplink_queue_s / total.sent_packet_count:.1f} ms up, "
+            f"{1e3 * total.downlink_queue_s / total.received_packet_count:.1f} ms down")
+
+
 def describe_shares(name: str, timelines: dict[str, NodeTimeline], window: Window,
                     origin: str | None) -> list[Row]:
     shares = {node: measure_shares(timeline, window) for node, timeline in timelines.items()}
@@ -126,7 +137,8 @@ def describe_shares(name: str, timelines: dict[str, NodeTimeline], window: Windo
         groups[f"busiest office, {busiest}"] = [busiest]
     if origin in timelines:
         groups["origin"] = [str(origin)]
-    return [(f"{name}: {group}", format_shares(average_shares([shares[node] for node in nodes])))
+    return [(f"{name}: {group}", format_shares(average_shares([shares[node] for node in nodes]))
+             + describe_packets([timelines[node] for node in nodes], window))
             for group, nodes in groups.items() if nodes]
 
 

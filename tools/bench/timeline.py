@@ -51,6 +51,11 @@ class UsageSample(NamedTuple):
     blocked_sample_count: int  # Samples with a thread in uninterruptible sleep, as for a disk.
     sent_bytes: int
     received_bytes: int
+    sent_packet_count: int = 0
+    received_packet_count: int = 0
+    # The sums of the packets' waits in the queues of the node's access link.
+    uplink_queue_s: float = 0
+    downlink_queue_s: float = 0
 
 
 class StatusSample(NamedTuple):
@@ -182,7 +187,7 @@ class TimelineRecorder:
         self._machine_samples.append(MachineSample(
             time_s, cores.busy_s, cores.iowait_s, cores.steal_s,
             read_cpu_s(self._network.emulator.process.pid)))
-        for index, *byte_counts in self._network.call_emulator("list_counters")["counters"]:
+        for index, *link_totals in self._network.call_emulator("list_counters")["counters"]:
             node = self._network.scenario.node_names[index]
             samples = self._usage_samples[node]
             sample = samples[-1] if samples else UsageSample(0, 0, 0, 0, 0, 0, 0, 0)
@@ -199,9 +204,10 @@ class TimelineRecorder:
                 if self._release and (pid := self._release.get_fetch_pid(node)):
                     sample = sample._replace(fetch_cpu_s=read_cpu_s(pid))
                     is_blocked |= has_blocked_thread(pid)
-            samples.append(sample._replace(
-                time_s=time_s, blocked_sample_count=sample.blocked_sample_count + is_blocked,
-                sent_bytes=byte_counts[0], received_bytes=byte_counts[1]))
+            samples.append(UsageSample(
+                time_s, sample.daemon_cpu_s, sample.event_loop_cpu_s, sample.run_queue_wait_s,
+                sample.fetch_cpu_s, sample.blocked_sample_count + is_blocked,
+                *(round(total, 2) for total in link_totals)))
 
     def _sample_statuses(self, node: str, socket_path: Path) -> None:
         """Each node has a thread and a phase of its own, so that a late one delays no other."""

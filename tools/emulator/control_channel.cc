@@ -100,7 +100,11 @@ json::value ControlChannel::ListNamespaces() const {
 json::value ControlChannel::ListCounters() const {
   json::array rows;
   for (const auto& [node, counters] : emulator_.ListCounters()) {
-    rows.push_back({node, counters.uplink.byte_count, counters.downlink.byte_count});
+    const auto& uplink = counters.uplink;
+    const auto& downlink = counters.downlink;
+    rows.push_back({node, uplink.byte_count, downlink.byte_count, uplink.packet_count,
+                    downlink.packet_count, ToSeconds(uplink.total_queue_delay),
+                    ToSeconds(downlink.total_queue_delay)});
   }
   return rows;
 }
