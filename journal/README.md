@@ -73,6 +73,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [CPU cost and the host's share of latency](cpu.md)
 - [The daemon's event loop](event_loop.md)
 - [Where the time goes](where_the_time_goes.md)
+- [Why real daemons are slower than simulated ones](real_versus_simulated.md)
 - [Scale: control traffic at an office](scale.md)
 - [Deferring sessions in a cold start](cold_start.md)
 

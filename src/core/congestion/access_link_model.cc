@@ -115,7 +115,8 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
        .growth_factor = is_near_capacity && is_conservative_ ? kConservativeGrowthFactor : 1,
        .bandwidth = bandwidth_,
        .is_own_queue = has_own_queue_,
-       .is_aggregate = true});
+       .is_aggregate = true,
+       .has_many_links = HasManyLinks(now)});
   UpdateRampLimit(now, window.duration);
 }
 

@@ -342,9 +342,16 @@ bool RateController::HasSpareCapacity(Instant now) const {
   if (rate > capacity_ * kObsoleteCapacityRatio && (!is_dominant_ || model_.IsProbablyEmpty())) {
     return true;
   }
-  return HasTokenBucket() ? is_dominant_ && model_.GetVariation() <= kMaxSteadyVariation &&
-                                rate > capacity_ * kObsoleteFillRatio && HasExceededCapacity()
-                          : GetBottleneckBandwidth() > rate_ / kSpareBandwidthRatio;
+  if (HasTokenBucket()) {
+    return is_dominant_ && model_.GetVariation() <= kMaxSteadyVariation &&
+           rate > capacity_ * kObsoleteFillRatio && HasExceededCapacity();
+  }
+  // Among many links, a late receiver has always compressed some link's trains. Queues that have
+  // measured the same capacity twice outweigh those, until a probe passes it.
+  const bool are_trains_refuted = conditions_.has_many_links && is_dominant_ &&
+                                  model_.HasRepeated() && !model_.HasDropped() &&
+                                  rate < capacity_ * (1 + kCapacityTolerance);
+  return !are_trains_refuted && GetBottleneckBandwidth() > rate_ / kSpareBandwidthRatio;
 }
 
 void RateController::StartDrain(Instant now, const PathSample& sample) {

@@ -50,6 +50,8 @@ class RateController {
     bool is_own_queue = false;
     // The samples cover all of a node's links.
     bool is_aggregate = false;
+    // `bandwidth` is that of another link in almost every sample.
+    bool has_many_links = false;
   };
 
   static constexpr Bandwidth kInitialRate = Bandwidth::FromMbps(2);

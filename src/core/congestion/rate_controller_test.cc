@@ -80,7 +80,7 @@ class RateControllerTest : public testing::Test {
   }
 
   // Without bandwidth probes, so that only the steady-state law acts.
-  void DeliverFeedback(Sender& sender) const {
+  void DeliverFeedback(Sender& sender) {
     for (; sender.feedback.front().time <= now; sender.feedback.pop_front()) {
       const PathSample& sample = sender.feedback.front().sample;
       const bool has_tokens = bucket_depth > 0 && sample.queue_delay == Duration::zero();
@@ -89,8 +89,11 @@ class RateControllerTest : public testing::Test {
           {.loop_delay = sender.loop_delay,
            .headroom = 0.02,
            .weight = sender.weight,
-           .bandwidth = {.mean = capacity * (has_tokens ? 20 : 1), .queued = capacity}});
+           .bandwidth = {.mean = capacity * (has_tokens ? 20 : train_error), .queued = capacity},
+           .is_aggregate = has_many_links,
+           .has_many_links = has_many_links});
       if (sender.controller.GetState() == RateController::State::kStartup) {
+        ++startup_count;
         sender.controller.FinishStartup(now);
       }
     }
@@ -108,6 +111,10 @@ class RateControllerTest : public testing::Test {
   // Negative while the bucket has tokens.
   double backlog = 0;
   Duration foreign_queue_delay{};
+  // The rate of trains, as a multiple of the capacity.
+  double train_error = 1;
+  bool has_many_links = false;
+  int startup_count = 0;
   std::vector<Sender> senders;
 };
 
@@ -117,6 +124,23 @@ TEST_F(RateControllerTest, LoneSenderFillsTheLinkWithAShortQueue) {
   const Measurement measurement = RunFor(30s);
   EXPECT_GT(measurement.utilization, 0.97);
   EXPECT_LT(measurement.max_queue_delay, 5ms);
+}
+
+TEST_F(RateControllerTest, FastTrainsRestartManyLinksOnlyAfterAProbeHasPassedTheCapacity) {
+  has_many_links = true;
+  AddSender(200ms);
+  RunFor(60s);
+  startup_count = 0;
+  for (int second = 0; second < 30; ++second) {
+    train_error = 1.6;
+    RunFor(100ms);
+    train_error = 1;
+    RunFor(900ms);
+  }
+  EXPECT_EQ(startup_count, 0);
+  capacity *= 2;
+  RunFor(12s);
+  EXPECT_GT(startup_count, 0);
 }
 
 TEST_F(RateControllerTest, UnequalSendersConvergeToWeightedShares) {
