@@ -13,8 +13,8 @@ class ThreadPool {
  public:
   static constexpr size_t kMaxThreadCount = 8;
 
-  explicit ThreadPool(size_t max_thread_count = kMaxThreadCount)
-      : max_thread_count_(max_thread_count) {}
+  ThreadPool() = default;
+  explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
   // Waits for all tasks.
@@ -31,7 +31,7 @@ class ThreadPool {
   // Returns after `idle_timeout` without a task.
   void RunTasks(std::chrono::milliseconds idle_timeout);
 
-  const size_t max_thread_count_;
+  const size_t max_thread_count_ = kMaxThreadCount;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::function<void()>> tasks_;
