@@ -1,12 +1,11 @@
 """Each routine task of a studio's administrator takes one command, on one office."""
 
 import json
-import socket
 
 from cluster import Node, format_address, run_vantage, wait_until
 from members import invite
 from policies import apply_policy, wait_for_echo, wait_for_policy
-from servers import echo, receive_until_end
+from servers import echo, exchange
 from shares import add_share, read_texts, write_texts
 
 
@@ -49,10 +48,8 @@ def test_no_task_touches_a_home_after_its_enrolment(cluster, office, start_serve
     assert run_report("status", "--node", "home-1")["relay_max_rate_mbit"] == 5
 
     def is_admitted_by_proxy():
-        with socket.create_connection(proxy) as connection:
-            connection.sendall(b"CONNECT review.london.vantage:22 HTTP/1.1\r\n\r\nping")
-            connection.shutdown(socket.SHUT_WR)
-            return receive_until_end(connection)[0].endswith(b"ping")
+        request = b"CONNECT review.london.vantage:22 HTTP/1.1\r\n\r\nping"
+        return exchange(proxy, request)[0].endswith(b"ping")
 
     assert not is_admitted_by_proxy()
     office.run("group", "add", "leads", "home-1")
