@@ -90,6 +90,7 @@ void ThrottleDetector::JudgeUdp(Instant now, Bandwidth rate, double loss_rate) {
   const bool is_loss_lasting = std::exchange(was_lossy_, is_lossy) && is_lossy;
   if (is_loss_lasting) {
     suspicion_end_ = now + kSuspicionDuration;
+    extreme_loss_end_ = loss_rate >= kBlockingLossRate ? suspicion_end_ : extreme_loss_end_;
   }
   const Bandwidth previous_rate = std::exchange(previous_rate_, rate);
   const bool is_steady =
@@ -100,7 +101,7 @@ void ThrottleDetector::JudgeUdp(Instant now, Bandwidth rate, double loss_rate) {
   severe_window_count_ = is_severe ? severe_window_count_ + 1 : 0;
   severe_rate_sum_ = rate + (severe_window_count_ > 1 ? severe_rate_sum_ : Bandwidth());
   const bool is_confirmed =
-      is_loss_lasting && (is_steady || policed_rate_ || loss_rate >= kBlockingLossRate);
+      now < extreme_loss_end_ || (is_loss_lasting && (is_steady || policed_rate_));
   if (severe_window_count_ == kMinSevereWindowCount) {
     StartTrial(now, std::max(kMinPolicedRate, severe_rate_sum_ / kMinSevereWindowCount),
                is_confirmed);

@@ -49,6 +49,7 @@ class ThrottleDetector {
 
   // Until then, a steady low rate counts as a policer's.
   Instant suspicion_end_ = kDistantPast;
+  Instant extreme_loss_end_ = kDistantPast;
   bool was_lossy_ = false;
   int bulk_window_count_ = 0;
   int severe_window_count_ = 0;
@@ -58,7 +59,7 @@ class ThrottleDetector {
   // What UDP has carried, until it carries much more or a trial fails.
   std::optional<Bandwidth> policed_rate_;
   std::optional<Instant> tcp_start_time_;
-  // The loss has lasted until the trial, and was steady, extreme or repeated. Otherwise there
+  // The loss was extreme, or lasted until the trial and was steady or repeated. Otherwise there
   // may be no policer, and UDP is tried again under any load.
   bool is_policer_confirmed_ = false;
   Instant trial_end_ = kDistantFuture;

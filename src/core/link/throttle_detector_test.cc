@@ -120,6 +120,15 @@ TEST_F(ThrottleDetectorTest, DoesNotRetryUdpUnderRequestsAfterExtremeLossAtAnUns
   EXPECT_EQ(RunFor(10min), 10min);
 }
 
+TEST_F(ThrottleDetectorTest, DoesNotRetryUdpUnderRequestsAfterExtremeLossWhoseReportsPaused) {
+  interactive_rate = 5;
+  loss_rate = 20;
+  RunFor(800ms);
+  loss_rate = 0;
+  RunFor(1s);
+  EXPECT_EQ(RunFor(10min), 10min);
+}
+
 TEST_F(ThrottleDetectorTest, NoticesTheEndOfAPolicerUnderLastingRequests) {
   interactive_rate = 5;
   RunFor(3s);
