@@ -172,8 +172,16 @@ The mode delays a release by 1 to 2 s, whatever its size: 300 homes took a media
 At an office whose lookups took 75 Mbit/s, it held the first copy back for 3 s. So its limit adds to the earlier traffic, and the origin of a crowd does not use it.
 
 **What stands in the way of 1.3.** The median request at 20 ms already takes 3 ms of the 6.5. One packet takes 2.4 ms on an uplink of 5 Mbit/s, and a request can wait behind a whole one, so
-only smaller bulk packets would shorten that. Real daemons add the 1.8 ms above. They could not be compared on this build: two pairs of runs, on a machine at a load of 120 to 133, had timing errors of up to 60 ms at p99.
-Last home and lookups were 1.57 and 3.81, then 1.77 and 1.68. The earlier build gave 1.64 with 36 failed requests, then 1.32 and 1.57 with a timing error of only 0.4 ms.
+only smaller bulk packets would shorten that. Real daemons add the 1.8 ms above. They ran alternately, on a machine whose 32 cores were mostly busy with other work:
+
+| Seed | Before: last / bound; lookups; those without a stall; timing error p99 | After |
+|---|---|---|
+| 501 | 1.64; 36 failed; 2.67; 41 ms | 1.57; 3.81; 2.65; 61 ms |
+| 502 | 1.32; 1.57; 1.46; 0.4 ms | 1.77; 1.68; 1.42; 9.5 ms |
+| 503 | 1.29; 1.47; 1.44; 0.3 ms | 1.30; 1.58; 1.37; 1.6 ms |
+| 504 | 1.29; 1.53; 1.53; 0.7 ms | 1.30; 1.38; 1.37; 0.3 ms |
+
+So the gain on real daemons is at most about 0.1, and these runs are too noisy to establish it.
 
 **The late last home** appears with stalls. With `--network-stall-percent 10 --process-stall-percent 6 --stall-ms 6` and 12 MB, it finished 0.1 to 3.8 s after the 95th percentile, before and after these changes.
 In the two cases that were traced, it was behind from the middle of its download, so the endgame is not the cause. Which of its limits the stalls had lowered was not found.
@@ -226,7 +234,7 @@ The first version recorded any passed descriptor, even one without read access, 
 
 ## Not done
 
-- 6,000 homes were not simulated: with 200 MB each takes 6 to 7 CPU-seconds, and no function has over 5% of that, so the run needs 10 to 12 CPU-hours. 600 take an hour. Their last homes finish 16 s after the median, which was not investigated. The tracker's 300 bytes for a member are computed, not measured.
+- 6,000 homes were not simulated: with 200 MB each takes 6 to 7 CPU-seconds, and no function has over 5% of that, so the run needs 10 to 12 CPU-hours. 600 took an hour and gave 1.07 for 95% of them; 300 with 170 MB took half an hour on the present build and gave 1.06. In both, the last homes finish about 15 s after the median, which was not investigated. The tracker's 300 bytes for a member are computed, not measured.
 - Peers send no deltas. A signature would disclose the reader's old files to any member, and a crowd's update is therefore whole chunks.
 - A source shares its uplink equally among its readers. Sending one piece at a time would shorten each hop, which matters where the origin's uplink is near the bound:
   12 homes and 6 MB take 1.7 times the bound, of which 4 s follow the origin's first copy.
