@@ -117,6 +117,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Bulk streams that stall on working routes](stalled_bulk.md)
 - [Fault testing of transfers and membership](command_fault_testing.md)
 - [An independent check of 0.3.0](independent_check_0_3_0.md)
+- [The final check of 0.3.0](final_check_0_3_0.md)
 - [An independent check of quorums, policy and host names](administration_check.md)
 - [An independent check of transfers as transactions](transfer_check.md)
 - [An independent check of releases, the data plane and TCP links](release_check.md)
