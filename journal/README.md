@@ -22,6 +22,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [The comparison controllers](comparison_controllers.md)
 - [The link's rate controller](link_control.md) (0.1.0)
 - [Links over TCP](tcp_links.md) (0.3.0)
+- [Failover over TCP, and the policer of a whole home](tcp_failover.md) (0.3.0)
 - [Shorter headers for bulk packets](compact_headers.md) (0.3.0)
 - [Uplink shaping and the downlink ceiling](access_links.md) (0.1.0)
 - [An uplink shared by hundreds of slow links](shared_uplink.md) (0.1.0)

@@ -15,3 +15,6 @@ first, so a blocked write cannot complete after the next daemon has started.
 of its threads in an uninterruptible wait, as for a hung block device; only a paused FUSE server was tested.
 
 **Test.** `test_daemon_stops_with_a_stalled_state_disk`.
+
+**Its timeout on a loaded machine** was that uninterruptible wait. If the test paused the FUSE server during a save's `fsync`, the daemon called `_Exit` after 10 s, and the kernel kept
+one thread in `request_wait_answer`. With each `fsync` of the server delayed by 300 ms, 8 of 8 runs failed so. The test now pauses the server between requests, and 8 of 8 pass.

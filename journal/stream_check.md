@@ -93,3 +93,11 @@ every stream to complete, so it no longer covers a session whose streams are ref
 
 Seven tests keep the relaxed forms that an [earlier check](independent_check_0_3_0.md#changed-tests) measured: `PushDoesNotTake…`, `UnrelatedSenders…`,
 `HeadroomKeeps…`, `SharedPolicer…`, `RepliesFindTheRate…`, `OfficeLoadTest/360` and `SixfoldOverloadTest`. Their forms of 1761b07 all pass at 7631d275.
+
+### What was restored later
+
+`UnrelatedSenders…` keeps its median: its seed 1 passed at 13d688c8, and at 19dcab62 has 1.36 at 0.844, against limits of 1.25 and 0.86.
+`ARebootDoesNotWait…` cannot regain its three offices: [that case and a stricter new one exclude each other](membership_log.md#one-of-three-down-again).
+
+The excuse for a stream that opened before its lease ended is within the promise, because the acceptor's lease counts when the stream arrives. `resume_time` bounds it to 0.5 s, which the checker's test now pins.
+`--outages` 48000007 was the campaign's fault: it counted a lease from the offices' failure, where the promise counts from their last packet.
