@@ -96,7 +96,8 @@ Seven tests keep the relaxed forms that an [earlier check](independent_check_0_3
 
 ### What was restored later
 
-`UnrelatedSenders…` keeps its median: its seed 1 passed at 13d688c8, and at 19dcab62 has 1.36 at 0.844, against limits of 1.25 and 0.86.
+The limits of 1761b07 apply again in `OpenerKnowsWhether…`, `PushDoesNotTake…`, `HeadroomKeeps…`, `SharedPolicer…`, `RepliesFindTheRate…`, `OfficeLoadTest/360` and `SixfoldOverloadTest`. All but the last keep their newer
+conditions too. The first two fail by chance in about two of five placebos. `UnrelatedSenders…` keeps its median: its seed 1 passed at 13d688c8, and at 19dcab62 has 1.36 at 0.844, against limits of 1.25 and 0.86.
 `ARebootDoesNotWait…` cannot regain its three offices: [that case and a stricter new one exclude each other](membership_log.md#one-of-three-down-again).
 
 The excuse for a stream that opened before its lease ended is within the promise, because the acceptor's lease counts when the stream arrives. `resume_time` bounds it to 0.5 s, which the checker's test now pins.

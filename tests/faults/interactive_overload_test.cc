@@ -269,36 +269,32 @@ std::vector<Bottleneck> ListUploadRoutes() {
            .script = kUpload}};
 }
 
-class SixfoldOverloadTest : public ::testing::TestWithParam<Bottleneck> {};
+class SixfoldOverloadTest : public InteractiveOverloadTest {};
 
-// One seed has too few requests for a stable p99.
 TEST_P(SixfoldOverloadTest, UploadsAreBoundedAndThenServedQuickly) {
+  OfferLoad(0.3, 6s);
+  const Duration begin = GetNow();
+  OfferLoad(6, 9s);
+  OfferLoad(0.3, 4s);
   std::vector<Duration> times;
-  std::optional<OverloadRun> run;
-  for (int seed = 1; seed <= 4; ++seed) {
-    SCOPED_TRACE(seed);
-    run.emplace(OverloadCase(GetParam(), seed));
-    run->OfferLoad(0.3, 6s);
-    const Duration begin = run->GetNow();
-    run->OfferLoad(6, 9s);
-    run->OfferLoad(0.3, 4s);
-    size_t steady_bytes = 0;
-    for (const Outcome& outcome : run->ListOutcomes()) {
-      const Duration offset = outcome.open_time - begin;
-      ASSERT_LT(outcome.duration, 3s);
-      ASSERT_FALSE(outcome.is_refused && (offset < 0s || offset > 12s));
-      if (!outcome.is_refused && offset > 1s && offset < 9s) {
-        times.push_back(outcome.duration);
-        steady_bytes += offset > 4s ? kPayloadSize : 0;
-      }
+  size_t steady_bytes = 0;
+  for (const Outcome& outcome : ListOutcomes()) {
+    const Duration offset = outcome.open_time - begin;
+    ASSERT_LT(outcome.duration, 3s);
+    ASSERT_FALSE(outcome.is_refused && (offset < 0s || offset > 12s));
+    if (!outcome.is_refused && offset > 1s && offset < 9s) {
+      times.push_back(outcome.duration);
+      steady_bytes += offset > 4s ? kPayloadSize : 0;
     }
-    ASSERT_GT(steady_bytes, GetParam().rate.GetBytesIn(5s) * 0.55);
   }
-  run->ExpectFastRequests(times);
+  ASSERT_GT(steady_bytes, bottleneck_.rate.GetBytesIn(5s) * 0.55);
+  ExpectFastRequests(times);
 }
 
-INSTANTIATE_TEST_SUITE_P(Routes, SixfoldOverloadTest, ::testing::ValuesIn(ListUploadRoutes()),
-                         ::testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Routes, SixfoldOverloadTest,
+                         ::testing::Combine(::testing::ValuesIn(ListUploadRoutes()),
+                                            ::testing::Values(1, 2, 3, 4)),
+                         GetCaseName);
 
 class UploadOverloadTest : public InteractiveOverloadTest {};
 

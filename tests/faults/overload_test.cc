@@ -166,10 +166,11 @@ TEST(OverloadTest, OverloadedRouteToOnePeerCausesNoRefusalForAnother) {
   EXPECT_EQ(std::ranges::count_if(fast_streams, has_failed), 0);
 }
 
-TEST(OverloadTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
-  // Only the peer's uplink is narrow. If the opener's downlink were too, either could set the
-  // limit.
-  FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/0, /*other_mbit=*/100));
+// The parameter is the rate in Mbit/s of every node but the peer, which has 10.
+class PeerAvailabilityTest : public ::testing::TestWithParam<int> {};
+
+TEST_P(PeerAvailabilityTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
+  FaultHarness harness(MakeRelayedScenario(/*loss_percent=*/0, GetParam()));
   Simulator& simulator = harness.GetSimulator();
   const auto get_availability = [&] {
     return simulator.WakeNode(kClient)->GetPeerAvailability(simulator.GetId(kServer));
@@ -187,6 +188,9 @@ TEST(OverloadTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
   EXPECT_EQ(get_availability().open_fraction, 1);
   EXPECT_NEAR(ToSeconds(get_availability().silence), 1, 0.2);
 }
+
+INSTANTIATE_TEST_SUITE_P(OtherRates, PeerAvailabilityTest, ::testing::Values(10, 100),
+                         ::testing::PrintToStringParamName());
 
 TEST(OverloadTest, SessionLimitRefusesUntilOldSessionsExpire) {
   FaultHarness harness(MakeRelayedScenario() + "[[path]]\nbetween = ['s0', 's1']\nrtt_ms = 20\n");

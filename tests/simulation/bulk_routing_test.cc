@@ -31,9 +31,7 @@ TEST(BulkRoutingTest, PullSpreadsOverThreePathsOfEqualRate) {
   EXPECT_GT(WorkloadRunner(scenario).Run().bulk.goodput_mbit, 48);
 }
 
-// In about two seeds of five, the pull has no second route yet.
 TEST(BulkRoutingTest, PushDoesNotTakeTheRoutesOfAPull) {
-  size_t max_route_count = 0;
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     const Scenario scenario = MakeTestScenario(
         FormatDetour(100, 30) + FormatTraffic("bulk", "home", "office") +
@@ -44,7 +42,10 @@ TEST(BulkRoutingTest, PushDoesNotTakeTheRoutesOfAPull) {
     // From about 15 s the push tries further routes of its own.
     simulator.RunUntil(13500ms);
 
-    max_route_count = std::max(max_route_count, ListBulkRoutes(simulator).size());
+    // In about two seeds of five, the pull has no second route yet.
+    if (seed == 1) {
+      EXPECT_GT(ListBulkRoutes(simulator).size(), 1);
+    }
     EXPECT_EQ(ListRoutes(simulator,
                          [](const CircuitRoles& roles, CircuitNumber number) {
                            return std::ranges::count(roles.push, number) > 0;
@@ -52,7 +53,6 @@ TEST(BulkRoutingTest, PushDoesNotTakeTheRoutesOfAPull) {
               std::set<Names>{})
         << seed;
   }
-  EXPECT_GT(max_route_count, 1);
 }
 
 // The push's trial of a second route falls within the measured time.

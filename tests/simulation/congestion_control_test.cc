@@ -91,13 +91,19 @@ TEST(CongestionControlTest, HeadroomKeepsATokenBucketFull) {
   std::ranges::for_each(runs, ExpectNoFailure);
   EXPECT_LE(GetMedian(runs, &Metrics::p99_latency_ratio), 1.1);
   EXPECT_GE(GetMedian(runs, [](const Metrics& run) { return run.bulk.goodput_ratio; }), 0.85);
+  EXPECT_LE(runs.front().p99_latency_ratio, 1.1);
+  EXPECT_GE(runs.front().bulk.goodput_ratio, 0.85);
 }
 
 TEST(CongestionControlTest, SharedPolicerIsNotEmptiedToTestItsRate) {
   // About one seed in a hundred loses packets of over 1% of its requests.
   int miss_count = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
-    miss_count += MeasureLatencyRatio("cases/shared_policer", 0.8, {.seed = seed}) > 1.2 ? 1 : 0;
+    const double ratio = MeasureLatencyRatio("cases/shared_policer", 0.8, {.seed = seed});
+    if (seed <= 3) {
+      EXPECT_LE(ratio, 1.2) << "seed=" << seed;
+    }
+    miss_count += ratio > 1.2 ? 1 : 0;
   }
   EXPECT_LE(miss_count, 1);
 }

@@ -95,7 +95,7 @@ Metrics RunOverload(int rate_per_s, uint64_t seed) {
   return metrics;
 }
 
-// The mildest overload has too few refusals for a stable p99 in one seed.
+// The mildest overload has few refusals in each seed.
 TEST_P(OfficeLoadTest, ServesItsCapacityKeepsPullsMovingAndRecovers) {
   const std::vector<Metrics> runs =
       RunSeeds(GetParam() < 600 ? 3 : 1, std::bind_front(RunOverload, GetParam()));
@@ -103,6 +103,7 @@ TEST_P(OfficeLoadTest, ServesItsCapacityKeepsPullsMovingAndRecovers) {
     return GetLabel(run, "overload").refusal_excess_ms.p99;
   };
   EXPECT_LT(GetMedian(runs, get_refusal_ms), 100);
+  EXPECT_LT(get_refusal_ms(runs.front()), 100);
 }
 
 INSTANTIATE_TEST_SUITE_P(LookupsPerSecond, OfficeLoadTest, testing::Values(360, 600, 1200, 3000),

@@ -139,6 +139,8 @@ TEST(LargeReplyTest, RepliesFindTheRateOfAnIdlePathThatReorders) {
   EXPECT_LE(
       GetMedian(runs, [](const Metrics& run) { return GetLabel(run, "lookup").floor_ratio.p95; }),
       1.3);
+  EXPECT_LE(GetLargeReplyRatio(runs.front()), 1.3);
+  EXPECT_LE(GetLabel(runs.front(), "lookup").floor_ratio.p95, 1.3);
 }
 
 struct Topology {
