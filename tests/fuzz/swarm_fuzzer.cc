@@ -26,7 +26,7 @@ void CheckTracker(ByteView input) {
   }));
   runtime.SetTime(Instant(1h), {});
   tracker.RemoveExpiredMembers();
-  CheckInvariant(tracker.IsEmpty() && !tracker.HasReaders(), "every member expires");
+  CheckInvariant(tracker.IsEmpty() && tracker.CountReaders() == 0, "every member expires");
 }
 
 void CheckLayout(ByteView input) {
