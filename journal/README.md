@@ -64,6 +64,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Admission by queueing time](queue_time_admission.md)
 - [Overloads that admission could not see or stop](open_stream_limit.md)
 - [The collapse of a large office](office_collapse.md)
+- [A surge of requests on open streams](surge_on_open_streams.md) (0.3.0)
+- [Uploads to one office, and what else an office spends](uploads_to_one_office.md) (0.3.0)
 - [Many uploaders into one downlink](many_uploaders.md)
 - [Batching bulk when CPU time is short](bulk_batching.md)
 - [Interactive overload (P5)](overload.md) (0.1.0)
