@@ -145,3 +145,20 @@ is 3.7% higher (1.9%). No placebo ran on the whole set. Of five of the worst new
 
 A larger sample shows no difference. Of seeds 81001-81400, each version with its own limits, 35 miss at 0087dcb4 and 32 at c2b542a6: 25 against 24 without loss, and 15 each with loss.
 The p90 is 1.60 for both, and the mean goodput ratio 0.876 against 0.874.
+
+## Where the time of the misses goes
+
+At 93f16561, 34 of seeds 82001-82400 miss: 22 without loss and 18 with loss. Each request above its limit was divided by the columns of `--slowest 100`. Every mesh weighs the same, and one had no such request in that list.
+
+| Part of T - R | Share | Meshes in which it is largest |
+|---|---|---|
+| The reply waits in a FIFO, beyond its own serialization | 23% | 13 |
+| Serialization at the best route's narrowest link | 18% | 1 |
+| A longer route, or a wait in a relay: the remainder, without a retransmission | 18% | 6 |
+| A retransmission after three or more losses in the reply | 16% | 6 |
+| A retransmission after fewer | 16% | 6 |
+| The request waits in a FIFO | 4% | 1 |
+| The sender's pacing | 3% | 0 |
+
+**Nothing was fixed, because no class is large and most misses are chance.** In half of the meshes at most six requests exceed the limit. On the 153 meshes of seeds 90001-90400 whose homes total
+under 60 Mbit/s, one build missed 10 and its placebo 15, at the same geometric means. Of the 27 that missed in any of four runs, four missed in all. Removing the largest class entirely would leave 21 of 400.
