@@ -20,7 +20,7 @@ struct SampledLink {
   uint32_t id = 0;
   // Zero unless the link carries bulk.
   Bandwidth bulk_rate;
-  // Of its narrowest hop.
+  // Of its narrowest hop. Zero for a link over TCP.
   std::optional<Bandwidth> bottleneck_bandwidth;
   BottleneckBandwidth bandwidth;
 };

@@ -125,7 +125,7 @@ void InteractiveShaper::HandleFeedback(Instant now, const SampledLink& link,
     window_.delay.Add(link, feedback.queue_delay, feedback.unfiltered_delay);
     window_.delivered_bytes += size;
     delivery_rate_.Add(now, size);
-    if (link.bottleneck_bandwidth) {
+    if (link.bottleneck_bandwidth && *link.bottleneck_bandwidth > Bandwidth()) {
       window_.peak_bytes += size;
       window_.peak_time += link.bottleneck_bandwidth->GetTransferTime(size);
     }

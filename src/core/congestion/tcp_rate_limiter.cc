@@ -81,7 +81,8 @@ void TcpRateLimiter::UpdateCap(Instant now, const Sample& sample) {
     overflow_end_time_ = now + kOverflowMemory;
   }
   interval_count_ = std::min(interval_count_ + 1, kStartupIntervalCount);
-  const Duration queue = rtt - base_rtt_ - delivery_rate_.GetTransferTime(kAckedBytes);
+  const Duration queue =
+      rtt - std::min(base_rtt_, rtt) - delivery_rate_.GetTransferTime(kAckedBytes);
   if (queue > kTargetDelay && interval_count_ == kStartupIntervalCount &&
       now >= competition_end_time_ && !drain_.GetCap() && !drain_.IsQueueForeign(now)) {
     HandleQueue(now, queue, interval);
