@@ -74,3 +74,11 @@ Times are when 50%, 90% and all of the nodes had finished. Shares are of the tim
 - **Choosing machines by their steal time.** Between two runs its correlation was 0.52. The median machine lost 0.3 to 0.8 of its 4 cores, and in every run some office lost about 2.
 - **A sampler at the daemons' priority.** On a full machine it missed up to 40 s on end, which were the seconds in which pieces moved. It reported 53% of waiting for the manifest instead of 23%.
   It now has real-time priority and a thread per daemon, and the report says how many samples it took. `all_pull` ran with the old one, which took 98% there.
+
+## After the first changes
+
+**Questions, written before the runs.**
+
+1. The origin now admits readers more cheaply and keeps sending under load, and peers search for no relays. Which stage of the release is the limit now?
+2. What do `few_pull`, `degraded` and `cold_start` give with default settings?
+3. Is an office's steal time the cost of waking halted cores, which an idle-priority loop on its two cores would avoid?
