@@ -601,7 +601,7 @@ Commit c2b542a6. The hypervisor withheld over half a core from 30 to 37 of the 2
 
 ### The second series
 
-[The manual](../docs/internals/scale.md) has most runs, and [cold_start.md](cold_start.md#real-daemons) the comparison of cold starts. `all_pull` at 60e8fbd0 with bee5b757 and seed 411
+[A later section](#the-figures-of-310b54b6) has most runs, and [cold_start.md](cold_start.md#real-daemons) the comparison of cold starts. `all_pull` at 60e8fbd0 with bee5b757 and seed 411
 gave 3.72 at 0.73, and 1.63 without stalls; one machine's results are missing from it. No `get` of the release failed, and its median fell from 168 to 104 s.
 
 p99 / floor in `few_pull`, by the longest stall that a request's two machines had:
@@ -741,3 +741,33 @@ and their p99 time is 127 to 138 ms.
 | Cores, median office machine | 0.38 / 0.17 / 0.06 / 0.15 | 0.38 / 0.18 / 0.05 / 0.21 |
 | Cores, median home machine | 0.35 / 0.14 / 0.05 / 0.31 | 0.41 / 0.16 / 0.06 / 0.32 |
 | Timing error p99, median and worst machine | 0.7, 51 ms | 1.2, 28 ms |
+
+## The figures of 310b54b6
+
+The manual gave these before [the time was measured](where_the_time_goes.md). Each office had a two-core machine and the homes shared 210, in the order in which they came.
+`few_pull`, `degraded` and the release are of 60e8fbd0 with bee5b757. All runs deferred sessions, which is not the default.
+
+| | `few_pull` | `all_pull` | `degraded` | `cold_start` | `mass_failure` |
+|---|---|---|---|---|---|
+| Seed | 412 | 421 | 413 | 424 | 425 |
+| p99 ratio, all requests | infinite | 4.20 | infinite | infinite | 5.34 |
+| Goodput ratio | 0.65 | 0.72 | 0.63 | 0.66 | 0.65 |
+| Requests that met no stall | 57% | 70% | 59% | 60% | 57% |
+| Their p99 ratio | 1.37 | 1.81 | 2.43 | infinite | 2.38 |
+| Requests refused or failed | 0.8% | 0.3% | 1.0% | 3.8% | 0.2% |
+| Idle streams that failed | 0 | 5 | 9,532 | 29,005 | 2,144 |
+| Longest bulk stall | 1.4 s | 11.1 s | 4.0 s | 12.9 s | 2.2 s |
+| Machines that lost over half a core | 61 | 39 | 49 | 54 | |
+| Timing error p99, median machine | 6.6 ms | 2.9 ms | 8.2 ms | 6.0 ms | 8.4 ms |
+
+Latency figures need a timing error under 1 ms. Where it was near that, commit 6874b62 gave
+[1.40 to 2.18 at 0.76 to 0.83](#the-figures-of-6874b62) in the three regimes.
+
+- In `all_pull`, the median office takes 0.40 cores and 181 MB, and the median home 0.013 cores and 19 MB. The two offices that refused streams
+  had lost 0.7 and 1.3 of their 2 cores.
+- In a cold start, the busiest and the starved offices refuse streams, up to 13 s late.
+  When the idle streams end, 6,000 a second at the busiest office, up to five offices collapse: their sockets overflow, and open streams time out.
+- In `mass_failure`, a tenth of the relays in use are killed, then paused, then cut off, and five machines with one office lose power at 45 s. The history
+  checker judged 10,772 more streams (`--history-clients 200`): 60 failed although a route existed, 4 stalled for up to 3.2 s, and none violated P1 or P3.
+- In `consumer_release` with `size_mb = 20` and `duration_s = 150`, 5,868 of 6,000 homes had a verified copy after 135 s, and the others were still fetching. The median
+  took 104 s, against a bound of 8 s. The homes' machines were short of CPU time.

@@ -82,3 +82,39 @@ Times are when 50%, 90% and all of the nodes had finished. Shares are of the tim
 1. The origin now admits readers more cheaply and keeps sending under load, and peers search for no relays. Which stage of the release is the limit now?
 2. What do `few_pull`, `degraded` and `cold_start` give with default settings?
 3. Is an office's steal time the cost of waking halted cores, which an idle-priority loop on its two cores would avoid?
+
+### The table at 19dcab62
+
+The layout and the seeds are the same, but the 176 machines are others, so a difference is not the product's alone: the offices lost less to steal this time.
+
+| | Release of 20 MB, seed 505 | `all_pull`, seed 502 |
+|---|---|---|
+| **Time** | **90 s**; every copy verified | **24 s** for 11.4 GB of pulls |
+| **Limit**, counted as above | **8.0 s** | **19.7 s** |
+| Limit of these machines | 40 s up to the 90%. Vantage spent 67% of it, and the emulator 15% | Not reached: 31% and 19% busy |
+| Ready, from the start | 3.6, 3.9, 4.5 s | 3.0, 3.3, 4.3 s |
+| Meanwhile, an office | Computes 69% in its loop and 15% in other threads; run queue 5% | 67% and 15%; run queue 8% |
+| All streams open | | 28.5, 29.6, 45.5 s, on a schedule that ends at 28 s |
+| Meanwhile, the busiest office | | Computes 67% and 13%; sends 92%; throttles bulk 13%; its uplink queues 9.4 ms |
+| First piece | 10.3, 21.4, 35.8 s | |
+| Verified copy | 46.4, 49.0, 89.8 s; 99% after 63 s | |
+| Typical request | 59 ms to the nearest office, 1.19 floors | 142 ms, 1.06 floors: 6.5 ms over its floor |
+| Slowest 1% | 362 ms, 8.4 floors. Of those to any office, 1.7% were refused | 287 ms, 2.11 floors (`input` 1.88, `lookup-10k` 2.12). 0.1% of lookups were refused |
+| Without a stall of the test bed | 1.07; 3.52 | 1.04; 1.25 |
+| A home computes | 4.7%, its `get` included; 39 us per packet | 1.6%; 85 us per packet |
+| It sends; receives; is on disk | 21%; 6%; 0.1% | 0.5%; 7%; 0 |
+| It waits for a core; its machine for the hypervisor | 37%; 10% | 3%; 18% |
+| Its `get` waits for | The manifest 16%, any source 3%, sources that send nothing 3%, pieces under its own CPU throttle 25%, pieces at its sources' rate 47%; finished 5% | |
+| An office computes; sends; is on disk | 43%; 51%; 0.1% | 50%; 94%; 0. Its uplink queues 1.6 ms |
+| It waits for a core; for the hypervisor; throttles bulk | 4%; 6%; 1% | 4%; 9%; 5% |
+| The origin, or the busiest office | Computes 66% and 19%; sends 59%; disk 2%; run queue 18%; steal 17% | Computes 68% and 4%; sends 86%; run queue 9%; steal 20%; throttles bulk 33% |
+| Why the last nodes were last | Slower machines. The last 1% ran on 2 of 128, with run queue waits of 43 and 59%. One of them lost 38% to steal; the other only 8%, and why it was slow is not known | Not their machines: the last tenth to open its streams had the others' steal, and was spread over many. Refused streams are the likely cause |
+| Why the slowest requests were slowest | 92% met a stall, against 62% of all; 36% were refusals | 88% met a stall, against 33% of all. 60% went to three offices |
+
+1. **The swarm now fills the homes' machines after 7 s instead of 14**, and a home's daemon spends 2.2 s instead of 2.6, with 94 links instead of 132. From then on those machines are the limit, at 5.0 Mbit/s a home
+   instead of 4.3. The origin refuses as many readers as before: 3,500 handshakes and 2,165 streams. [The manual](../docs/internals/scale.md#what-stands-in-the-way) lists what stands in the way.
+2. [The manual](../docs/internals/scale.md#6040-daemons) has the other scenarios.
+3. **Keeping an office's cores awake is no remedy.** In a synthetic load it cut their steal time to a quarter, and quadrupled the lateness on the other two cores. In `all_pull` the offices' steal fell from 9% to 5%, but their
+   event loops waited for a core 22% of the time instead of 4%, and the result was 34.8 at 0.80. A machine of homes was also lost during that run.
+
+A machine that is lost between two runs makes the next one wait for it until the timeout. That cost two runs, so check the machines after each.
