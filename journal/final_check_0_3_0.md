@@ -95,3 +95,45 @@ A wrong lead: the crowd first completed 1,610 copies against 4,322 at cca189dd. 
 | 4c2b313c | The same request and assertions, through a function that tolerates an early reset |
 | d25f0d38 | Stricter: it bounds each sample instead of the mean |
 | 93f16561 | It deletes two tests together with their features, and turns an expected failure into a test |
+
+## A second reader, after the last fixes
+
+Another reader who wrote none of the code read a4df4c93, 16bb5e09, 92544a7d and the product changes from 13d688c8 to b3177fb9, and repeated the campaigns at a load
+of 15 to 75. Nothing showed lost data, a wrong answer, wrong access, a crash or a hang. The product code of ad523ceb is that of 19dcab62.
+
+| Campaign | Commit | Seed | Size | Violations | Longest stall |
+|---|---|---|---|---|---|
+| Simulated, six modes | ad523ceb | 62000000 | 520 meshes | None | 2.7 s |
+| Streams | ad523ceb | 61001 | 250 faults, 37,785 streams | None | 2.0 s |
+| `--anycast` | ad523ceb | 61008 | 120, 19,136 | None | 1.9 s |
+| `--tcp` | ad523ceb | 61002 | 250, 38,599 | 4 of `resume_time`, in one stall | 3.2 s |
+| `--tcp` | ad523ceb | 61003 | 250, 40,417 | None | 2.8 s |
+| `--firewalls` | ad523ceb | 61004 | 250, 37,894 | 2, in one stall | 3.3 s |
+| `--firewalls` | ad523ceb | 61009 | 120, 19,041 | 137, in three episodes | 4.5 s |
+| `--tcp` | b3177fb9 | 61011 | 119, 18,691 | 33, in one stall | 4.7 s |
+| `--tcp` | b3177fb9 | 61012 | 123, 18,464 | None | 2.0 s |
+| `--firewalls` | b3177fb9 | 61013 | 121, 18,723 | 2, in two stalls | 3.4 s |
+| `--firewalls` | b3177fb9 | 61014 | 128, 18,636 | 134, in three episodes | 4.9 s |
+| Commands | ad523ceb | 61005 | 50 rounds: 1,902 puts, 2,297 joins, 399 revocations | None | |
+| Log, four offices | ad523ceb | 61006 | 20 rounds: 686 joins, 137 revocations, 162 policies | None | |
+| Releases | ad523ceb | 61007 | 50 rounds, 476 gets | None | |
+
+The machine's disk filled during the four runs at b3177fb9, and ended their recorders at slightly different times. The rows are for the histories cut at one earlier instant,
+so `termination` is unchecked for the streams that were open then. Uncut, the histories also show false violations of safety, all from the records that their ends lack.
+
+**The stalls over TCP are real.** In the five episodes at ad523ceb, no application that was running paused for over 0.23 s, and that of seed 61002 recurred at the same fault
+in one of two repetitions. At least six of the eleven episodes, with most of the streams, began as a home resumed from a pause of 15 s.
+
+**Late errors, cause unknown.** In one of four repetitions of seed 61002, an office was paused just as a relay failed. Twenty new streams of one home then stayed open for 3.6 to 4.5 s instead of 3 s.
+`OpenerSession::UpdateNewStreams()` can extend that timeout by a long round trip or an announced queue, but no trace was taken.
+
+**A race in the campaign.** It polls the checker while the histories are being written. The checker rejects a partial last line and prints no verdict, which passed for the end
+of all streams. One run thus stopped early, with eight false violations of `termination`. The poll must wait for a verdict.
+
+| Experiment | Result |
+|---|---|
+| Three downloads of 300 MB at the thread limit, during 1,075 reloads | All were exact, and no reload took over 0.15 s. A reload that removed the access ended all three |
+| Requests of 10 KB over TCP at twice a link's 20 Mbit/s, in each direction | No wrong, repeated or hanging request. Accepted ones took a median of 0.25 to 0.35 s against 0.05 s idle, as at 13d688c8 |
+| The same with 50 KB, at three times the rate | All were exact, and none was refused, so they took 28 s. Uploads of that size over UDP were not refused either |
+
+The changed tests of ba7e8e13, 4c2b313c, d25f0d38, 403b0f32 and 63e8aaff are as strict as before, or stricter. 93f16561 deletes two tests with their features.
