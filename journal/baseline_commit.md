@@ -179,7 +179,7 @@ A check after the failover and overload fixes that followed e8d4f96. Same method
 ## 5d3af91 against release 0.1.0
 
 The commits ran alternately on seeds 101 to 103, both under the test bed of 5d3af91, by the method in
-[performance.md](../docs/internals/performance.md#real-processes-on-one-machine). A cell is the p99 latency ratio and
+[baselines.md](baselines.md#earlier-series-of-vantage). A cell is the p99 latency ratio and
 the goodput ratio. The virtual cores waited for the host for 3, 61 and 2 s in the runs of 0.1.0, and for 19,
 30 and 1 s in the others, of 4,400 core-seconds each.
 

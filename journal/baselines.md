@@ -109,3 +109,122 @@ nothing else. A TCP system had 2-4 cores and kcptun 6, or 28 in `herd`. The p99 
   against 0.78-0.84 in the runs above.
 - `ssh -L` ran on the first four scenarios only, and was infinite at 0.01 or less.
 - kcptun took 211, 146, 104 and 219 CPU s/GB on those four. Vantage at e8d4f96 took 51, 31, 15 and 49.
+
+## Earlier series of Vantage
+
+[performance.md](../docs/internals/performance.md#real-processes-on-one-machine) has the current figures.
+
+### Commit 6874b62 against 0.1.0
+
+The median and range of `./dev bench NAME --seed N` for seeds 201 to 203, alternated with release 0.1.0
+on the same seeds. The machine was a virtual machine with 32 AMD EPYC cores that ran nothing else, on a
+shared host. Up to twelve scenarios ran side by side, each pinned to two to four cores, and `herd` to
+eight. `shared_cpu` had all its daemons on one core. No request or stream failed, and no byte was wrong.
+
+"Simulated" is the median of `vantage-sim` on the same seeds, with no CPU limit. A target in bold is missed.
+
+| Scenario | p99 latency ratio | Goodput ratio | Target | 0.1.0 | Simulated |
+|---|---|---|---|---|---|
+| `bufferbloat` | 1.13 (1.10-1.66) | 0.90 (0.87-0.90) | 1.2 at 0.85 | 1.11 at 0.89 | 1.08 at 0.90 |
+| `head_of_line` | 1.06 (1.05-1.38) | 0.88 (0.85-0.88) | 1.2 at 0.85 | 1.06 at 0.89 | 1.04 at 0.88 |
+| `long_haul` | 1.02 (1.02-1.16) | 0.89 (0.86-0.90) | 1.2 at 0.85 | 1.02 at 0.91 | 1.02 at 0.89 |
+| `detour` | 1.12 (1.09-1.49) | 0.87 (0.74-0.88) | 1.2 at 0.85 | 1.10 at 0.89 | 1.06 at 0.88 |
+| `churn` | 1.35 (1.29-2.44) | 0.86 (0.85-0.87) | 1.35 at 0.80 | 1.26 at 0.87 | 1.19 at 0.87 |
+| `slow_link` | 1.25 (1.22-1.35) | 0.89 (0.85-0.90) | 1.4 at 0.85 | 1.21 at 0.89 | 1.20 at 0.90 |
+| `herd` | 1.20 (1.19-1.32) | 0.88 (0.85-0.89) | 1.35 at 0.85 | 1.30 at 0.86 | 1.14 at 0.89 |
+| `last_mile` | 1.22 (1.20-2.20) | 0.90 (0.82-0.90) | 1.35 at 0.85 | 1.25 at 0.91 | 1.17 at 0.90 |
+| `household` | 4.27 (4.27-4.31) | 0.88 (0.84-0.90) | 5 at 0.75 | 4.27 at 0.87 | 4.25 at 0.89 |
+| `rate_drop` | 1.90 (1.23-1.97) | 0.88 (0.86-0.88) | Slowest 900 ms, at 0.80 | 1.34 at 0.88 | 1.17 at 0.89 |
+| `relay_failure` | 1.13 (1.11-1.36) | 0.84 (0.79-0.86) | Slowest 500 ms, at 0.80 | 1.16 at 0.86 | 1.06 at 0.86 |
+| `reordering` | 1.25 (1.22-1.54) | 0.90 (0.81-0.91) | 1.4 at 0.85 | 1.78 at 0.16 | 1.21 at 0.91 |
+| `shaper` | 1.10 (1.09-1.40) | 0.87 (0.85-0.88) | 1.35 at 0.85 | 5.24 at 0.87 | 1.06 at 0.87 |
+| `shared_core` | 1.13 (1.12-1.13) | 0.88 (0.88-0.88) | 1.2 **at 0.88** | 1.72 at 0.71 | 1.13 at 0.89 |
+| `large_replies` | 1.32 (1.29-1.40) | 0.91 (0.90-0.91) | 1.5 at 0.85 | 4.21 at 0.94 | 1.29 at 0.92 |
+| `wireless` | 2.45 (2.39-2.49) | 0.65 (0.64-0.65) | **1.3 times unloaded, at 0.72** | 2.70 at 0.60 | 2.18 at 0.64 |
+| `shared_cpu` | 1.81 (1.59-1.82) | 0.57 (0.54-0.60) | **1.5 at 0.6** | 5.04 at 0.42 |  |
+| `shapers/first_transfer` | 3.65 (2.85-4.97) | 0.85 (0.83-0.86) |  | 26.80 at 0.92 | 1.39 at 0.87 |
+
+Other medians of the same runs. The lowest share is the slowest bulk stream's part of its fair rate.
+
+| Scenario | Slowest request, ms | Lowest share | p99.9 of T / floor | p95 of T - floor, ms | Also, with the target in parentheses |
+|---|---|---|---|---|---|
+| `bufferbloat` | 88 | 0.90 | 2.06 | 4.6 |  |
+| `head_of_line` | 175 | 0.88 | 2.08 | 3.8 |  |
+| `long_haul` | 512 | 0.89 | 1.03 | 4.1 |  |
+| `detour` | 196 | 0.84 | 1.15 | 8.1 |  |
+| `churn` | 66 | 0.76 | 2.31 | 5.9 |  |
+| `slow_link` | 167 | 0.88 | 1.37 | 12.5 | `input` 1.18 (1.4) |
+| `herd` | 188 | 0.81 | 1.24 | 13.0 | Worst relay's throughput variation 0.06, but 0.19 in one run (0.1) |
+| `last_mile` | 194 | 0.86 | 2.11 | 15.7 | Jitter 1.22 (1.35), policer 1.07 (1.35), bursty loss 1.11 (1.5) |
+| `household` | 498 | 0.88 | 8.06 | 198.5 | 1.10 while alone (1.2) |
+| `rate_drop` | 762 | 0.88 | 9.25 | 5.6 |  |
+| `relay_failure` | 194 | 0.74 | 1.15 | 8.4 | Longest bulk stall 471 ms, but 758 in one run (700) |
+| `reordering` | 131 | 0.89 | 1.29 | 19.9 |  |
+| `shaper` | 104 | 0.84 | 1.37 | 1.4 |  |
+| `shared_core` | 300 | 0.74 | 1.17 | 13.9 |  |
+| `large_replies` | 154 | 0.91 | 1.53 | 23.2 | 10 KB 1.05 (1.2), 64 KB 1.14, 250 KB 1.32 |
+| `wireless` | 168 | 0.62 | 2.98 | 50.1 | 1.2 times the p99 without bulk on the varying link, and 1.7 on Wi-Fi |
+| `shared_cpu` | 111 | 0.34 | 2.31 | 23.2 |  |
+| `shapers/first_transfer` | 205 | 0.77 | 5.04 | 5.8 | Behind the kernel's `tbf`. The homes of 20 and 100 Mbit/s have 1.2-1.6 |
+
+What is missed:
+
+- `shared_core` has a goodput ratio of 0.877, and `churn` is at its limit.
+- On Wi-Fi, [no fixed rate](shapers_and_wireless.md) meets both `wireless` targets.
+- In `shared_cpu` the core is full, and bulk [gives way](../docs/internals/overload.md) to requests.
+- p95 of T - floor exceeds 15 ms with jitter, large replies, a full core or other programs' traffic.
+- p99.9 exceeds 2.3, the target under independent loss, with cross traffic, a changing or unknown rate, and
+  narrowly in `churn` and `shared_cpu`.
+
+These figures need cores that run when asked. During seed 201 the host kept the virtual cores waiting for 294 s,
+against 3 and 8 s in the other runs. That run is the bad end of most ranges, and it misses most targets.
+`herd` has 65 daemons: with the test bed it [reaches](bulk_batching.md) a goodput ratio of about
+0.86 on four cores and 0.76 on two.
+
+### Other systems
+
+The alternatives ran [once each](#on-an-idle-machine), separately, on the same
+kind of machine.
+
+| Scenario | Lowest p99 latency ratio | Most bulk |
+|---|---|---|
+| `bufferbloat` | kcptun 2.1 at 0.51 | BBR 29.1 at 0.94 |
+| `head_of_line` | kcptun 1.7 at 0.60 | BBR 20.1 at 0.92 |
+| `long_haul` | kcptun 3.3 at 0.46 | BBR 8.2 at 0.87 |
+| `detour` | kcptun 3.0 at 0.42 | HAProxy 16.7 at 0.75 |
+| `churn` | kcptun 3.2 at 0.38 | BBR 73.8 at 0.61 |
+| `slow_link` | kcptun 2.5 at 0.48 | BBR 15.6 at 0.94 |
+| `herd` | kcptun 34.4 at 0.05 | HAProxy infinite at 0.09 |
+| `last_mile` | kcptun 9.5 at 0.33 | BBR 31.8 at 0.93 |
+| `household` | kcptun 7.0 at 0.50 | BBR 19.5 at 0.96 |
+| `rate_drop` | CUBIC 18.5 at 0.11 | BBR 192.5 at 0.91 |
+| `relay_failure` | CUBIC 17.2 at 0.02 | HAProxy infinite at 0.30 |
+
+### Against 0.2.1
+
+`./dev bench NAME --seed N` for seeds 9401 to 9403, with 1761b07 and candidates for 0.3.0 in turn, on a virtual machine with 32 AMD EPYC cores. The scenarios of each
+group ran side by side. Each cell has the p99 ratio and the goodput ratio of the three runs. Steal was at most 0.02 cores, but 0.13 in the second run of 0.2.1 in the second group.
+
+| Scenario | Cores | 0.2.1 | 0.3.0 |
+|---|---|---|---|
+| **Commit 1d0474d9** | | | |
+| `bufferbloat` | 4 | 1.10 at 0.90, 1.12 at 0.90, 1.11 at 0.90 | 1.10 at 0.91, 1.12 at 0.90, 1.12 at 0.90 |
+| `head_of_line` | 4 | 1.05 at 0.88, 1.05 at 0.88, 1.05 at 0.88 | 1.05 at 0.89, 1.05 at 0.88, 1.05 at 0.89 |
+| `long_haul` | 4 | 1.02 at 0.89, 1.02 at 0.89, 1.02 at 0.89 | 1.02 at 0.89, 1.02 at 0.90, 1.02 at 0.91 |
+| `detour` | 4 | 1.09 at 0.88, 1.11 at 0.88, 1.15 at 0.87 | 1.11 at 0.89, 1.12 at 0.88, 1.11 at 0.88 |
+| `churn` | 4 | 1.30 at 0.87, 1.29 at 0.87, 1.33 at 0.85 | 1.24 at 0.89, 1.26 at 0.86, 1.32 at 0.87 |
+| `shared_core` | 4 | 1.13 at 0.88, 1.11 at 0.89, 1.12 at 0.88 | 1.14 at 0.88, 1.13 at 0.88, 1.12 at 0.88 |
+| `firewalls/udp_blocked` | 4 | Has no TCP links | 3.74 at 0.87, 3.45 at 0.87, 3.54 at 0.87 |
+| `region_degrades`, from 3 s after the change | 4 | Infinite at 0.73, 0.68, 0.73 | 1.52 at 0.84, 1.42 at 0.86, 1.46 at 0.87 |
+| **Commit b6726287** | | | |
+| `region_degrades`, from 3 s after the change | 16 | Infinite at 0.75, 0.67, 0.75 | 1.20 at 0.87, 1.22 at 0.85, 1.24 at 0.87 |
+| Its refused or failed requests; longest bulk stall | | 8-9%; 5.6-11.4 s | None; 1.1-1.3 s |
+| `herd` | 8 | 1.16 at 0.82, 1.23 at 0.85, 1.19 at 0.84 | 1.20 at 0.86, 1.21 at 0.76, 1.20 at 0.85 |
+| `relay_failure` | 2 | 1.17 at 0.83, 1.27 at 0.71, 1.19 at 0.83 | 1.22 at 0.74, 1.20 at 0.83, 1.22 at 0.84 |
+| `shaper` | 2 | 1.09 at 0.86, 1.14 at 0.87, 1.09 at 0.87 | 1.11 at 0.89, 1.07 at 0.87, 1.11 at 0.88 |
+| `wireless` | 2 | 2.40 at 0.64, 2.75 at 0.67, 2.44 at 0.65 | 2.48 at 0.67, 2.30 at 0.67, 2.27 at 0.63 |
+| `slow_link` | 2 | 1.23 at 0.90, 1.24 at 0.90, 1.23 at 0.90 | 1.24 at 0.90, 1.24 at 0.90, 1.25 at 0.90 |
+
+`herd` and `relay_failure` each miss their goodput target in one run of 0.3.0, and the cause is not known. With its test bed, `region_degrades` needs six cores.
+
+Behind `tbf`, `shapers/first_transfer` has 1.4 (1.28-1.50) at 0.86 over six other seeds at 2746643.
