@@ -7,7 +7,7 @@ from pathlib import Path
 from cluster import VANTAGE
 from disks import requires_loop_devices
 from emulation import requires_emulator
-from fault_injection.campaign import run_campaign
+from fault_injection.campaign import have_streams_ended, run_campaign
 from fault_injection.commands import campaign as command_campaign
 from fault_injection.commands.checker import check_history
 from fault_injection.commands.history import Kind
@@ -25,6 +25,14 @@ def test_history_is_correct_under_faults(tmp_path: Path) -> None:
     assert counts["violations"] == 0
     assert counts["completed"] > 100
     assert counts["commits"] > 50
+
+
+def test_campaign_waits_for_a_partly_written_history(tmp_path: Path) -> None:
+    opened = "vantage-history 1\n1000 0 open 1 opener 1 0 -\n"
+    for ending, has_ended in (("", False), ("2000 0 res", False),
+                              ("2000 0 reset 1 opener 0 0 -\n", True)):
+        (tmp_path / "home.history").write_text(opened + ending)
+        assert have_streams_ended(tmp_path) == has_ended, ending
 
 
 @requires_emulator

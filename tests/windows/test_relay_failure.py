@@ -9,7 +9,7 @@ import time
 
 import pytest
 from cluster import TIMEOUT, VANTAGE, wait_until
-from fault_injection.campaign import check_history
+from fault_injection.campaign import check_history, have_streams_ended
 from firewall import apply_firewall, format_ports
 from shares import list_files, read_texts, write_build
 from wine import PROGRAM
@@ -73,8 +73,7 @@ def test_history_of_streams_is_correct(office, home, kill_relay, tmp_path):
         time.sleep(3)
         for process in (first, second):
             process.send_signal(signal.SIGUSR2)
-        wait_until(lambda: "termination:" not in check_history(tmp_path, safety_only=True).stdout,
-                   "all streams have ended")
+        wait_until(lambda: have_streams_ended(tmp_path), "all streams have ended")
 
     result = check_history(tmp_path, safety_only=True)
     assert result.returncode == 0, result.stdout

@@ -30,6 +30,12 @@ def check_history(directory: Path, safety_only: bool) -> subprocess.CompletedPro
                           capture_output=True, text=True)
 
 
+def have_streams_ended(directory: Path) -> bool:
+    # The checker rejects a history whose last line is still being written, and prints no verdict.
+    verdict = check_history(directory, safety_only=True).stdout
+    return verdict != "" and "termination:" not in verdict
+
+
 def send_signals(applications: list[Daemon], signal_number: int) -> None:
     for application in applications:
         application.send_signal(signal_number)
@@ -64,7 +70,7 @@ def run_campaign(directory: Path, fault_count: int, seed: int, safety_only: bool
         deadline = time.monotonic() + DRAIN_TIMEOUT_S
         while time.monotonic() < deadline:
             time.sleep(2)
-            if "termination:" not in check_history(directory, safety_only=True).stdout:
+            if have_streams_ended(directory):
                 break
         for program in [*applications, *(daemons[0] for daemons in network.daemons.values())]:
             program.check_running()
