@@ -224,7 +224,7 @@ class Doctor {
     if (GetNumber(status.at("counters"), "incompatible_datagrams") > 0) {
       AddCheck("version", Severity::kWarning,
                "a node with an incompatible protocol version made contact",
-               "Upgrade every node that runs a release before 0.3.0.");
+               "Upgrade every node that runs a release before 0.4.0.");
     }
   }
 

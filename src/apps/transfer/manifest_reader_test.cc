@@ -115,7 +115,7 @@ TEST(RequestTest, OlderProtocolIsRefusedWithBothVersions) {
   Bytes payload = Request{}.Encode();
   payload[0] = 2;
   EXPECT_EQ(Request::Decode(payload).error().message,
-            "incompatible transfer protocol: client_version=2, server_version=3");
+            "incompatible transfer protocol: client_version=2, server_version=4");
 }
 
 }  // namespace

@@ -15,7 +15,7 @@
 namespace vantage::transfer {
 
 inline constexpr std::string_view kServiceName = "vantage-share";
-inline constexpr uint8_t kProtocolVersion = 3;
+inline constexpr uint8_t kProtocolVersion = 4;
 
 // With this reason a reader that began alone resets its stream, and continues in the swarm.
 inline constexpr std::string_view kSwarmResetReason = "continues with peers";

@@ -13,7 +13,7 @@
 
 namespace vantage {
 
-inline constexpr uint8_t kProtocolVersion = 3;
+inline constexpr uint8_t kProtocolVersion = 4;
 // The UDP payload of a 1,100-byte IPv4 packet. A path that does not carry it is unusable.
 inline constexpr size_t kBaseDatagramSize = 1072;
 // A path is assumed to carry this size until it is lost; larger sizes need a successful probe.
