@@ -9,8 +9,9 @@ namespace vantage {
 namespace {
 
 constexpr std::string_view kRevocationLabel = "vantage revocation";
-// The tag of a revocation's only extension.
+// The tags of a revocation's extensions.
 constexpr uint8_t kRetirementTag = 1;
+constexpr uint8_t kKeepsChangesTag = 2;
 
 // Takes the position of a SignedFormat, so no earlier release mistakes it for a revocation.
 constexpr uint8_t kGroupChangeFormat = 3;
@@ -29,6 +30,9 @@ Bytes EncodeSignedFields(const Revocation& revocation) {
   Extensions extensions = revocation.unknown_extensions;
   if (revocation.is_retirement) {
     extensions[kRetirementTag] = {};
+  }
+  if (revocation.keeps_changes) {
+    extensions[kKeepsChangesTag] = {};
   }
   if (revocation.group_change) {
     writer.WriteU8(kGroupChangeFormat);
@@ -76,6 +80,8 @@ Result<Revocation> Revocation::Decode(ByteView encoded) {
   revocation.unknown_extensions = ReadExtensions(reader, format);
   TakeExtension(reader, revocation.unknown_extensions, kRetirementTag,
                 [&](ByteReader&) { revocation.is_retirement = true; });
+  TakeExtension(reader, revocation.unknown_extensions, kKeepsChangesTag,
+                [&](ByteReader&) { revocation.keeps_changes = true; });
   if (is_group_change) {
     revocation.group_change = {ReadName(reader), reader.ReadU32(), reader.ReadBoundedU8(1) != 0};
   }
@@ -227,6 +233,9 @@ void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocatio
     ++delegated_count_;
   } else {
     update_latest(revocation.is_retirement ? &LatestEntries::retirement : &LatestEntries::by_root);
+    if (!revocation.is_retirement && !revocation.keeps_changes) {
+      update_latest(&LatestEntries::discarding_changes);
+    }
   }
 }
 

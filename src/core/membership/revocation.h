@@ -43,6 +43,8 @@ struct Revocation {
   // If set, nothing is revoked: this changes the groups of the same certificates. It shares the
   // revocations' set, so every node must have it before it admits a member.
   std::optional<GroupChange> group_change;
+  // The root's statement that a retired office was not stolen. See RevocationSet::IsAdoptable().
+  bool keeps_changes = false;
 
   // Normalizes the fields of `revocation`, and replaces its intermediate and signature.
   static Result<Revocation> Sign(const Issuer& issuer, Revocation revocation);
@@ -99,6 +101,16 @@ class RevocationSet {
   bool IsRetired(const FormerSigner& signer) const {
     return FindRevocation(signer, &LatestEntries::retirement) != nullptr;
   }
+  // True if `intermediate` is retired, and each revocation that covers it has `keeps_changes`. The
+  // other offices then sign its additions to groups and its policy again, as the log holds them.
+  bool IsAdoptable(const std::optional<IntermediateCertificate>& intermediate) const {
+    return IsRetired(intermediate) &&
+           FindRevocation(intermediate, &LatestEntries::discarding_changes) == nullptr;
+  }
+  // True if what `intermediate` has signed is revoked, and is not adopted either.
+  bool IsDistrusted(const std::optional<IntermediateCertificate>& intermediate) const {
+    return IsRevoked(intermediate) && !IsAdoptable(intermediate);
+  }
   // True if the intermediate or a former signer of `certificate` is retired.
   bool HasRetiredSigner(const Certificate& certificate) const;
   // True if an intermediate of `office` has signed an entry.
@@ -122,6 +134,8 @@ class RevocationSet {
     uint64_t by_any_issuer = 0;
     uint64_t by_root = 0;
     uint64_t retirement = 0;
+    // Of the root's revocations without `keeps_changes`.
+    uint64_t discarding_changes = 0;
   };
   using EntryKind = uint64_t LatestEntries::*;
 
