@@ -32,6 +32,7 @@ struct TransferArguments {
   std::string local_path;
   std::vector<std::string> exclude_patterns;
   bool deletes_extra_entries = false;
+  bool allows_empty_source = false;
   bool is_dry_run = false;
   bool is_forced = false;
   bool requires_absence = false;
@@ -222,6 +223,9 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
                                     .deletes_extra_entries = arguments.deletes_extra_entries,
                                     .is_dry_run = arguments.is_dry_run,
                                     .retry_timeout = arguments.retry_timeout_s * 1s};
+  if (arguments.allows_empty_source) {
+    options.deletion_guard = transfer::DeletionGuard::kNone;
+  }
   if (Result<> status = ParseVersionArguments(arguments, options).and_then([&] {
         return ParseTrafficArguments(arguments, options);
       });
@@ -380,6 +384,8 @@ void AddTransferCommand(Command command, Operation operation) {
   command
       .AddFlag("--delete", arguments->deletes_extra_entries,
                "Delete the entries of the destination tree that the source lacks")
+      .AddFlag("--allow-empty-source", arguments->allows_empty_source,
+               "Let --delete delete files even if the source has none")
       .AddFlag("--force", arguments->is_forced,
                "Commit even if the destination has changed since the command started")
       .AddFlag("--dry-run", arguments->is_dry_run, "Compare, and write nothing")

@@ -319,6 +319,7 @@ class ConfigParser {
         .from = table.ReadString("from", RemotePath::Parse).value_or(RemotePath{}),
         .path = path.has_filename() ? path : path.parent_path(),
         .deletes_extra_entries = table.ReadBoolean("delete").value_or(false),
+        .allows_empty_source = table.ReadBoolean("allow_empty_source").value_or(false),
         .exclude_patterns = table.ReadStringArray(
             "exclude", [](std::string_view text) { return Result<std::string>(text); }),
         .hours = table.ReadString("hours", HourRange::Parse)};
@@ -334,8 +335,9 @@ class ConfigParser {
 
   void ReadMirrors() {
     const ShareChecker checker;
-    for (TableReader& table : root_.ReadTableArray(
-             "mirror", {"from", "path", "delete", "exclude", "max_rate_mbit", "hours"})) {
+    for (TableReader& table :
+         root_.ReadTableArray("mirror", {"from", "path", "delete", "allow_empty_source", "exclude",
+                                         "max_rate_mbit", "hours"})) {
       if (config_.mirrors.size() == kMaxMirrorCount) {
         root_.AddError("mirror", fmt::format("there may be at most {} tables", kMaxMirrorCount));
         return;

@@ -85,6 +85,8 @@ struct MirrorConfig {
   // Lexically normal, and without a final "/".
   std::filesystem::path path;
   bool deletes_extra_entries = false;
+  // Deletes files even for a source that has none, or that is on new storage.
+  bool allows_empty_source = false;
   std::vector<std::string> exclude_patterns;
   std::optional<Bandwidth> max_rate;
   // In local time. Absent means always.

@@ -116,7 +116,7 @@ Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& 
     return entries->FindEntry(expected.path).map([&](const std::optional<Entry>& actual) {
       is_edited |= expected.IsTransferred() &&
                    (!actual || actual->type != expected.type || actual->digest != expected.digest ||
-                    actual->text != expected.text ||
+                    actual->size != expected.size || actual->text != expected.text ||
                     HasTransferredAttributes(*base, JoinPath(GetTransferPath(), expected.path),
                                              expected, *actual) != true);
     });

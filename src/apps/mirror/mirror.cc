@@ -232,6 +232,8 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .confinement_directory = mirror_.confinement_directory,
       .exclude_patterns = mirror_.exclude_patterns,
       .deletes_extra_entries = mirror_.deletes_extra_entries,
+      .deletion_guard =
+          mirror_.allows_empty_source ? DeletionGuard::kNone : DeletionGuard::kEmptySource,
       // The order of another version would be unknown.
       .source_version = mirror_.from.IsAnycast() ? std::optional(identity.version) : std::nullopt,
       // With any:, this failure lets another office continue.

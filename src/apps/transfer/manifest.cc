@@ -67,6 +67,10 @@ Manifest::Manifest()
 
 Result<> Manifest::PutEntry(const Entry& entry) {
   version_.reset();
+  has_file_or_symlink_ |= entry.type == EntryType::kFile || entry.type == EntryType::kSymlink;
+  if (entry.type == EntryType::kUnavailable && !unavailable_path_) {
+    unavailable_path_ = entry.path;
+  }
   database_.RunStatement("REPLACE INTO entries VALUES(?, ?, ?)", GetParentPath(entry.path),
                          GetFileName(entry.path), entry.Encode());
   return database_.GetStatus();

@@ -79,6 +79,11 @@ class Manifest {
   // The same for `entry` and everything in it.
   Result<> VisitSubtree(const Entry& entry, const Visitor& visit) const;
 
+  // These two cover every entry that has been put, even a replaced one.
+  bool HasFileOrSymlink() const { return has_file_or_symlink_; }
+  // Returns the path of the first kUnavailable entry.
+  const std::optional<std::string>& GetUnavailablePath() const { return unavailable_path_; }
+
   // Requires a root that is transferred.
   Result<Version> ComputeVersion() const;
 
@@ -89,6 +94,8 @@ class Manifest {
 
   mutable Database database_;
   mutable std::optional<Version> version_;
+  bool has_file_or_symlink_ = false;
+  std::optional<std::string> unavailable_path_;
 };
 
 // True if `name` starts with kReservedPrefix on a file system that ignores case.

@@ -77,6 +77,7 @@ struct Request {
   Precondition precondition = Precondition::kUnchanged;
   Version expected_version{};
   uint16_t source_mode = 0;
+  bool allows_empty_source = false;
 
   static Result<Request> Decode(ByteView payload);
   Bytes Encode() const;
@@ -88,12 +89,14 @@ struct Request {
 struct Accept {
   // kPut, unless it is a dry run.
   std::string transaction_id;
-  // The remaining fields are for kGet. This is Request::path without symlinks.
+  // The next four fields are for kGet. This is Request::path without symlinks.
   std::string resolved_path;
   bool is_tree = false;
   // Request::path names the same entry after each "NAME/.." is removed from its text.
   bool matches_lexical_path = true;
   uint16_t source_mode = 0;
+  // kPut: an earlier attempt may have applied a part of the commit.
+  bool is_recovering = false;
 
   static Result<Accept> Decode(ByteView payload);
   Bytes Encode() const;

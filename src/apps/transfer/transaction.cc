@@ -81,6 +81,7 @@ class FileTransaction final : public Transaction {
   }
   const std::string& GetId() const override { return id_; }
   const std::string& GetTargetPath() const override { return destination_.target_path; }
+  bool IsRecovering() const override { return directory_ && directory_->IsApplying(); }
   const std::optional<Summary>& GetResult() const override { return result_; }
 
   Result<Summary> Plan(const Manifest& manifest,
@@ -216,7 +217,6 @@ class FileTransaction final : public Transaction {
 
  private:
   std::string GetDisplayPath() const { return destination_.GetDisplayPath(); }
-  bool IsRecovering() const { return directory_ && directory_->IsApplying(); }
   Validator MakeValidator() {
     return {destination_, directory_ ? &*directory_ : nullptr, committer_};
   }
@@ -390,6 +390,7 @@ class FileTransaction final : public Transaction {
       return MakeValidator().CheckLock(directory, path, /*may_wait=*/true);
     }));
     ASSIGN_OR_RETURN(CommitPlan plan, Validate(RehashScope::kDisplaced));
+    RETURN_IF_ERROR(options_.check_location(GetTargetPath()));
     if (plan.changes != plan_->changes || plan.failed_names != plan_->failed_names) {
       return MakeBusyError(GetDisplayPath());
     }

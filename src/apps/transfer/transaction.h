@@ -26,6 +26,15 @@ enum class Precondition : uint8_t {
   kNone,
 };
 
+// When a transaction fails instead of deleting files or symlinks that the source lacks.
+enum class DeletionGuard : uint8_t {
+  kNone,
+  // The source has no file or symlink, like a new or missing disk.
+  kEmptySource,
+  // The source is on other storage than the one that filled the destination.
+  kNewStorage,
+};
+
 // Returns the digest of the file at `path` in `root`, which is a directory of the destination or
 // holds staged files. A transaction may ask for one file several times.
 using FileHasher =
@@ -52,6 +61,12 @@ struct TransactionOptions {
   // there.
   std::function<std::optional<Sha256Digest>(const FileStatus& status)> find_digest =
       [](const FileStatus&) { return std::nullopt; };
+  DeletionGuard deletion_guard = DeletionGuard::kNone;
+  // Runs under the locks of a commit. Fails if `base` has been replaced, or if a disk that held a
+  // part of `target_path` is no longer mounted.
+  std::function<Result<>(const std::string& target_path)> check_location = [](const std::string&) {
+    return Result<>();
+  };
 };
 
 // Call Begin() or Resume(), Register(), Plan(), stage the missing files, and call Commit(). After
@@ -86,6 +101,8 @@ class Transaction {
   virtual const std::string& GetId() const = 0;
   // The path in `base` that the source becomes.
   virtual const std::string& GetTargetPath() const = 0;
+  // True if an interrupted attempt may have applied a part of the commit.
+  virtual bool IsRecovering() const = 0;
   // Set once the transaction has committed, also by an earlier attempt.
   virtual const std::optional<Summary>& GetResult() const = 0;
 

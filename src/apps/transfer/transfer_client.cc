@@ -335,6 +335,7 @@ class Download {
                                   .excludes = ExcludeList(options.exclude_patterns),
                                   .deletes_extra_entries = options.deletes_extra_entries,
                                   .precondition = options.precondition,
+                                  .deletion_guard = options.deletion_guard,
                               },
                           .cache = command_.cache,
                           .progress = command_.progress,
@@ -394,6 +395,7 @@ class Upload {
     request.is_tree = source_.IsTree();
     request.source_mode = source_.GetRoot().GetStatus().value_or(FileStatus{}).mode & 0777;
     request.deletes_extra_entries = options.deletes_extra_entries;
+    request.allows_empty_source = options.deletion_guard == DeletionGuard::kNone;
     request.is_dry_run = options.is_dry_run;
     request.precondition = options.precondition;
     request.expected_version = options.expected_version;

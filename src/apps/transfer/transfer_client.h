@@ -9,6 +9,7 @@
 #include "transfer/manifest.h"
 #include "transfer/progress.h"
 #include "transfer/remote_path.h"
+#include "transfer/transaction.h"
 
 namespace vantage::transfer {
 
@@ -25,6 +26,8 @@ struct TransferOptions {
   std::string reuse_directory;
   std::vector<std::string> exclude_patterns;
   bool deletes_extra_entries = false;
+  // kPut cannot have kNewStorage.
+  DeletionGuard deletion_guard = DeletionGuard::kEmptySource;
   bool is_dry_run = false;
   Precondition precondition = Precondition::kUnchanged;
   Version expected_version{};
