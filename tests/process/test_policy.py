@@ -204,6 +204,7 @@ def test_revoking_the_signer_suspends_the_policy_unless_it_was_retired(cluster, 
     if not is_retired:
         wait_until(lambda: not is_listening(address), "the policy is suspended")
         assert "office paris is revoked" in get_policy_state(home)["problems"][0]
-    assert apply_policy(office, rule)["version"] == 2
+    is_adopted_by_rome = "signed by rome" in home.run("policy", "show").stderr
+    assert apply_policy(rome if is_adopted_by_rome else office, rule)["version"] == 2
     wait_for_echo(address)
     assert get_policy_state(home) == {"version": 2, "problems": [], "owner_keys": []}

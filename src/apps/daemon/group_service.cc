@@ -18,7 +18,7 @@ GroupService::GroupService(const DaemonView& daemon, LocalApiServer& server)
     : daemon_(daemon), access_timer_(daemon.runtime, [this] { EndLostAccess(); }) {
   Router& router = daemon.node.GetRouter();
   if (daemon.identity.issuer) {
-    editor_.emplace(daemon.runtime, daemon.identity, daemon.node.GetMembers(),
+    editor_.emplace(daemon.runtime, daemon.identity, router.GetContext().members,
                     router.GetDirectory());
   }
   router.GetContext().members.AddGroupLossCallback([this](const std::set<std::string>& members) {

@@ -107,10 +107,19 @@ Result<ClaimName> CertificateSigner::SignEnrolment(const JoinRequest& request,
       replaces_before = std::max(replaces_before, other.issued_at + 1s);
     }
   }
-  for (const Certificate& previous : ListEnrolments(request)) {
+  const uint64_t name_digest = registry_.GetNameDigest(request.name);
+  const std::vector<Certificate> enrolments = ListEnrolments(request);
+  for (const Certificate& previous : enrolments) {
     if (members_.CheckCertificate(previous, now)) {
-      return ClaimName{previous, replaces_before};
+      return ClaimName{previous, replaces_before, name_digest};
     }
+  }
+  // A later `issued_at` would escape the revocations and the changes of groups since the first.
+  if (!enrolments.empty()) {
+    return MakeError(ErrorCode::kDenied,
+                     "the certificate that {} got with this token has expired or is revoked; ask "
+                     "for a new token",
+                     request.name);
   }
   const WallTime issued_at =
       members_.GetRevocations().GetNextIssueTime(request.name, runtime_.GetWallTime());
@@ -119,9 +128,10 @@ Result<ClaimName> CertificateSigner::SignEnrolment(const JoinRequest& request,
                      .groups = invitation.terms.groups,
                      .key = request.key,
                      .issued_at = std::max(issued_at, replaces_before),
-                     .invitation_use = {{invitation.id, static_cast<uint16_t>(index)}}})
+                     .invitation_use = {{invitation.id, static_cast<uint16_t>(index)}},
+                     .former_signers = ListFormerSigners({}, invitation.intermediate)})
       .map([&](Certificate certificate) {
-        return ClaimName{std::move(certificate), replaces_before};
+        return ClaimName{std::move(certificate), replaces_before, name_digest};
       });
 }
 
@@ -152,14 +162,16 @@ std::vector<Certificate> CertificateSigner::ListEnrolments(const JoinRequest& re
   return certificates;
 }
 
-// A thief could have signed `renewed`, so only the root's retirement of its signer releases it.
-std::vector<FormerSigner> CertificateSigner::ListFormerSigners(const Certificate& renewed) const {
+// A thief could have signed the token or the certificate that this office honours, so the new
+// certificate depends on their signers until the root retires those.
+std::vector<FormerSigner> CertificateSigner::ListFormerSigners(
+    std::vector<FormerSigner> signers,
+    const std::optional<IntermediateCertificate>& last_signer) const {
   const auto describe_signer = [](const IntermediateCertificate& intermediate) {
     return FormerSigner{GetNodeId(intermediate.name), intermediate.issued_at};
   };
-  std::vector<FormerSigner> signers = renewed.former_signers;
-  if (renewed.intermediate) {
-    signers.push_back(describe_signer(*renewed.intermediate));
+  if (last_signer) {
+    signers.push_back(describe_signer(*last_signer));
   }
   std::erase_if(signers, [&](const FormerSigner& signer) {
     return signer == describe_signer(identity_.issuer.value().intermediate.value()) ||
@@ -238,7 +250,7 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
                      certificate.name);
   }
   CertificateClaims claims = certificate;
-  claims.former_signers = ListFormerSigners(certificate);
+  claims.former_signers = ListFormerSigners(certificate.former_signers, certificate.intermediate);
   if (claims.former_signers.size() > FormerSigner::kMaxCount) {
     return MakeError(
         ErrorCode::kUnreachable,

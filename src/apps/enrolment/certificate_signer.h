@@ -32,7 +32,8 @@ class CertificateSigner {
 
   Result<Invitation> SignInvitation(const Secret& secret, InvitationTerms terms) const;
 
-  // `request` is signed by the key of `invitation`. A repeated one gets its earlier certificate.
+  // `request` is signed by the key of `invitation`. A repeated one gets its earlier certificate
+  // or a refusal, and never a second enrolment.
   Result<ClaimName> SignEnrolment(const JoinRequest& request, const Invitation& invitation,
                                   WallTime now) const;
   // Returns the revocation of the earlier holders of the name of `certificate`, if an office that
@@ -45,7 +46,9 @@ class CertificateSigner {
  private:
   Result<> CheckTerms(const JoinRequest& request, const Invitation& invitation, WallTime now) const;
   std::vector<Certificate> ListEnrolments(const JoinRequest& request) const;
-  std::vector<FormerSigner> ListFormerSigners(const Certificate& renewed) const;
+  std::vector<FormerSigner> ListFormerSigners(
+      std::vector<FormerSigner> signers,
+      const std::optional<IntermediateCertificate>& last_signer) const;
   Result<> CheckName(const JoinRequest& request, const InvitationTerms& terms) const;
   bool HasLaterHolder(const Certificate& certificate) const;
   Result<Certificate> SignClaims(CertificateClaims claims) const;

@@ -93,7 +93,8 @@ Result<> EnrolmentServer::CheckReady() const {
   return {};
 }
 
-// Each refusal that follows from the registry is final, because nothing leaves it.
+// Each refusal that follows from the registry is final, because nothing leaves it. The log refuses
+// a certificate that was signed from a stale registry.
 void EnrolmentServer::AdvanceJoin(const Join& join) {
   const JoinRequest& request = join.request;
   const Result<WallTime> now =
@@ -123,19 +124,21 @@ void EnrolmentServer::AdvanceJoin(const Join& join) {
     FinishJoin(join, tl::unexpected(claim.error()));
     return;
   }
-  log_.Submit(
-      *claim, [this, join, invitation = *invitation, now = *now](const Result<>& committed) {
-        if (committed) {
-          // This office may only now know that the token has a revoked user.
-          FinishJoin(join, signer_.SignEnrolment(join.request, invitation, now)
-                               .map([](const ClaimName& stored) { return stored.certificate; }));
-        } else if (committed.error().code == ErrorCode::kDenied && !join.is_log_current) {
-          // The holder that this office did not know may be revoked.
-          RepeatJoin(join);
-        } else {
-          FinishJoin(join, tl::unexpected(committed.error()));
-        }
-      });
+  log_.Submit(*claim, [this, join, invitation = *invitation, now = *now,
+                       name_digest = claim->name_digest](const Result<>& committed) {
+    if (committed) {
+      // This office may only now know that the token has a revoked user.
+      FinishJoin(join, signer_.SignEnrolment(join.request, invitation, now)
+                           .map([](const ClaimName& stored) { return stored.certificate; }));
+    } else if (committed.error().code == ErrorCode::kDenied &&
+               (!join.is_log_current ||
+                log_.GetRegistry().GetNameDigest(join.request.name) != name_digest)) {
+      // The certificate that this office did not know may be revoked, or be this machine's.
+      RepeatJoin(join);
+    } else {
+      FinishJoin(join, tl::unexpected(committed.error()));
+    }
+  });
 }
 
 void EnrolmentServer::RepeatJoin(Join join) {

@@ -147,6 +147,44 @@ TEST_F(EnrolmentTest, TokenAdmitsOneKeyAcrossRestartsAndRepeats) {
   EXPECT_THAT(GetRefusal(Join(secret, "home-18")), HasSubstr("used up"));
 }
 
+TEST_F(EnrolmentTest, RepeatedJoinGetsNothingOnceItsCertificateHasExpired) {
+  const Secret secret = Invite();
+  const Certificate certificate = Join(secret, "home-17").value();
+  AdvanceTime(days(100));
+  EXPECT_EQ(Join(secret, "home-17").value(), certificate);
+  AdvanceTime(days(300));
+  EXPECT_THAT(GetRefusal(Join(secret, "home-17")), HasSubstr("has expired"));
+}
+
+TEST_F(EnrolmentTest, JoinThatRacesAnotherOfficeGetsThatOfficesCertificate) {
+  const Secret secret = Invite();
+  const Certificate first = IssueCertificate(authority.CreateIntermediate("paris"),
+                                             {.name = "home-17",
+                                              .key = {{1}},
+                                              .issued_at = kStartTime,
+                                              .expires_at = kStartTime + days(365),
+                                              .invitation_use = {{GetInvitationId(secret)}}})
+                                .value();
+  GetDirectory().GetLog().Submit(ClaimName{first}, [](const Result<>&) {});
+  EXPECT_EQ(Join(secret, "home-17").value(), first);
+  EXPECT_THAT(GetDirectory().GetLog().GetRegistry().ListCertificates("home-17"),
+              testing::ElementsAre(first));
+}
+
+TEST_F(EnrolmentTest, CertificateDoesNotOutlastTheRevocationOfItsTokensOffice) {
+  const Secret secret = {1};
+  const Invitation invitation = Invitation::Sign(authority.CreateIntermediate("paris"),
+                                                 {.id = GetInvitationId(secret),
+                                                  .key = GetInvitationKey(secret).GetVerifyingKey(),
+                                                  .terms = {.expires_at = kStartTime + days(1)},
+                                                  .office = "paris"});
+  ASSERT_TRUE(GetDirectory().GetLog().Record(InvitationFact{invitation}));
+  const Certificate certificate = Join(secret, "home-17").value();
+  EXPECT_TRUE(certificate.DependsOnOffice("paris"));
+  Revoke("paris");
+  EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(certificate));
+}
+
 TEST_F(EnrolmentTest, RefusesUnknownAlteredAndExpiredTokens) {
   const Secret secret = Invite({.name = "Home-17"});
   EXPECT_THAT(GetRefusal(Join(Secret{}, "home-17")), HasSubstr("unknown"));

@@ -8,7 +8,6 @@
 namespace vantage {
 namespace {
 
-constexpr Duration kAdoptionInterval = 5s;
 constexpr size_t kMaxAdoptionCount = Batch::kMaxSize;
 
 // True if `certificate` is valid, or may be renewed.
@@ -19,16 +18,14 @@ bool IsMember(const Certificate& certificate, const RevocationSet& revocations, 
 
 }  // namespace
 
-GroupEditor::GroupEditor(Runtime& runtime, const Identity& identity, const MemberStore& members,
+GroupEditor::GroupEditor(Runtime& runtime, const Identity& identity, MemberStore& members,
                          Directory& directory)
     : runtime_(runtime),
       identity_(identity),
       members_(members),
       directory_(directory),
       log_(directory.GetLog()),
-      adoption_timer_(runtime, [this] { AdoptRetiredAdditions(); }) {
-  adoption_timer_.ArmCoarselyAfter(kAdoptionInterval);
-}
+      adoption_timer_(runtime, members, [this] { AdoptRetiredAdditions(); }) {}
 
 void GroupEditor::ChangeMembership(std::string member, std::string group, bool is_addition,
                                    Callback callback) {
@@ -37,13 +34,18 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
     const Result<Revocation> change =
         current.and_then([this] { return CheckSigner(identity_, members_.GetRevocations()); })
             .and_then([&] { return CreateChange(member, group, is_addition); });
-    if (!change) {
+    if (!change && change.error().code != ErrorCode::kInvalidArgument) {
       callback(change);
       return;
     }
-    log_.Submit(ChangeGroup{{*change}}, [change, callback](const Result<>& committed) {
-      callback(committed.map([&] { return *change; }));
-    });
+    // An answer that rests on the present groups must not be overtaken by an earlier command.
+    const Registry& registry = log_.GetRegistry();
+    log_.Submit(change && registry.IsNew(GroupFact{*change})
+                    ? Operation(ChangeGroup{{*change}, log_.GetHead().index})
+                    : ConfirmSetting{{member, group}, registry.GetGroupVersion(member, group)},
+                [change, callback](const Result<>& committed) {
+                  callback(committed.and_then([&] { return change; }));
+                });
   });
 }
 
@@ -65,15 +67,16 @@ Result<Revocation> GroupEditor::CreateChange(const std::string& member, const st
     const Revocation& entry = *previous->second;
     if (entry.group_change->is_addition == is_addition &&
         entry.group_change->version >= log_.GetRegistry().GetGroupVersion(member, group) &&
-        !revocations.IsRetired(entry.intermediate)) {
+        entry.intermediate == identity_.issuer.value().intermediate) {
       return entry;
     }
   } else if (!is_addition && std::ranges::none_of(holders, [&](const Certificate& holder) {
-               return Contains(holder.groups, group);
+               return Contains(revocations.GetGroups(holder), group);
              })) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is not in the group {}", member, group);
   }
-  if (is_addition && revocations.GetGroups(latest).size() >= kMaxGroupCount) {
+  if (const std::vector<std::string> groups = revocations.GetGroups(latest);
+      is_addition && groups.size() >= kMaxGroupCount && !Contains(groups, group)) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is in too many groups: max_count={}", member,
                      kMaxGroupCount);
   }
@@ -95,31 +98,25 @@ Result<Revocation> GroupEditor::SignSuccessor(Revocation change) const {
   return Revocation::Sign(identity_.issuer.value(), std::move(change));
 }
 
-// The revocation that follows a retirement ends the additions that the office signed. Only the
-// latest version in the log is adopted, so the log refuses one that races a removal.
+// The revocation that follows a retirement ends the additions that the office signed. The log
+// refuses an adoption that races a removal.
 void GroupEditor::AdoptRetiredAdditions() {
-  adoption_timer_.ArmCoarselyAfter(kAdoptionInterval);
   if (adoption_count_ > 0 || !directory_.IsLogCurrent() ||
       !CheckSigner(identity_, members_.GetRevocations())) {
     return;
   }
-  const Registry& registry = log_.GetRegistry();
   const RevocationSet& revocations = members_.GetRevocations();
-  for (const auto& [key, fact] : registry.GetGroupChanges()) {
-    const Revocation& entry = fact.change;
-    const GroupChange& change = *entry.group_change;
-    if (!change.is_addition || !revocations.IsRetired(entry.intermediate) ||
-        revocations.IsRevoked(entry.intermediate) || adoption_count_ == kMaxAdoptionCount ||
-        change.version != registry.GetGroupVersion(entry.name, change.group)) {
+  for (const Revocation* entry : log_.GetRegistry().ListGroupAdditions(revocations)) {
+    if (!revocations.IsAdoptable(entry->intermediate) || adoption_count_ == kMaxAdoptionCount) {
       continue;
     }
-    const auto changes = revocations.FindGroupChanges(entry.name, entry.issued_until);
-    if (!changes.contains(change.group) || *changes.at(change.group) != entry) {
-      continue;
-    }
-    if (const Result<Revocation> successor = SignSuccessor(entry)) {
+    if (const Result<Revocation> successor = SignSuccessor(*entry)) {
       ++adoption_count_;
-      log_.Submit(ChangeGroup{{*successor}}, [this](const Result<>&) { --adoption_count_; });
+      log_.Submit(ChangeGroup{{*successor}, log_.GetHead().index}, [this](const Result<>& adopted) {
+        if (--adoption_count_ == 0 && adopted) {
+          adoption_timer_.ArmSoon();
+        }
+      });
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "directory/directory.h"
+#include "enrolment/adoption_timer.h"
 
 namespace vantage {
 
@@ -20,10 +21,10 @@ class GroupEditor {
 
   // `identity.issuer` is set. All references must outlive the editor, and the directory's log must
   // not run a callback after its destruction.
-  GroupEditor(Runtime& runtime, const Identity& identity, const MemberStore& members,
+  GroupEditor(Runtime& runtime, const Identity& identity, MemberStore& members,
               Directory& directory);
 
-  // `member` and `group` are normalized. Repeating a change adds no further one.
+  // `member` and `group` are normalized. Repeating a change of this office adds no further one.
   void ChangeMembership(std::string member, std::string group, bool is_addition, Callback callback);
 
  private:
@@ -38,7 +39,7 @@ class GroupEditor {
   Directory& directory_;
   MemberLog& log_;
   size_t adoption_count_ = 0;
-  Timer adoption_timer_;
+  AdoptionTimer adoption_timer_;
 };
 
 // The members of each group, from an office's registry.

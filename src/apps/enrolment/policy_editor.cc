@@ -5,13 +5,6 @@
 #include "enrolment/signer_check.h"
 
 namespace vantage {
-namespace {
-
-constexpr Duration kAdoptionInterval = 5s;
-// After a retirement. The signers draw different delays, so few of them compete.
-constexpr Duration kMeanAdoptionDelay = 200ms;
-
-}  // namespace
 
 PolicyEditor::PolicyEditor(Runtime& runtime, const Identity& identity, MemberStore& members,
                            Directory& directory)
@@ -19,14 +12,7 @@ PolicyEditor::PolicyEditor(Runtime& runtime, const Identity& identity, MemberSto
       identity_(identity),
       revocations_(members.GetRevocations()),
       directory_(directory),
-      adoption_timer_(runtime, [this] { AdoptRetiredPolicy(); }) {
-  adoption_timer_.ArmCoarselyAfter(kAdoptionInterval);
-  members.AddRevocationCallback([this](const Revocation& revocation) {
-    if (revocation.is_retirement) {
-      adoption_timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kMeanAdoptionDelay));
-    }
-  });
-}
+      adoption_timer_(runtime, members, [this] { AdoptRetiredPolicy(); }) {}
 
 void PolicyEditor::CommitDocument(std::string document, Callback callback) {
   directory_.GetLog().Submit(std::nullopt, [this, document = std::move(document),
@@ -36,8 +22,11 @@ void PolicyEditor::CommitDocument(std::string document, Callback callback) {
     if (!current) {
       callback(tl::unexpected(current.error()));
     } else if (latest != nullptr && latest->document == document &&
-               CheckIntermediate(latest->signer, revocations_)) {
-      callback(*latest);
+               latest->signer == identity_.issuer.value().intermediate) {
+      directory_.GetLog().Submit(ConfirmSetting{.version = latest->version},
+                                 [policy = *latest, callback](const Result<>& confirmed) {
+                                   callback(confirmed.map([&] { return policy; }));
+                                 });
     } else {
       CommitSuccessor(document, callback);
     }
@@ -55,7 +44,7 @@ void PolicyEditor::CommitSuccessor(std::string document, const Callback& callbac
     callback(policy);
     return;
   }
-  log.Submit(ChangePolicy{{std::make_shared<const SignedPolicy>(*policy)}},
+  log.Submit(ChangePolicy{{std::make_shared<const SignedPolicy>(*policy)}, log.GetHead().index},
              [policy, callback](const Result<>& committed) {
                callback(committed.map([&] { return *policy; }));
              });
@@ -64,14 +53,12 @@ void PolicyEditor::CommitSuccessor(std::string document, const Callback& callbac
 // The revocation that follows a retirement suspends the policy that the office signed. The log
 // refuses an adoption that races a new document.
 void PolicyEditor::AdoptRetiredPolicy() {
-  adoption_timer_.ArmCoarselyAfter(kAdoptionInterval);
   const SignedPolicy* latest = directory_.GetLog().GetRegistry().FindPolicy();
   if (latest == nullptr || is_adopting_ || !directory_.IsLogCurrent() ||
       !CheckSigner(identity_, revocations_)) {
     return;
   }
-  if (const std::optional signer = latest->signer;
-      revocations_.IsRetired(signer) && !revocations_.IsRevoked(signer)) {
+  if (revocations_.IsAdoptable(latest->signer)) {
     is_adopting_ = true;
     CommitSuccessor(latest->document,
                     [this](const Result<SignedPolicy>&) { is_adopting_ = false; });

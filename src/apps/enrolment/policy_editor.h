@@ -4,6 +4,7 @@
 #include <string>
 
 #include "directory/directory.h"
+#include "enrolment/adoption_timer.h"
 
 namespace vantage {
 
@@ -17,7 +18,7 @@ class PolicyEditor {
   PolicyEditor(Runtime& runtime, const Identity& identity, MemberStore& members,
                Directory& directory);
 
-  // `document` is valid. Repeating the latest one adds no version.
+  // `document` is valid. Repeating the latest one, if this office signed it, adds no version.
   void CommitDocument(std::string document, Callback callback);
 
  private:
@@ -29,7 +30,7 @@ class PolicyEditor {
   const RevocationSet& revocations_;
   Directory& directory_;
   bool is_adopting_ = false;
-  Timer adoption_timer_;
+  AdoptionTimer adoption_timer_;
 };
 
 }  // namespace vantage

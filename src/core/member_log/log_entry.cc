@@ -73,6 +73,10 @@ bool Voter::IsValid(const RevocationSet& revocations, WallTime now) const {
          !revocations.IsRevoked(Certificate{{.name = name, .issued_at = issued_at}});
 }
 
+uint64_t Setting::GetFingerprint() const {
+  return ComputeFingerprint(AsBytes(fmt::format("{} {}", member, group)));
+}
+
 uint64_t LogHead::GetFingerprint() const { return ComputeFingerprint(EncodeHead(*this)) | 1; }
 
 SignedHead SignedHead::Sign(const Identity& identity, const LogHead& head) {

@@ -22,6 +22,9 @@ struct ClaimName {
   // Holders whose `issued_at` is earlier do not count. Revocations and clocks are outside the log,
   // so the submitter judges them.
   WallTime replaces_before;
+  // The Registry::GetNameDigest() from which the submitter decided. A new certificate is refused if
+  // that has changed. Zero for a certificate of the root, which does not decide from the log.
+  uint64_t name_digest = 0;
 };
 
 // States that the facts of `office` from before the genesis are in the log.
@@ -29,20 +32,39 @@ struct FinishImport {
   std::string office;
 };
 
-// Adds `fact` unless another change of its member and group has the same or a higher version.
+// Adds `fact` unless another change of its member and group has the same or a higher version, or a
+// ConfirmSetting has followed the entry `base_index`, from which the submitter decided.
 struct ChangeGroup {
   GroupFact fact;
+  uint64_t base_index = 0;
 };
 
-// Adds `fact` unless another policy has the same or a higher version.
+// The same for the policy.
 struct ChangePolicy {
   PolicyFact fact;
+  uint64_t base_index = 0;
+};
+
+// One group of one member or, if both are empty, the policy.
+struct Setting {
+  std::string member;
+  std::string group;
+
+  uint64_t GetFingerprint() const;
+};
+
+// The entry of a command that changes nothing. It is refused unless `setting` still has `version`,
+// and keeps each change that was decided before it from taking effect after it.
+struct ConfirmSetting {
+  Setting setting;
+  uint64_t version = 0;
 };
 
 // A change that can be refused. Each is idempotent, because it may be applied twice. The index of
 // an alternative is stored: append only. An office neither votes for nor applies an entry with an
 // operation that it does not know.
-using Operation = std::variant<AddInvitation, ClaimName, FinishImport, ChangeGroup, ChangePolicy>;
+using Operation =
+    std::variant<AddInvitation, ClaimName, FinishImport, ChangeGroup, ChangePolicy, ConfirmSetting>;
 
 // What one office submits at once. The facts are applied before the operations.
 struct Batch {

@@ -95,6 +95,7 @@ template <>
 struct FieldList<ChangeGroup> {
   static void Visit(auto& codec, auto& operation) {
     FieldList<GroupFact>::Visit(codec, operation.fact);
+    codec(operation.base_index);
   }
 };
 
@@ -105,7 +106,24 @@ struct FieldList<PolicyFact> {
 
 template <>
 struct FieldList<ChangePolicy> {
-  static void Visit(auto& codec, auto& operation) { VisitEncoded(codec, operation.fact.policy); }
+  static void Visit(auto& codec, auto& operation) {
+    VisitEncoded(codec, operation.fact.policy);
+    codec(operation.base_index);
+  }
+};
+
+template <>
+struct FieldList<ConfirmSetting> {
+  static void Visit(auto& codec, auto& operation) {
+    codec(operation.setting.member, operation.setting.group, operation.version);
+  }
+};
+
+template <>
+struct FieldList<Confirmation> {
+  static void Visit(auto& codec, auto& confirmation) {
+    codec(confirmation.setting, confirmation.index);
+  }
 };
 
 template <>
@@ -117,7 +135,7 @@ template <>
 struct FieldList<ClaimName> {
   static void Visit(auto& codec, auto& operation) {
     VisitEncoded(codec, operation.certificate);
-    codec(operation.replaces_before);
+    codec(operation.replaces_before, operation.name_digest);
   }
 };
 
@@ -178,7 +196,7 @@ struct FieldList<LogSnapshot> {
   static void Visit(auto& codec, auto& snapshot) {
     auto& state = snapshot.state;
     codec(state.signed_head, state.voters, state.offices, state.importing_founders,
-          state.founder_count, snapshot.facts, state.incarnations);
+          state.founder_count, snapshot.facts, state.incarnations, state.confirmations);
   }
 };
 
@@ -269,7 +287,7 @@ Bytes EncodeInitialLog(std::vector<Fact> facts, bool is_intact) {
 Bytes EncodeSnapshot(const LogState& state) {
   return EncodeFields(
       LogSnapshot{{state.signed_head, state.voters, state.offices, state.incarnations,
-                   state.importing_founders, state.founder_count},
+                   state.importing_founders, state.founder_count, state.confirmations},
                   state.registry.ListFacts()});
 }
 
@@ -278,11 +296,13 @@ Result<LogState> DecodeSnapshot(ByteView encoded) {
       [](LogSnapshot snapshot) -> Result<LogState> {
         LogState& state = snapshot.state;
         if (state.voters.size() > kMaxVoterCount ||
+            state.confirmations.size() > LogState::kMaxConfirmationCount ||
             std::max(state.offices.size(), state.importing_founders.size()) >
                 LogState::kMaxOfficeCount) {
-          return MakeError(ErrorCode::kInvalidArgument,
-                           "invalid snapshot: voter_count={}, office_count={}", state.voters.size(),
-                           state.offices.size());
+          return MakeError(
+              ErrorCode::kInvalidArgument,
+              "invalid snapshot: voter_count={}, office_count={}, confirmation_count={}",
+              state.voters.size(), state.offices.size(), state.confirmations.size());
         }
         state.incarnations.resize(state.offices.size());
         for (const Fact& fact : snapshot.facts) {

@@ -8,6 +8,18 @@
 namespace vantage {
 namespace {
 
+tl::unexpected<Error> MakeConflictError(const Setting& setting) {
+  if (setting.member.empty()) {
+    return MakeError(ErrorCode::kDenied,
+                     "another command has applied a policy meanwhile; check it with \"vantage "
+                     "policy show\"");
+  }
+  return MakeError(ErrorCode::kDenied,
+                   "another command has changed the group {} of {} meanwhile; check it with "
+                   "\"vantage group list\"",
+                   setting.group, setting.member);
+}
+
 // Applies the changes of one entry.
 class EntryApplier {
  public:
@@ -52,6 +64,7 @@ class EntryApplier {
         registry_.GetUseCount(id) + (registry_.HasUser(id, certificate) ? 0 : 1);
     return CheckInvitation(invitation, certificate)
         .and_then([&] { return CheckName(operation); })
+        .and_then([&] { return CheckNameDigest(operation); })
         .and_then([&] { return AddFact(CertificateFact{certificate}); })
         .and_then([&] { return AddFact(InvitationFact{*invitation, use_count}); });
   }
@@ -71,26 +84,35 @@ class EntryApplier {
       return MakeError(ErrorCode::kOverloaded, "too many changes of groups: max_count={}",
                        RevocationSet::kMaxGroupChangeCount);
     }
-    if (registry_.IsNew(operation.fact) &&
-        change.version <= registry_.GetGroupVersion(entry.name, change.group)) {
-      return MakeError(ErrorCode::kDenied,
-                       "another command has changed the group {} of {} meanwhile; check it with "
-                       "\"vantage group list\"",
-                       change.group, entry.name);
+    if (!registry_.IsNew(operation.fact)) {
+      return {};
     }
-    return AddFact(operation.fact);
+    return CheckSuccessor({entry.name, change.group}, change.version, operation.base_index)
+        .and_then([&] { return AddFact(operation.fact); });
   }
 
   Result<> operator()(const ChangePolicy& operation) {
     const SignedPolicy& policy = *operation.fact.policy;
-    if (const SignedPolicy* held = registry_.FindPolicy();
-        held != nullptr && policy.version <= held->version && policy != *held) {
-      return MakeError(ErrorCode::kDenied,
-                       "office {} has applied policy {} meanwhile; check it with \"vantage policy "
-                       "show\"",
-                       held->signer.name, held->version);
+    if (const SignedPolicy* held = registry_.FindPolicy(); held != nullptr && policy == *held) {
+      return {};
     }
-    return AddFact(operation.fact);
+    return CheckSuccessor({}, policy.version, operation.base_index).and_then([&] {
+      return AddFact(operation.fact);
+    });
+  }
+
+  Result<> operator()(const ConfirmSetting& operation) {
+    if (operation.version != GetVersion(operation.setting)) {
+      return MakeConflictError(operation.setting);
+    }
+    const uint64_t setting = operation.setting.GetFingerprint();
+    std::vector<Confirmation>& confirmations = state_.confirmations;
+    std::erase_if(confirmations, [&](const Confirmation& held) { return held.setting == setting; });
+    if (confirmations.size() >= LogState::kMaxConfirmationCount) {
+      confirmations.erase(confirmations.begin());
+    }
+    confirmations.push_back({setting, state_.GetHead().index + 1});
+    return {};
   }
 
  private:
@@ -121,6 +143,38 @@ class EntryApplier {
       return MakeError(ErrorCode::kDenied,
                        "the name {} is taken; choose another with --name, or have it revoked",
                        claim.name);
+    }
+    return {};
+  }
+
+  Result<> CheckNameDigest(const ClaimName& operation) const {
+    const Certificate& claim = operation.certificate;
+    if (operation.name_digest != 0 && registry_.IsNew(CertificateFact{claim}) &&
+        operation.name_digest != registry_.GetNameDigest(claim.name)) {
+      return MakeError(ErrorCode::kDenied, "the certificates of {} have changed meanwhile",
+                       claim.name);
+    }
+    return {};
+  }
+
+  uint64_t GetVersion(const Setting& setting) const {
+    if (!setting.member.empty()) {
+      return registry_.GetGroupVersion(setting.member, setting.group);
+    }
+    const SignedPolicy* policy = registry_.FindPolicy();
+    return policy != nullptr ? policy->version : 0;
+  }
+
+  Result<> CheckSuccessor(const Setting& setting, uint64_t version, uint64_t base_index) const {
+    const std::vector<Confirmation>& confirmations = state_.confirmations;
+    auto latest =
+        std::ranges::find(confirmations, setting.GetFingerprint(), &Confirmation::setting);
+    if (latest == confirmations.end() && confirmations.size() >= LogState::kMaxConfirmationCount) {
+      latest = confirmations.begin();
+    }
+    if (version <= GetVersion(setting) ||
+        (latest != confirmations.end() && latest->index > base_index)) {
+      return MakeConflictError(setting);
     }
     return {};
   }

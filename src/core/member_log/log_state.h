@@ -9,10 +9,19 @@
 
 namespace vantage {
 
+// The latest ConfirmSetting of one setting.
+struct Confirmation {
+  // Setting::GetFingerprint().
+  uint64_t setting = 0;
+  // Of its entry.
+  uint64_t index = 0;
+};
+
 // The result of a log's entries. It depends on nothing else: not on revocations, clocks or the
 // node.
 struct LogState {
   static constexpr size_t kMaxOfficeCount = 4096;
+  static constexpr size_t kMaxConfirmationCount = 1024;
 
   // Of the last entry. A genesis has no signature.
   SignedHead signed_head;
@@ -27,6 +36,8 @@ struct LogState {
   // founders that have not finished their import are a minority or a half. This is then empty.
   std::vector<std::string> importing_founders;
   uint32_t founder_count = 0;
+  // The oldest is first. Once there are kMaxConfirmationCount, it stands for every setting.
+  std::vector<Confirmation> confirmations;
   Registry registry;
 
   // The same `founders`, in any order, yield the same head.

@@ -76,6 +76,47 @@ TEST_F(LogStateTest, ARefusedOrRepeatedClaimSpendsNoUse) {
   EXPECT_EQ(registry_.GetUseCount(invitation_.id), 2U);
 }
 
+TEST_F(LogStateTest, RefusesACertificateThatWasSignedWithoutKnowledgeOfAnother) {
+  ClaimName first = CreateClaim("home-1");
+  first.name_digest = registry_.GetNameDigest("home-1");
+  ClaimName second = first;
+  second.certificate.issued_at += 1s;
+  second.certificate = IssueCertificate(offices_.GetSigner(), second.certificate).value();
+  EXPECT_EQ(ApplyOperation(first), "ok");
+  EXPECT_THAT(ApplyOperation(second), HasSubstr("have changed meanwhile"));
+  EXPECT_EQ(ApplyOperation(first), "ok");
+  EXPECT_THAT(registry_.ListCertificates("home-1"), ElementsAre(first.certificate));
+}
+
+TEST_F(LogStateTest, AConfirmationRefusesTheEarlierChangesOfItsSettingOnly) {
+  const uint64_t base_index = state_.GetHead().index;
+  const ChangeGroup leads{CreateGroupChange("leads", 1, true).fact, base_index};
+  const ChangePolicy policy{{std::make_shared<const SignedPolicy>(
+                                SignedPolicy::Sign(offices_.GetSigner(), 1, {}, "").value())},
+                            base_index};
+  EXPECT_EQ(ApplyOperation(ConfirmSetting{{"home-1", "leads"}}), "ok");
+  EXPECT_EQ(ApplyOperation(ConfirmSetting{}), "ok");
+  state_ = DecodeSnapshot(EncodeSnapshot(state_)).value();
+  EXPECT_THAT(ApplyOperation(leads), HasSubstr("meanwhile"));
+  EXPECT_THAT(ApplyOperation(policy), HasSubstr("meanwhile"));
+  EXPECT_EQ(ApplyOperation(ChangeGroup{CreateGroupChange("other", 1, true).fact, base_index}),
+            "ok");
+  EXPECT_EQ(ApplyOperation(ChangeGroup{leads.fact, state_.GetHead().index}), "ok");
+  EXPECT_EQ(ApplyOperation(ChangePolicy{policy.fact, state_.GetHead().index}), "ok");
+  EXPECT_THAT(ApplyOperation(ConfirmSetting{{"home-1", "leads"}}), HasSubstr("meanwhile"));
+  EXPECT_THAT(ApplyOperation(ConfirmSetting{}), HasSubstr("meanwhile"));
+}
+
+TEST_F(LogStateTest, ADisplacedConfirmationStillRefusesAnEarlierChange) {
+  const ChangeGroup change{CreateGroupChange("group-0", 1, true).fact, state_.GetHead().index};
+  for (size_t group = 0; group <= LogState::kMaxConfirmationCount; ++group) {
+    ASSERT_EQ(ApplyOperation(ConfirmSetting{{"home-1", fmt::format("group-{}", group)}}), "ok");
+  }
+  EXPECT_EQ(state_.confirmations.size(), LogState::kMaxConfirmationCount);
+  EXPECT_THAT(ApplyOperation(change), HasSubstr("meanwhile"));
+  EXPECT_EQ(ApplyOperation(ChangeGroup{change.fact, state_.GetHead().index}), "ok");
+}
+
 TEST_F(LogStateTest, RefusesAnUnknownOrCancelledToken) {
   EXPECT_THAT(ApplyOperation(offices_.CreateClaim(offices_.CreateInvitation(1), "home-1")),
               HasSubstr("unknown"));

@@ -112,6 +112,38 @@ uint32_t Registry::GetGroupVersion(const std::string& member, const std::string&
              : 0;
 }
 
+std::vector<const Revocation*> Registry::ListGroupAdditions(
+    const RevocationSet& revocations) const {
+  // Keyed by the member and the group.
+  std::map<std::pair<std::string_view, std::string_view>, const Revocation*> latest_changes;
+  for (const auto& [key, fact] : group_changes_) {
+    const GroupChange& change = *fact.change.group_change;
+    if (change.is_addition && revocations.IsDistrusted(fact.change.intermediate)) {
+      continue;
+    }
+    // The versions ascend, and a removal wins a tie.
+    const Revocation*& latest = latest_changes[{fact.change.name, change.group}];
+    if (latest == nullptr || !change.is_addition ||
+        change.version > latest->group_change->version) {
+      latest = &fact.change;
+    }
+  }
+  std::vector<const Revocation*> additions;
+  for (const auto& [setting, entry] : latest_changes) {
+    // A log that was restored from a backup may lack a later change.
+    const auto applied = revocations.FindGroupChanges(entry->name, entry->issued_until);
+    const auto later = applied.find(entry->group_change->group);
+    if (entry->group_change->is_addition &&
+        (later == applied.end() || *later->second == *entry ||
+         later->second->group_change->version < entry->group_change->version) &&
+        !revocations.IsRevoked(
+            Certificate{{.name = entry->name, .issued_at = entry->issued_until}})) {
+      additions.push_back(entry);
+    }
+  }
+  return additions;
+}
+
 void Registry::InsertFact(const CertificateFact& fact) {
   const Certificate& certificate = fact.certificate;
   const NodeId member = certificate.GetId();
@@ -238,6 +270,14 @@ std::vector<Certificate> Registry::ListOffices(bool includes_unused) const {
 bool Registry::IsUnused(const Certificate& certificate) const {
   const CertificateFact* held = FindVersion(certificate);
   return held != nullptr && held->is_unused;
+}
+
+uint64_t Registry::GetNameDigest(std::string_view name) const {
+  uint64_t digest = 0;
+  for (const auto& fact : GetCertificates(GetNodeId(name))) {
+    digest ^= ComputeFingerprint(fact->certificate.signature);
+  }
+  return digest | 1;
 }
 
 uint32_t Registry::GetUseCount(uint64_t invitation_id) const {

@@ -93,6 +93,8 @@ class Registry {
   // Includes the revoked and the expired ones.
   std::vector<Certificate> ListOffices(bool includes_unused = false) const;
   bool IsUnused(const Certificate& certificate) const;
+  // Changes with the certificates of `name`. Is not 0.
+  uint64_t GetNameDigest(std::string_view name) const;
 
   // The highest version of the changes of `member` and `group`, or 0.
   uint32_t GetGroupVersion(const std::string& member, const std::string& group) const;
@@ -100,6 +102,8 @@ class Registry {
   using GroupChangeMap =
       std::map<std::tuple<std::string, std::string, uint32_t, uint64_t>, GroupFact>;
   const GroupChangeMap& GetGroupChanges() const { return group_changes_; }
+  // The additions that apply to an unrevoked member, or would if they were adopted.
+  std::vector<const Revocation*> ListGroupAdditions(const RevocationSet& revocations) const;
 
   // Returns null without a policy.
   const SignedPolicy* FindPolicy() const { return policy_.get(); }
