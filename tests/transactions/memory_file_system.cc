@@ -263,7 +263,7 @@ class MemoryDirectory final : public MemoryHandle<Directory> {
       return FileError::kNotFound;
     }
     if (to.node && mode != RenameMode::kExchange &&
-        (mode == RenameMode::kNoReplace || IsDirectory(to.node))) {
+        (mode != RenameMode::kReplace || IsDirectory(to.node))) {
       return FileError::kExists;
     }
     if (mode == RenameMode::kExchange && !from.directory->volume.supports_exchange) {

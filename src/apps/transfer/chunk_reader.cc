@@ -118,23 +118,6 @@ Result<Sha256Digest> ChunkReader::VisitSegments(const Visitor& visit) {
   return IsSmallFile(status_.size) ? last_chunk_digest : node.ComputeDigest();
 }
 
-Result<> ChunkReader::CacheSegments(
-    const std::function<Result<>(const Visitor& visit)>& visit_segments) const {
-  Bytes part;
-  uint64_t part_offset = 0;
-  size_t segment_count = 0;
-  const auto add_segment = [&](uint64_t offset, const Segment& segment) {
-    ByteWriter(part).WriteBlob(segment.Encode());
-    offset += segment.GetSize();
-    if (++segment_count % kPartSegmentCount == 0 || offset == status_.size) {
-      cache_->StoreValue(ComputeCacheKey(std::exchange(part_offset, offset)), part);
-      part.clear();
-    }
-    return Result<>();
-  };
-  return cache_ != nullptr ? visit_segments(add_segment) : Result<>();
-}
-
 Sha256Digest ChunkReader::ComputeCacheKey(uint64_t part_offset) const {
   return ComputeSha256(
       AsBytes(fmt::format("part {} {} {}", cache_scope_, part_offset, EncodeStamp(status_))));

@@ -36,8 +36,6 @@ class ChunkReader {
   void RequireFreshHashes(std::string_view command_id);
   // Visits each segment in order, and returns the file's digest. Fails if the status has changed.
   Result<Sha256Digest> VisitSegments(const Visitor& visit);
-  // Caches the segments that `visit_segments` lists, which must be those of the file on the disk.
-  Result<> CacheSegments(const std::function<Result<>(const Visitor& visit)>& visit_segments) const;
 
  private:
   ChunkReader() = default;

@@ -120,7 +120,6 @@ Result<> IncomingFile::Finish() {
     return MakeError(ErrorCode::kIo, "the partial copy of {} changed during the transfer",
                      QuoteText(GetDisplayPath()));
   }
-  context_.on_complete(entry_, status);
   return {};
 }
 

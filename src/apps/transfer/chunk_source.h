@@ -18,7 +18,6 @@ class IncomingFile {
     Progress& progress;
     // Names the destination in errors.
     std::string display_path;
-    std::function<void(const Entry& entry, const FileStatus& staged_status)> on_complete;
   };
 
   IncomingFile(const Context& context, Entry entry)

@@ -12,7 +12,8 @@ namespace {
 constexpr std::array<std::string_view, 4> kTypeNames = {"file", "directory", "symlink",
                                                         "special file"};
 
-// `entry` is null for a deletion.
+// `entry` is null for a deletion. A small file can have the digest of a large one, so a file's
+// content is identified by its digest together with its size.
 bool HasContent(const std::optional<Snapshot>& snapshot, const Entry* entry) {
   if (!snapshot || entry == nullptr) {
     return !snapshot && entry == nullptr;
@@ -21,7 +22,8 @@ bool HasContent(const std::optional<Snapshot>& snapshot, const Entry* entry) {
     return snapshot->type == FileType::kDirectory;
   }
   return entry->type == EntryType::kFile
-             ? snapshot->type == FileType::kFile && snapshot->digest == entry->digest
+             ? snapshot->type == FileType::kFile && snapshot->digest == entry->digest &&
+                   snapshot->size == entry->size
              : snapshot->type == FileType::kSymlink &&
                    snapshot->digest == ComputeSha256(AsBytes(entry->text));
 }
@@ -30,8 +32,10 @@ bool IsSameContent(const std::optional<Snapshot>& left, const std::optional<Snap
   if (!left || !right || left->type != right->type) {
     return !left && !right;
   }
-  return left->digest && right->digest ? left->digest == right->digest
-                                       : left->HasEqualStamp(*right);
+  return left->digest && right->digest
+             ? left->digest == right->digest &&
+                   (left->type != FileType::kFile || left->size == right->size)
+             : left->HasEqualStamp(*right);
 }
 
 class Planner {
@@ -49,7 +53,7 @@ class Planner {
     if (!destination_.home) {
       RETURN_IF_ERROR(AddNewEntry({}, *root, ChangeKind::kCreate));
     } else if (name.empty()) {
-      RETURN_IF_ERROR(PlanDirectory({destination_.home}, /*has_entry=*/true));
+      RETURN_IF_ERROR(PlanDirectory({destination_.home}, DirectoryRole::kTransferred));
     } else {
       Parent home{destination_.home};
       RETURN_IF_ERROR(EnterDirectory(home));
@@ -60,6 +64,15 @@ class Planner {
   }
 
  private:
+  enum class DirectoryRole : uint8_t {
+    // The manifest has the directory.
+    kTransferred,
+    // The manifest lacks it, but it contains an entry that stays.
+    kKept,
+    // The manifest lacks it, and it is deleted once it is empty.
+    kEmptied,
+  };
+
   // An existing directory. `old_path` has the present spelling, and `path` that of the manifest.
   struct Parent {
     DirectoryPointer directory;
@@ -71,6 +84,11 @@ class Planner {
     bool is_uncommitted = false;
 
     Result<Parent> OpenChild(const std::string& name, const std::string& old_name) const {
+      if (IsTooDeep(JoinPath(old_path, old_name))) {
+        return MakeError(ErrorCode::kIo,
+                         "cannot delete {}, which is deeper than max_depth={}; exclude it",
+                         QuoteText(directory->GetDisplayPath(old_name)), kMaxDestinationDepth);
+      }
       return directory->OpenDirectory(old_name).map([&](DirectoryPointer child) {
         return Parent{std::move(child), JoinPath(path, name), JoinPath(old_path, old_name)};
       });
@@ -126,8 +144,8 @@ class Planner {
     return {};
   }
 
-  // Without `has_entry`, the manifest lacks the directory, but it contains an excluded entry.
-  Result<> PlanDirectory(Parent parent, bool has_entry) {
+  Result<> PlanDirectory(Parent parent, DirectoryRole role) {
+    const bool has_entry = role == DirectoryRole::kTransferred;
     RETURN_IF_ERROR(EnterDirectory(parent));
     if (parent.is_uncommitted && has_entry) {
       plan_.changes[parent.path].push_back({ChangeKind::kDelete, kUncommittedName});
@@ -159,7 +177,8 @@ class Planner {
     for (const std::string& name : parent.names) {
       // No manifest can have a longer name, although its source may.
       if (!new_names.contains(name) && name.size() <= kMaxNameSize) {
-        RETURN_IF_ERROR(PlanExtraEntry(parent, name, /*is_reported=*/has_entry));
+        RETURN_IF_ERROR(
+            PlanExtraEntry(parent, name, /*is_reported=*/role != DirectoryRole::kEmptied));
       }
     }
     return {};
@@ -184,7 +203,7 @@ class Planner {
     }
     if (HasContent(snapshot, &entry) && entry.type == EntryType::kDirectory) {
       ASSIGN_OR_RETURN(Parent child, parent.OpenChild(name, old_name));
-      return PlanDirectory(std::move(child), /*has_entry=*/true);
+      return PlanDirectory(std::move(child), DirectoryRole::kTransferred);
     }
     if (HasContent(snapshot, &entry) && PlanAttributes(parent, entry, *status)) {
       return {};
@@ -223,6 +242,11 @@ class Planner {
         (status->type == FileType::kFile ||
          (status->type == FileType::kSymlink && !entry.path.empty()))) {
       return std::nullopt;
+    }
+    if (entry.path.empty() && HasPlaceholder(*parent.directory, old_name)) {
+      return fmt::format(
+          "{} holds an unfinished transfer of a directory; complete that, or delete it",
+          quoted_path);
     }
     if (entry.path.empty()) {
       return fmt::format("cannot replace {}, which is not a regular file", quoted_path);
@@ -284,14 +308,16 @@ class Planner {
     if (!status || destination_.IsExcluded(JoinPath(parent.old_path, name), is_directory)) {
       return {};
     }
-    if (is_reported) {
+    const bool is_deleting = destination_.options.deletes_extra_entries;
+    ASSIGN_OR_RETURN(const bool is_removable,
+                     is_deleting ? IsRemovable(parent, name, *status) : false);
+    if (is_reported && (is_removable || !is_deleting)) {
       plan_.summary.extra_paths.AddItem(destination_.ToEntryPath(JoinPath(parent.path, name)) +
                                         (is_directory ? "/" : ""));
     }
-    if (!destination_.options.deletes_extra_entries) {
+    if (!is_deleting) {
       return {};
     }
-    ASSIGN_OR_RETURN(const bool is_removable, IsRemovable(parent, name, *status));
     if (is_removable && (destination_.moves_directories || !is_directory)) {
       ASSIGN_OR_RETURN(const auto snapshot, ValidateEntry(parent, name, status, nullptr));
       plan_.changes[parent.path].push_back({ChangeKind::kDelete, name});
@@ -302,8 +328,9 @@ class Planner {
       plan_.summary.failures.AddItem(child.error().message);
       return {};
     }
+    RETURN_IF_ERROR(child);
     RETURN_IF_ERROR(
-        child.and_then([this](const Parent& value) { return PlanDirectory(value, false); }));
+        PlanDirectory(*child, is_removable ? DirectoryRole::kEmptied : DirectoryRole::kKept));
     if (is_removable) {
       plan_.emptied_directories.push_back(child->path);
     }
@@ -381,9 +408,30 @@ class Planner {
         !HasContent(current, entry) && !(options_.accepts_missing_entries && !current)) {
       return MakeConflictError(parent.directory->GetDisplayPath(name));
     }
+    if (options_.precondition == Precondition::kVersion && current && !HasContent(current, entry)) {
+      RETURN_IF_ERROR(CheckIsInVersion(parent, name, *current));
+    }
     RETURN_IF_ERROR(current != observed ? destination_.observed.PutSnapshot(path, current)
                                         : Result<>());
     return current;
+  }
+
+  // An equal version says nothing about an entry that Destination::ComputeVersion() omits.
+  Result<> CheckIsInVersion(const Parent& parent, const std::string& name,
+                            const Snapshot& snapshot) const {
+    bool is_in_version = snapshot.type == FileType::kDirectory || snapshot.digest.has_value();
+    if (snapshot.type == FileType::kSymlink) {
+      ASSIGN_OR_RETURN(const std::string target, parent.directory->ReadSymlink(name));
+      is_in_version =
+          CheckSymlinkTarget(destination_.ToEntryPath(JoinPath(parent.old_path, name)), target)
+              .has_value();
+    }
+    return is_in_version
+               ? Result<>()
+               : MakeError(ErrorCode::kConflict,
+                           "{} is no part of expected_version, because it is unreadable, a special "
+                           "file or a symlink that can leave the tree; exclude it to keep it",
+                           QuoteText(parent.directory->GetDisplayPath(name)));
   }
 
   // A file that cannot be read is identified by its stamp, and is replaced.

@@ -357,10 +357,10 @@ Result<> Committer::ApplyChange(const Directory& directory, const std::string& p
     new_name = is_respelled ? name : new_name;
     RETURN_IF_ERROR(is_respelled ? Result<>() : check_old_entry());
   }
-  const Result<> result =
-      change.kind == ChangeKind::kDelete
-          ? Result<>()
-          : RenameEntry(directory, stage.GetPath(new_name), directory, change.name);
+  const Result<> result = change.kind == ChangeKind::kDelete
+                              ? Result<>()
+                              : RenameEntry(directory, stage.GetPath(new_name), directory,
+                                            change.name, RenameMode::kPublish);
   if (!result && !HasFileError(result, FileError::kNotFound)) {
     const Entry entry{.path = destination_.ToEntryPath(entry_path)};
     return tl::unexpected(ExplainCreationError(directory, entry, result.error()));
@@ -403,7 +403,8 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
       return created && !*created ? staged_files_.FindSnapshot(new_path) : created;
     };
     if (IsExpected(*content, name, JoinPath(path, change.name), find_snapshot) != true) {
-      RETURN_IF_ERROR(RenameEntry(directory, stage.GetPath(name), directory, change.name));
+      RETURN_IF_ERROR(RenameEntry(directory, stage.GetPath(name), directory, change.name,
+                                  RenameMode::kPublish));
       return MakeConflictError(directory.GetDisplayPath(change.name));
     }
     RETURN_IF_ERROR(RenameEntry(*content, name, *content, fmt::format("{}{}", index, kNewSuffix)));
@@ -411,7 +412,7 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
   return old_name == stage.old_names.end()
              ? Result<>()
              : RenameEntry(directory, stage.GetPath(old_name->second), directory,
-                           is_respelled ? change.old_name : change.name);
+                           is_respelled ? change.old_name : change.name, RenameMode::kPublish);
 }
 
 Result<> ApplyAttributes(const Destination& destination, const Manifest& manifest,

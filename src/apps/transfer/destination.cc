@@ -1,6 +1,7 @@
 #include "transfer/destination.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/text.h"
 #include "file_system/case_folding.h"
@@ -29,7 +30,8 @@ Result<> VisitEntry(const Destination& destination, const Directory& parent,
     return {};
   }
   const Result<DirectoryPointer> directory =
-      is_directory && destination.options.is_tree ? parent.OpenDirectory(name) : nullptr;
+      is_directory && destination.options.is_tree && !IsTooDeep(path) ? parent.OpenDirectory(name)
+                                                                      : nullptr;
   if (directory == nullptr || HasFileError(directory, FileError::kNoPermission) ||
       HasFileError(directory, FileError::kNotFound)) {
     return visitor.visit_entry(parent, path, *status, {});
@@ -50,7 +52,45 @@ Result<> VisitEntry(const Destination& destination, const Directory& parent,
   return {};
 }
 
+// A store to a mapped page that is already dirty sets no time. Writeback makes the next store fault
+// on a native file system, and elsewhere only the content shows it. Returns true in that case.
+bool NeedsDigest(const Directory& parent, const std::string& name) {
+  const VolumeTraits traits = parent.GetVolumeTraits();
+  // NFS reports a writer for every file.
+  const FilePointer file =
+      traits.is_remote ? nullptr : parent.OpenFile(name, OpenMode::kRead).value_or(nullptr);
+  const WriterPresence writers = file ? file->DetectWriters() : WriterPresence::kAbsent;
+  return traits.is_native
+             ? writers != WriterPresence::kAbsent && !file->FlushWrites(/*evicts_cache=*/false)
+             : writers == WriterPresence::kPresent;
+}
+
+// True if the first names in which `path` and `other_path` differ are two entries of one directory.
+bool AreDistinctEntries(const Directory& root, std::string_view path, std::string_view other_path) {
+  const std::vector<std::string_view> names = SplitPath(path);
+  const std::vector<std::string_view> other_names = SplitPath(other_path);
+  const auto [name, other_name] = std::ranges::mismatch(names, other_names);
+  if (name == names.end() || other_name == other_names.end()) {
+    return false;
+  }
+  const auto children =
+      root.OpenDirectory(std::accumulate(names.begin(), name, std::string(), JoinPath))
+          .and_then(&Directory::ListChildren);
+  return children && std::ranges::count(*children, *name, &DirectoryEntry::name) != 0 &&
+         std::ranges::count(*children, *other_name, &DirectoryEntry::name) != 0;
+}
+
 }  // namespace
+
+bool IsTooDeep(std::string_view path) {
+  return static_cast<size_t>(std::ranges::count(path, '/')) >= kMaxDestinationDepth;
+}
+
+bool HasPlaceholder(const Directory& directory, const std::string& path) {
+  const Result<DirectoryPointer> child = directory.OpenDirectory(path);
+  return child && (*child)->GetChildStatus(kUncommittedName) &&
+         (*child)->ListChildren().map(IsPlaceholder) == true;
+}
 
 Result<Destination> Destination::Open(TransactionOptions options) {
   ExcludeList folded_excludes = options.excludes.IgnoreCase();
@@ -63,7 +103,7 @@ Result<> Destination::FindHome() {
   bool goes_inside = last_name.empty() || last_name == "." || last_name == "..";
   if (!goes_inside && !options.is_tree) {
     ASSIGN_OR_RETURN(const auto directory, AllowMissing(options.base->OpenDirectory(options.path)));
-    goes_inside = directory.has_value();
+    goes_inside = directory && !HasPlaceholder(**directory, "");
   }
   target_path = goes_inside ? JoinPath(options.path, options.source_name) : options.path;
   name = options.is_tree ? "" : GetFileName(target_path);
@@ -103,8 +143,8 @@ Result<bool> Destination::Exists() const {
     return false;
   }
   return options.is_tree ? home->ListChildren().map(std::not_fn(IsPlaceholder))
-                         : AllowMissing(home->GetChildStatus(name)).map([](const auto& status) {
-                             return status.has_value();
+                         : AllowMissing(home->GetChildStatus(name)).map([this](const auto& status) {
+                             return status && !HasPlaceholder(*home, name);
                            });
 }
 
@@ -124,11 +164,14 @@ bool Destination::IsExcluded(const std::string& path, bool is_directory) const {
   for (char& byte : entry_path) {
     byte = static_cast<char>(byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte);
   }
-  // An error must not expose the entry to deletion.
-  const auto may_exist = [&](const std::string& spelling) {
-    return !HasFileError(home->GetChildStatus(ToPath(spelling)), FileError::kNotFound);
-  };
-  return may_exist(entry_path) && may_exist(folded_path);
+  const Result<FileStatus> upper = home->GetChildStatus(ToPath(entry_path));
+  const Result<FileStatus> folded = home->GetChildStatus(ToPath(folded_path));
+  if (HasFileError(upper, FileError::kNotFound) || HasFileError(folded, FileError::kNotFound)) {
+    return false;
+  }
+  // An error must not expose the entry to deletion. FUSE can give each spelling an inode number.
+  return !upper || !folded || upper->IsSameInode(*folded) ||
+         !AreDistinctEntries(*home, ToPath(entry_path), ToPath(folded_path));
 }
 
 Result<> Destination::Observe() {
@@ -138,7 +181,16 @@ Result<> Destination::Observe() {
     if (std::ranges::any_of(children, IsReservedName, &DirectoryEntry::name)) {
       nested_homes.insert(path);
     }
-    return observed.PutSnapshot(path, Snapshot::FromStatus(status, parent.GetVolumeTraits()));
+    Snapshot snapshot = Snapshot::FromStatus(status, parent.GetVolumeTraits());
+    if (status.type == FileType::kFile && options.precondition == Precondition::kUnchanged &&
+        NeedsDigest(parent, GetFileName(path))) {
+      // Hashing fails if the stamp changes, which then shows the write.
+      if (const Result<Sha256Digest> digest = options.hash_file(*home, path);
+          digest && parent.GetChildStatus(GetFileName(path)) == status) {
+        snapshot.digest = *digest;
+      }
+    }
+    return observed.PutSnapshot(path, snapshot);
   };
   const TreeVisitor visitor{[](const Directory&, const std::string&) { return Result<>(); },
                             add_snapshot};

@@ -9,6 +9,12 @@
 
 namespace vantage::transfer {
 
+// Bounds the recursion of every walk of a destination. No path of kMaxPathSize bytes is deeper.
+inline constexpr size_t kMaxDestinationDepth = kMaxPathSize / 2;
+bool IsTooDeep(std::string_view path);
+// True if `path` in `directory` is a placeholder.
+bool HasPlaceholder(const Directory& directory, const std::string& path);
+
 // The file or tree that a transaction changes, and what it has observed there. Paths are relative
 // to the transaction's home.
 struct Destination {
@@ -35,7 +41,7 @@ struct Destination {
   // A pattern also matches another case of a path if the file system does.
   bool IsExcluded(const std::string& path, bool is_directory) const;
 
-  // Replaces `observed` by the current stamps.
+  // Replaces `observed` by the current stamps, and by a digest where a stamp would miss a write.
   Result<> Observe();
   // Returns the version that a transfer from the destination would have, if that exists. Calls
   // `check_lock` for each directory.

@@ -13,9 +13,6 @@
 namespace vantage::transfer {
 namespace {
 
-// Hashing less takes no longer than ChunkReader::kMinChangeAge.
-constexpr uint64_t kMinCachedTransferSize = uint64_t{16} << 20;
-
 // So many readers of a swarm keep their streams, for the origin's list of transfers and for its
 // log. The keepalives and reports of thousands would take the CPU time that the first copy needs.
 constexpr uint64_t kMaxListedReaderCount = 256;
@@ -282,14 +279,8 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
 Result<> Receiver::FetchFiles(MessageStream& messages) {
   const uint64_t byte_count = snapshot_.header.byte_count;
   options_.progress.finished_byte_count = byte_count - std::min(byte_count, missing_byte_count_);
-  const auto add_received_file = [this](const Entry& file, const FileStatus& status) {
-    if (file.size >= ChunkReader::kMinCachedFileSize) {
-      received_files_.RunStatement("INSERT INTO files VALUES(?, ?, ?)", file.path, file.Encode(),
-                                   status.inode);
-    }
-  };
-  const IncomingFile::Context context{*transaction_,     snapshot_.manifest, snapshot_.segments,
-                                      options_.progress, GetDisplayPath(),   add_received_file};
+  const IncomingFile::Context context{*transaction_, snapshot_.manifest, snapshot_.segments,
+                                      options_.progress, GetDisplayPath()};
   const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
   DuplicateSource duplicates(*transaction_);
   ChunkSource* remote = nullptr;
@@ -335,37 +326,6 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
   // NFS and FUSE would keep an open file under a hidden name.
   old_files_.reset();
   return {};
-}
-
-// The commit has synced each staged file and found it unchanged. Its rename has set the change
-// time, but any later write also sets the modification time.
-void Receiver::CacheReceivedHashes() {
-  if (options_.is_dry_run || missing_byte_count_ < kMinCachedTransferSize) {
-    return;
-  }
-  FileSystem& file_system = options_.transaction.file_system;
-  file_system.Sleep(ChunkReader::kMinChangeAge);
-  const auto cache_file = [&](const Database::Cursor& row) -> Result<> {
-    ASSIGN_OR_RETURN(const Entry entry, Entry::Decode(row.GetText(0), row.GetBlob(1)));
-    ASSIGN_OR_RETURN(FilePointer file,
-                     options_.transaction.base->OpenFile(
-                         JoinPath(transaction_->GetTargetPath(), entry.path), OpenMode::kRead));
-    ASSIGN_OR_RETURN(const ChunkReader reader,
-                     ChunkReader::Open(file_system, std::move(file), options_.cache));
-    const FileStatus& status = reader.GetStatus();
-    if (status.inode != static_cast<uint64_t>(row.GetInteger(2)) || status.size != entry.size ||
-        status.modification_time != FileTime{entry.time_s, entry.time_ns}) {
-      return {};
-    }
-    return reader.CacheSegments([&](const ChunkReader::Visitor& visit) {
-      return snapshot_.segments.VisitSegments(entry, [&](const LocatedSegment& located) {
-        return visit(located.offset, located.segment);
-      });
-    });
-  };
-  for (Database::Cursor row = received_files_.RunQuery("SELECT * FROM files"); row.ReadRow();) {
-    static_cast<void>(cache_file(row));
-  }
 }
 
 }  // namespace vantage::transfer

@@ -43,8 +43,6 @@ class Receiver {
   Result<Header> ReceiveHeader(MessageStream& messages);
   // Receives the manifest that follows `header` and the missing chunks, and commits.
   Result<Summary> Receive(MessageStream& messages, const Header& header);
-  // Saves a later transfer from this destination from hashing the files that Receive() committed.
-  void CacheReceivedHashes();
   // Call it last, after Receive() has succeeded.
   Manifest TakeManifest() { return std::move(snapshot_.manifest); }
 
@@ -79,7 +77,6 @@ class Receiver {
   uint64_t missing_byte_count_ = 0;
   // The part of it in files that have an older version. Counted only with `peers_`.
   uint64_t updated_byte_count_ = 0;
-  Database received_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry, inode)");
   // True while chunks that nobody has requested follow in the stream.
   bool has_pushed_chunks_ = false;
 };

@@ -97,9 +97,7 @@ Result<Summary> ReceiveUpload(MessageStream& messages, const Request& request, R
   if (header.is_late) {
     transaction.DiscardObservation();
   }
-  ASSIGN_OR_RETURN(Summary summary, receiver.Receive(messages, header));
-  receiver.CacheReceivedHashes();
-  return summary;
+  return receiver.Receive(messages, header);
 }
 
 Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& authorized,

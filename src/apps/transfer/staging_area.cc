@@ -12,8 +12,6 @@
 namespace vantage::transfer {
 namespace {
 
-// Each keeps a descriptor open.
-constexpr size_t kMaxDonorCount = 8;
 constexpr uint16_t kStagedMode = 0600;
 // A sync starts after this much data, so that the disk works while more arrives.
 constexpr uint64_t kWritebackSize = uint64_t{64} << 20;
@@ -24,6 +22,13 @@ Overlap GetOverlap(const std::string& other_path, const std::string& path) {
     return other_path == path ? Overlap::kEqual : Overlap::kBelow;
   }
   return GetRelativePath(path, other_path) ? Overlap::kAbove : Overlap::kNone;
+}
+
+Result<bool> HasStagedFiles(const TransactionDirectory& transaction) {
+  bool has_files = false;
+  RETURN_IF_ERROR(
+      transaction.DeleteStagedFiles([&](const std::string&) { return has_files = true; }));
+  return has_files;
 }
 
 }  // namespace
@@ -133,15 +138,14 @@ Result<> StagingArea::RecoverTransactions() {
         if (other.Lock().value_or(false)) {
           static_cast<void>(other.CollectStages(*other.GetParent(), other.NeedsMarkers()));
         }
-        if (auto donor = other.GetDirectory().OpenDirectory("");
-            donor && overlap == Overlap::kEqual && donors_.size() < kMaxDonorCount) {
-          donors_.push_back(*donor);
+        if (overlap == Overlap::kEqual && HasStagedFiles(other) == true) {
+          donors_.push_front(other.GetName());
         }
         return Result<>();
       }));
   ASSIGN_OR_RETURN(had_files_, HasFiles());
-  if (auto donor = home.OpenDirectory(GetOldStagingName(destination_.name))) {
-    donors_.push_back(*donor);
+  if (std::string name = GetOldStagingName(destination_.name); home.OpenDirectory(name)) {
+    donors_.push_back(std::move(name));
   }
   return {};
 }
@@ -236,7 +240,7 @@ Result<FilePointer> StagingArea::OpenFile(const Entry& entry) {
   ASSIGN_OR_RETURN(auto status, AllowMissing(directory.GetChildStatus(name)));
   for (auto donor = donors_.begin(); !status && donor != donors_.end(); ++donor) {
     has_taken_file_ = true;
-    if (TakeFile(**donor, name).value_or(false)) {
+    if (TakeFile(*donor, name).value_or(false)) {
       ASSIGN_OR_RETURN(status, directory.GetChildStatus(name));
     }
   }
@@ -256,11 +260,12 @@ Result<FilePointer> StagingArea::OpenFile(const Entry& entry) {
   return directory.OpenFile(name, OpenMode::kCreate);
 }
 
-Result<bool> StagingArea::TakeFile(const Directory& source, const std::string& name) const {
+Result<bool> StagingArea::TakeFile(const std::string& donor, const std::string& name) const {
   const Directory& directory = transaction_.GetDirectory();
+  ASSIGN_OR_RETURN(const DirectoryPointer lock, destination_.home->OpenDirectory(donor));
+  const Directory& source = *lock;
   ASSIGN_OR_RETURN(const FileStatus status, source.GetChildStatus(name));
   ASSIGN_OR_RETURN(const FileStatus own_status, directory.GetStatus());
-  ASSIGN_OR_RETURN(const DirectoryPointer lock, source.OpenDirectory(""));
   ASSIGN_OR_RETURN(const bool is_unused, lock->TryLock());
   // Neither the lock nor DetectWriters() shows a writer on another mount.
   const bool is_movable =
@@ -355,18 +360,14 @@ Result<bool> StagingArea::IsStaged(const Entry& entry) {
   return FinishFile(entry, *file).map([] { return true; });
 }
 
-Result<bool> StagingArea::HasFiles() const {
-  bool has_files = false;
-  RETURN_IF_ERROR(
-      transaction_.DeleteStagedFiles([&](const std::string&) { return has_files = true; }));
-  return has_files;
-}
+Result<bool> StagingArea::HasFiles() const { return HasStagedFiles(transaction_); }
 
 Result<bool> StagingArea::DeleteUnneededFiles(const std::set<std::string>& needed_names) const {
   const auto is_needed = [&](const std::string& name) { return needed_names.contains(name); };
   ASSIGN_OR_RETURN(bool has_deleted, transaction_.DeleteStagedFiles(is_needed));
-  for (const DirectoryPointer& donor : donors_) {
-    if (const auto lock = donor->OpenDirectory(""); lock && (*lock)->TryLock().value_or(false)) {
+  for (const std::string& donor : donors_) {
+    if (const auto lock = destination_.home->OpenDirectory(donor);
+        lock && (*lock)->TryLock().value_or(false)) {
       has_deleted |= DeleteStagedFiles(**lock, is_needed).value_or(false);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <set>
@@ -76,13 +77,14 @@ class StagingArea {
     return destination_.options.is_tree && transaction_.GetDirectory().GetVolumeTraits().is_native;
   }
   void StartWriteback(uint64_t file_size);
-  // Moves or copies the partial data `name` here, if `source` has it.
-  Result<bool> TakeFile(const Directory& source, const std::string& name) const;
+  // Moves or copies the partial data `name` here, if `donor` has it.
+  Result<bool> TakeFile(const std::string& donor, const std::string& name) const;
   Result<> ReplaceByCopy(const Directory& source, const std::string& name) const;
 
   const Destination& destination_;
   const TransactionDirectory& transaction_;
-  std::vector<DirectoryPointer> donors_;
+  // The names in the home of the directories that have partial data, newest first.
+  std::deque<std::string> donors_;
   // As of RecoverTransactions().
   bool had_files_ = false;
   bool has_taken_file_ = false;

@@ -53,6 +53,8 @@ struct VolumeTraits {
   // A network or FUSE file system. It may not share locks and cached data with other mounts, and
   // its inode numbers can change.
   bool is_remote = false;
+  // If false, FileStatus::mode is a constant for each type.
+  bool has_modes = true;
 };
 
 enum class SyncScope : uint8_t {
@@ -128,6 +130,9 @@ enum class RenameMode : uint8_t {
   kReplace,
   // Fails with kExists. Where the file system lacks this mode, the test precedes the rename.
   kNoReplace,
+  // As kNoReplace, for a source name that no other program writes. Where the file system lacks that
+  // mode, a hard link refuses to replace, so a crash can leave a file under both names.
+  kPublish,
   // Swaps two entries atomically. Fails with kUnsupported.
   kExchange,
 };

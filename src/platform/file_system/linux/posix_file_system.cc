@@ -89,8 +89,8 @@ bool WouldClearSetgid(const struct stat& status) {
   return (capabilities[CAP_TO_INDEX(CAP_FSETID)].effective & CAP_TO_MASK(CAP_FSETID)) == 0;
 }
 
-// False if the sync of a file can omit earlier renames above it: on Btrfs, and on ext2 to ext4
-// without a journal or with fast commits, which e2fsck 1.47 replays incompletely.
+// True if the sync of a file is known to include earlier renames above it: on XFS, and on ext3 and
+// ext4 with a journal but without fast commits, which e2fsck 1.47 replays incompletely.
 bool HasOrderedJournal(int descriptor) {
   struct statfs file_system;
   struct stat status;
@@ -98,7 +98,7 @@ bool HasOrderedJournal(int descriptor) {
     return false;
   }
   if (file_system.f_type != EXT4_SUPER_MAGIC) {
-    return static_cast<uint32_t>(file_system.f_type) != BTRFS_SUPER_MAGIC;
+    return file_system.f_type == XFS_SUPER_MAGIC;
   }
   std::error_code error;
   const std::filesystem::path device = std::filesystem::read_symlink(
@@ -181,8 +181,10 @@ class PosixHandle : public Interface {
 
   Result<> Sync(SyncScope scope) const override {
     bool is_synced = scope == SyncScope::kVolume || fsync(GetDescriptor()) == 0;
+    // syncfs() does not reach the disk of a file server.
     if (is_synced && (scope == SyncScope::kVolume ||
-                      (scope == SyncScope::kPath && !HasOrderedJournal(GetDescriptor())))) {
+                      (scope == SyncScope::kPath && !GetVolumeTraits().is_remote &&
+                       !HasOrderedJournal(GetDescriptor())))) {
       is_synced = syncfs(GetDescriptor()) == 0;
     }
     return CheckCall(is_synced, "sync", *this);
@@ -384,16 +386,24 @@ class PosixDirectory final : public PosixHandle<Directory> {
 
   Result<> Rename(const std::string& name, const Directory& new_parent, const std::string& new_name,
                   RenameMode mode) const override {
-    constexpr std::array<unsigned, 3> kFlags = {0, RENAME_NOREPLACE, RENAME_EXCHANGE};
+    constexpr std::array<unsigned, 4> kFlags = {0, RENAME_NOREPLACE, RENAME_NOREPLACE,
+                                                RENAME_EXCHANGE};
+    const int new_descriptor = static_cast<const PosixDirectory&>(new_parent).GetDescriptor();
     const auto rename = [&](unsigned flags) {
-      return renameat2(GetDescriptor(), name.c_str(),
-                       static_cast<const PosixDirectory&>(new_parent).GetDescriptor(),
-                       new_name.c_str(), flags) == 0;
+      return renameat2(GetDescriptor(), name.c_str(), new_descriptor, new_name.c_str(), flags) == 0;
     };
-    bool is_renamed = rename(kFlags[static_cast<size_t>(mode)]);
-    // The kernel reports an existing target before it asks the file system about the flag.
-    if (!is_renamed && errno == EINVAL && mode == RenameMode::kNoReplace) {
-      is_renamed = rename(0);
+    const unsigned flags = kFlags[static_cast<size_t>(mode)];
+    bool is_renamed = rename(flags);
+    // The kernel reports a target that it knows of before it asks the file system about the flag.
+    if (!is_renamed && errno == EINVAL && flags == RENAME_NOREPLACE) {
+      if (mode == RenameMode::kPublish &&
+          linkat(GetDescriptor(), name.c_str(), new_descriptor, new_name.c_str(), 0) == 0) {
+        // The caller must learn that the target exists, even if the source remains.
+        unlinkat(GetDescriptor(), name.c_str(), 0);
+        return {};
+      }
+      // A directory has no hard links, and its rename replaces nothing but an empty directory.
+      is_renamed = errno != EEXIST && rename(0);
     } else if (!is_renamed && errno == EINVAL && mode == RenameMode::kExchange) {
       errno = EOPNOTSUPP;
     }
