@@ -439,6 +439,66 @@ TEST(OfficeLeaseTest, RestartDoesNotExtendTheLease) {
   EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-0"));
 }
 
+TEST(OfficeLeaseTest, DowntimeCountsAgainstTheLease) {
+  CatchUpMesh mesh(4, 2, kMaxIsolation);
+  mesh.simulator.RunFor(30s);
+  mesh.Kill("office-0");
+  mesh.Kill("office-1");
+  mesh.simulator.RunFor(kMaxIsolation - 1min);
+  mesh.Restart("office-0");
+  ASSERT_TRUE(mesh.WaitUntilAccepting("office-0", "home-0", 30s));
+  mesh.Kill("office-0");
+  mesh.simulator.RunFor(1min);
+  mesh.Restart("office-0");
+  EXPECT_FALSE(mesh.WaitUntilAccepting("office-0", "home-0", 1min));
+  EXPECT_FALSE(IsReady(GetNode(mesh.simulator, "office-0")));
+  mesh.Restart("office-1");
+  EXPECT_TRUE(mesh.WaitUntilAccepting("office-0", "home-0", 10s));
+}
+
+TEST(OfficeLeaseTest, LeaseThatStartsInTheFutureHasEnded) {
+  CatchUpMesh mesh(4, 2, kMaxIsolation);
+  mesh.Kill("office-1");
+  mesh.simulator.RunFor(kMaxIsolation);
+  mesh.Kill("office-0");
+  mesh.simulator.StepWallClock(GetIndex(mesh.simulator, "office-0"), -10min);
+  mesh.Restart("office-0");
+  EXPECT_FALSE(mesh.WaitUntilAccepting("office-0", "home-0", 1min));
+}
+
+TEST(OfficeLeaseTest, WholeMeshRestartsAfterEveryLeaseHasEnded) {
+  for (const int office_count : {1, 2, 5}) {
+    CatchUpMesh mesh(1, office_count, kMaxIsolation);
+    for (NodeIndex node = 0; node < mesh.scenario.nodes.size(); ++node) {
+      mesh.simulator.Kill(node);
+    }
+    mesh.simulator.RunFor(2 * kMaxIsolation);
+    mesh.RestartAll();
+    EXPECT_TRUE(mesh.WaitUntilAccepting("office-0", "home-0", 3s)) << office_count;
+  }
+}
+
+TEST(OfficeLeaseTest, OfficeThatMissedTheRevocationOfMostVotersWaitsForAnOverride) {
+  CatchUpMesh mesh(1, 3, kMaxIsolation);
+  mesh.simulator.RunFor(30s);
+  for (const std::string_view office : {"office-0", "office-1", "office-2"}) {
+    mesh.Kill(office);
+  }
+  for (const std::string_view office : {"office-1", "office-2"}) {
+    ASSERT_TRUE(WakeRouter(mesh.simulator, "home-0")
+                    .GetDirectory()
+                    .AddRevocation(SignRevocation(mesh.simulator, office)));
+  }
+  mesh.Restart("office-0");
+  EXPECT_FALSE(mesh.WaitUntilReady("office-0", 1min));
+  ASSERT_EQ(GetNode(mesh.simulator, "office-0").GetMembers().GetRevocations().GetSize(), 2);
+
+  WakeRouter(mesh.simulator, "office-0").GetDirectory().GetCatchUpMonitor().ForceReady();
+  mesh.simulator.RunFor(2 * kMaxIsolation);
+  EXPECT_TRUE(mesh.AcceptsStreams("office-0", "home-0"));
+  EXPECT_TRUE(WakeRouter(mesh.simulator, "office-0").GetDirectory().IsLogCurrent());
+}
+
 TEST(OfficeLeaseTest, OverrideLastsForOneLeaseAndARevocationForGood) {
   CatchUpMesh mesh(1, 2, kMaxIsolation);
   mesh.Kill("office-1");

@@ -233,6 +233,25 @@ TEST(PolicyTest, DISABLED_PolicyAndGroupChangeReachSixThousandHomesWithinTenSeco
   SpreadTest(6000, 40, "settle_s = 75\nduration_s = 200").Run();
 }
 
+TEST(PolicyTest, RestartedOfficeAdmitsNobodyBeforeItHasTheLatestPolicy) {
+  for (const bool has_path_to_offices : {true, false}) {
+    PolicyMesh mesh(1, 3);
+    mesh.simulator.RunUntil(0s);
+    const NodeIndex office = GetIndex(mesh.simulator, "office-0");
+    mesh.simulator.Kill(office);
+    const std::string document(60'000, '#');
+    ASSERT_TRUE(mesh.Commit("office-1", document));
+    mesh.simulator.RunFor(12s);
+    if (!has_path_to_offices) {
+      mesh.relayed_homes.insert(office);
+    }
+    mesh.simulator.Restart(office);
+    ASSERT_TRUE(
+        mesh.simulator.RunUntil([&] { return IsReady(*mesh.simulator.FindNode(office)); }, 10s));
+    EXPECT_TRUE(mesh.GetDocument(office) == document) << has_path_to_offices;
+  }
+}
+
 TEST(PolicyTest, ConcurrentDocumentsNeverShareAVersion) {
   PolicyMesh mesh(2, 5);
   mesh.simulator.RunUntil(0s);

@@ -124,12 +124,6 @@ std::optional<MembershipProblem> FindQuorumProblem(const DaemonView& daemon, Dir
         "take any name that this office does not know. After a restore, first cancel every token "
         "that is older than the backup."};
   }
-  if (const MemberLog& log = directory.GetLog();
-      log.GetState().HasLog() && log.GetVoters().empty()) {
-    return MembershipProblem{"catch-up",
-                             "nobody can join: every voting office is revoked or expired",
-                             "Run \"vantage force-ready\" at one of the remaining offices."};
-  }
   return std::nullopt;
 }
 
@@ -141,6 +135,15 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
   // The network checks report the cause at a home that reaches nobody.
   if (catch_up.IsStarting() || (!is_office && daemon.node.GetNeighbors().ListNeighbors().empty())) {
     return std::nullopt;
+  }
+  if (directory.GetLog().HasLostMajority()) {
+    return MembershipProblem{
+        "catch-up",
+        fmt::format(
+            "{}: most of the voting offices that it knows are revoked or expired",
+            catch_up.GetHealth().is_ready ? "nobody can join" : "this office refuses streams"),
+        "Make any office reachable that was added meanwhile. If there is none, start all remaining "
+        "offices, and run \"vantage force-ready\" at one."};
   }
   if (!catch_up.IsReady()) {
     return (is_office ? FindOfficeCatchUpProblem(directory, certificate.GetId()) : std::nullopt)

@@ -16,18 +16,22 @@ constexpr Duration kUpdateInterval = 5s;
 constexpr Duration kSaveCheckInterval = 50ms;
 // Exceeds the transit time of a report, so that offices cannot extend each other's leases.
 constexpr Duration kLeaseAgeMargin = 2s;
+// A restart can shorten a lease by its duration divided by this.
+constexpr int kSavesPerLease = 64;
 
 using Stage = OfficeState::Stage;
 
 }  // namespace
 
 CatchUpMonitor::CatchUpMonitor(const ControlContext& context, const Certificate& own_certificate,
-                               Replica& replica, StateStore& state_store,
+                               Replica& replica, PolicyReplica& policy, StateStore& state_store,
                                std::function<void()> ready_callback)
     : context_(context),
       own_certificate_(own_certificate),
       replica_(replica),
+      policy_(policy),
       state_store_(state_store),
+      barrier_(context, policy, std::bind_front(&CatchUpMonitor::CountComparison, this)),
       ready_callback_(std::move(ready_callback)),
       collection_timer_(context.runtime,
                         [this] {
@@ -54,14 +58,9 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     if (IsNew()) {
       offline_revocations_.Load(state_store_);
     }
-    lease_.SetOffices(office_state_.offices);
-    // A restart must not extend the lease of an office that is cut off.
-    const WallTime start_time = office_state_.lease_start_time;
-    lease_.Renew(context_.GetNow() - (start_time == WallTime()
-                                          ? 0s
-                                          : std::clamp<std::chrono::seconds>(
-                                                context_.runtime.GetWallTime() - start_time, 0s,
-                                                std::chrono::years(1))));
+    RestoreLease();
+    barrier_.Start();
+    policy_.AddChangeCallback([this] { update_timer_.ArmAfter(Duration::zero()); });
     replica_.GetLog().AddChangeCallback([this] { update_timer_.ArmAfter(Duration::zero()); });
   }
   context_.members.AddRevocationCallback([this](const Revocation& revocation) {
@@ -74,6 +73,18 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
   collection_timer_.ArmAfter(kCollectionTime);
   startup_timer_.ArmAfter(kStartupTime);
   UpdateState();
+}
+
+// The time since the saved start counts, also while the office was off. A start that is missing or
+// in the future proves nothing, so other offices must renew the lease.
+void CatchUpMonitor::RestoreLease() {
+  lease_.SetOffices(office_state_.offices);
+  UpdateOffices();
+  const std::chrono::seconds age = context_.runtime.GetWallTime() - office_state_.lease_start_time;
+  lease_.Clear();
+  if (office_state_.lease_start_time != WallTime() && age >= 0s && age < std::chrono::years(1)) {
+    lease_.Renew(context_.GetNow() - age);
+  }
 }
 
 void CatchUpMonitor::SetSilentSeed(bool has_silent_seed) {
@@ -91,21 +102,21 @@ Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
   if (requester == context_.self) {
     return {};
   }
-  if (context_.is_office && !lease_.IsValid()) {
+  if (context_.is_office && is_ready_ && !lease_.IsValid()) {
     return MakeError(ErrorCode::kUnreachable,
                      "{} has been cut off from most offices for max_isolation_s={}, and may lack a "
                      "revocation; run \"vantage doctor\" there",
                      context_.GetName(context_.self), lease_.GetDuration() / 1s);
   }
-  if (!context_.IsOffice(requester) && !lease_.IsValid()) {
+  if (!context_.is_office && !context_.IsOffice(requester) && !lease_.IsValid()) {
     return MakeError(
         ErrorCode::kUnreachable,
         "{} has not heard from an office that is ready for {} s, and may lack a revocation; start "
         "an office, or run \"vantage force-ready\" there",
         context_.GetName(context_.self), lease_.GetDuration() / 1s);
   }
-  if (is_ready_ || (is_collection_complete_ &&
-                    ready_homes_.size() - ready_homes_.count(requester) >= kRequiredHomeCount)) {
+  if (is_ready_ || (is_collection_complete_ && !barrier_.IsBlocking() &&
+                    CountHomeWitnesses() >= kRequiredHomeCount + ready_homes_.count(requester))) {
     return {};
   }
   return MakeError(ErrorCode::kUnreachable,
@@ -114,19 +125,31 @@ Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
 }
 
 ReplicaHealth CatchUpMonitor::GetHealth() const {
-  if (!context_.is_office) {
-    return {.is_ready = is_ready_};
+  ReplicaHealth health{.is_ready = is_ready_};
+  if (context_.is_office) {
+    health = {.is_ready = is_ready_ && lease_.IsValid(),
+              .is_intact = is_ready_ || IsIntact(),
+              .is_new = IsNew(),
+              .lease_age_seconds = static_cast<uint32_t>(
+                  std::chrono::ceil<std::chrono::seconds>(lease_.GetAge()).count()),
+              .is_continuous = !is_ready_ && IsContinuous()};
   }
-  return {.is_ready = is_ready_ && lease_.IsValid(),
-          .is_intact = is_ready_ || IsIntact(),
-          .is_new = IsNew(),
-          .lease_age_seconds = static_cast<uint32_t>(
-              std::chrono::ceil<std::chrono::seconds>(lease_.GetAge()).count()),
-          .is_continuous = !is_ready_ && IsContinuous()};
+  health.policy_version = policy_.GetRank().version;
+  health.policy_fingerprint = policy_.GetRank().fingerprint;
+  return health;
 }
 
 void CatchUpMonitor::HandleComparison(NodeId peer, const ReplicaHealth& peer_health,
                                       std::optional<Instant> attested_time) {
+  if (!context_.is_office) {
+    CountComparison(peer, peer_health, attested_time);
+  } else if (!is_ready_ || context_.IsOffice(peer)) {
+    barrier_.AddComparison(peer, peer_health, attested_time.value_or(context_.GetNow()));
+  }
+}
+
+void CatchUpMonitor::CountComparison(NodeId peer, const ReplicaHealth& peer_health,
+                                     std::optional<Instant> attested_time) {
   if (MayBeRevokedOffline(peer)) {
     return;
   }
@@ -195,6 +218,11 @@ bool CatchUpMonitor::IsContinuous() const {
   return IsIntact() && replica_.GetLog().HasIncarnationInLog();
 }
 
+// The homes may have been cut off together with this office.
+size_t CatchUpMonitor::CountHomeWitnesses() const {
+  return !context_.is_office || lease_.IsValid() ? ready_homes_.size() : 0;
+}
+
 // An office that has lost revocations may have lost that of its witness, so it needs two.
 bool CatchUpMonitor::HasWitnesses() const {
   if (std::ranges::any_of(compared_offices_,
@@ -213,7 +241,7 @@ bool CatchUpMonitor::HasWitnesses() const {
   const size_t continuous_count = std::ranges::count_if(compared_offices_, [&](const auto& office) {
     return office.second.is_continuous && offices.contains(office.first);
   });
-  return ready_homes_.size() > kRequiredHomeCount ||
+  return CountHomeWitnesses() > kRequiredHomeCount ||
          (!offices.empty() && IsContinuous() && 2 * (continuous_count + 1) > offices.size()) ||
          (!offices.empty() && intact_count >= required_count);
 }
@@ -299,6 +327,11 @@ void CatchUpMonitor::UpdateOffices() {
       }
     }
   }
+  // Before their revocation, these voters may have added offices that this log lacks.
+  if (log.HasLostMajority()) {
+    std::ranges::transform(log.GetState().voters, std::inserter(offices, offices.end()),
+                           &Voter::GetId);
+  }
   if (!offices.empty()) {
     lease_.SetOffices(std::move(offices));
   }
@@ -308,13 +341,14 @@ void CatchUpMonitor::UpdateState() {
   if (context_.is_office) {
     UpdateOffices();
   }
-  if (!is_ready_ && HasWitnesses()) {
+  const bool may_become_ready = !is_ready_ && !barrier_.IsBlocking();
+  if (may_become_ready && HasWitnesses()) {
     if (MayLackOfflineRevocation()) {
       has_stale_witness_ = true;
     } else {
       BecomeReady(/*has_source=*/!has_stale_witness_);
     }
-  } else if (MayStartAlone()) {
+  } else if (may_become_ready && MayStartAlone()) {
     FoundMesh();
   }
   if (context_.is_office) {
@@ -353,13 +387,14 @@ void CatchUpMonitor::SaveOfficeState() {
   }
   OfficeState state{.stage = is_established ? Stage::kEstablished : Stage::kLost,
                     .offices = lease_.GetOffices()};
-  if (const Duration age = lease_.GetAge(); age >= OfficeLease::kAlarmAge) {
-    state.lease_start_time =
-        context_.runtime.GetWallTime() - std::chrono::floor<std::chrono::seconds>(age);
+  if (lease_.IsValid()) {
+    const WallTime start_time =
+        context_.runtime.GetWallTime() - std::chrono::floor<std::chrono::seconds>(lease_.GetAge());
     // The two clocks are read at different phases of their seconds.
-    if (std::chrono::abs(state.lease_start_time - office_state_.lease_start_time) <= 1s) {
-      state.lease_start_time = office_state_.lease_start_time;
-    }
+    const Duration tolerance = std::max<Duration>(lease_.GetDuration() / kSavesPerLease, 1s);
+    const bool is_saved = std::chrono::abs(start_time - office_state_.lease_start_time) <=
+                          std::chrono::floor<std::chrono::seconds>(tolerance);
+    state.lease_start_time = is_saved ? office_state_.lease_start_time : start_time;
   }
   if (state != office_state_) {
     office_state_ = state;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "directory/comparison_barrier.h"
 #include "directory/office_lease.h"
 #include "directory/office_state.h"
 #include "directory/offline_revocations.h"
@@ -15,10 +16,10 @@ namespace vantage {
 // Decides when a node may admit members: it must be ready, and hold its OfficeLease.
 //
 // After a start its disk may be old, empty or damaged. It is ready once it has compared its
-// revocations with one of these sets of witnesses:
+// revocations, and at an office its policy, with one of these sets of witnesses:
 //
 // - one office that is ready;
-// - three homes that are ready, unless it is an office whose disk is not intact;
+// - three homes that are ready, unless it is an office without an intact disk and a lease;
 // - for an office, half of the offices that the log names, other than itself and with intact disks.
 //   They intersect every majority. With a disk that is not intact it needs at least two, and the
 //   only office none;
@@ -36,7 +37,8 @@ class CatchUpMonitor {
 
   // `ready_callback` runs once, when IsReady() becomes true.
   CatchUpMonitor(const ControlContext& context, const Certificate& own_certificate,
-                 Replica& replica, StateStore& state_store, std::function<void()> ready_callback);
+                 Replica& replica, PolicyReplica& policy, StateStore& state_store,
+                 std::function<void()> ready_callback);
   // Records a save of the revocations that has completed since the last check.
   ~CatchUpMonitor();
 
@@ -79,12 +81,16 @@ class CatchUpMonitor {
   bool HasIntactRevocations() const;
   bool IsIntact() const;
   bool IsContinuous() const;
+  size_t CountHomeWitnesses() const;
   bool HasWitnesses() const;
   bool CheckPredecessors(const std::function<bool(const Certificate&)>& predicate) const;
   bool MayStartAlone() const;
   bool MayLackOfflineRevocation() const;
   void FoundMesh();
   void UpdateOffices();
+  void RestoreLease();
+  void CountComparison(NodeId peer, const ReplicaHealth& peer_health,
+                       std::optional<Instant> attested_time);
   void RenewLease(NodeId office, const ReplicaHealth& health, std::optional<Instant> attested_time);
   void UpdateState();
   // `has_source` is false if no other office has told this one which revocations were published.
@@ -95,7 +101,10 @@ class CatchUpMonitor {
   const ControlContext& context_;
   const Certificate& own_certificate_;
   Replica& replica_;
+  PolicyReplica& policy_;
   StateStore& state_store_;
+  // Unused at a home, whose policy gives no member access to it.
+  ComparisonBarrier barrier_;
   OfficeLease lease_{context_};
   std::function<void()> ready_callback_;
   std::function<void()> startup_callback_;

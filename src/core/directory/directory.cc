@@ -56,7 +56,7 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       log_(context.runtime, setup_keys.GetIdentity(), context.members, state_store, log_transport_),
       replica_(context, state_store, log_),
       own_record_(context, setup_keys, [this] { PublishOwnRecord(); }),
-      catch_up_(context, setup_keys.GetIdentity().certificate, replica_, state_store,
+      catch_up_(context, setup_keys.GetIdentity().certificate, replica_, policy_, state_store,
                 [this] { AnnounceReadiness(); }),
       attestations_(context, setup_keys, own_record_, replica_, catch_up_,
                     [this](NodeId office) { SendStatus(office, true); }),
@@ -242,7 +242,7 @@ void Directory::Handle(NodeId peer, const StatusMessage& status) {
   } else {
     CompareStatus(peer, status);
   }
-  policy_.HandlePeerRank(peer, {status.policy_version, status.policy_fingerprint});
+  policy_.HandlePeerRank(peer, GetPolicyRank(status.health));
   // A broadcast status has no fields that concern its receiver.
   const bool is_addressed = status.observed_address.port != 0;
   const bool is_follower = context_.is_office || Contains(rendezvous_offices_, peer);
@@ -299,9 +299,7 @@ StatusMessage Directory::CreateStatus() const {
           .public_digest = replica_.GetDigest(DirectoryScope::kPublicRecords),
           .full_digest = replica_.GetDigest(DirectoryScope::kAllRecords),
           .member_count = GetMemberCount(),
-          .wall_time = context_.runtime.GetWallTime(),
-          .policy_version = policy_.GetRank().version,
-          .policy_fingerprint = policy_.GetRank().fingerprint};
+          .wall_time = context_.runtime.GetWallTime()};
 }
 
 void Directory::SendStatus(NodeId peer, bool requests_reply) {

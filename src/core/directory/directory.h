@@ -97,6 +97,7 @@ class Directory {
   ClockMonitor clocks_{context_};
   OwnRecord own_record_;
   CloneProber clone_prober_{context_, replica_, own_record_};
+  PolicyReplica policy_{context_, replica_};
   CatchUpMonitor catch_up_;
   AttestationExchange attestations_;
   Synchronizer synchronizer_;
@@ -105,7 +106,6 @@ class Directory {
   // Peers that asked for the status before this office was ready, and need it to be.
   std::set<NodeId> waiting_peers_;
   std::vector<NodeId> rendezvous_offices_;
-  PolicyReplica policy_{context_, replica_};
   HealthExchange health_exchange_{context_, replica_, catch_up_.GetLease(), rendezvous_offices_};
   size_t reported_member_count_ = 0;
   // Of the log's group changes, at the latest PublishGroupChanges().

@@ -40,6 +40,8 @@ class OfficeLease {
   bool IsOnlyOffice() const { return offices_.size() == 1 && offices_.contains(context_.self); }
   // Starts the lease at `time`, unless it starts later.
   void Renew(Instant time);
+  // Ends the lease until the next renewal.
+  void Clear() { renewal_time_.reset(); }
   // The administrator's statement that no office is left to hear from. It lasts for one duration at
   // an office, and until the next renewal at a home.
   void Override();

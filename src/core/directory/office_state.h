@@ -32,7 +32,7 @@ struct OfficeState {
   std::set<NodeId> predecessors;
   // As the log last named them.
   std::set<NodeId> offices;
-  // The start of the office's lease if it is cut off, and otherwise zero.
+  // The start of the office's lease, or an earlier one. Zero if it has none.
   WallTime lease_start_time;
 
   // Also reads the format of releases 0.2.0 and 0.2.1, which `office` wrote.

@@ -10,6 +10,10 @@
 
 namespace vantage {
 
+inline PolicyRank GetPolicyRank(const ReplicaHealth& health) {
+  return {health.policy_version, health.policy_fingerprint};
+}
+
 // Holds the policy with the greatest rank that this node has met. An office takes it from the log,
 // and any node fetches it from a neighbour whose status shows a greater rank. It saves nothing.
 class PolicyReplica {

@@ -32,7 +32,8 @@ bool Electorate::IsQuorum(const std::map<NodeId, DiskTrust>& votes) const {
   }
   return 2 * (is_forced ? count : confirmed_count) > voter_count ||
          (voter_count == 4 && count - lost_count >= 3) ||
-         (count > 0 && count == valid_voters.size() && (is_forced || 2 * lost_count <= count));
+         (count > 0 && count == valid_voters.size() &&
+          (is_forced || (2 * lost_count <= count && !HasLostMajority())));
 }
 
 void Round::HandleVote(NodeId voter, const Vote& vote, DiskTrust trust) {

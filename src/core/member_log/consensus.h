@@ -61,9 +61,13 @@ struct Electorate {
   // Those that are neither revoked nor finally expired. Only their votes count.
   std::set<NodeId> valid_voters;
 
+  // True if the invalid voters are a majority. They may have decided entries, and replaced the
+  // voters, without any valid one.
+  bool HasLostMajority() const { return 2 * valid_voters.size() < voter_count; }
   // The only quorum rule. `votes` suffice if they are from a majority of confirmed voters, from
-  // all valid voters unless a majority of those has lost its disk, or from three of four voters
-  // with intact disks. Two such triples share two voters, so they survive one rollback.
+  // all valid voters unless HasLostMajority() or most of them have lost their disks, or from three
+  // of four voters with intact disks. Two such triples share two voters, so they survive one
+  // rollback.
   bool IsQuorum(const std::map<NodeId, DiskTrust>& votes) const;
 };
 

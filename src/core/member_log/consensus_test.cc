@@ -329,6 +329,12 @@ TEST(ConsensusModelTest, FindsAConflictIfHalfOfTheVotersAreRolledBack) {
   EXPECT_TRUE(HasConflict({.voter_count = 4, .rollback_count = 2}));
 }
 
+TEST(ElectorateTest, RemainingMinorityNeedsAnOverride) {
+  EXPECT_FALSE((Electorate{3, {NodeId{0}}}.IsQuorum({{NodeId{0}, DiskTrust::kConfirmed}})));
+  EXPECT_TRUE((Electorate{3, {NodeId{0}}}.IsQuorum({{NodeId{0}, DiskTrust::kForced}})));
+  EXPECT_TRUE((Electorate{2, {NodeId{0}}}.IsQuorum({{NodeId{0}, DiskTrust::kConfirmed}})));
+}
+
 TEST(ElectorateTest, AnOverrideStillNeedsAMajority) {
   const Electorate electorate{3, {NodeId{0}, NodeId{1}, NodeId{2}}};
   EXPECT_FALSE(electorate.IsQuorum({{NodeId{0}, DiskTrust::kForced}}));

@@ -89,10 +89,11 @@ Error MemberLog::DescribeMissingQuorum() const {
         "has not caught up since it started; start the other offices, or run "
         "\"vantage force-ready\" there");
   }
-  if (GetVoters().empty()) {
-    return describe(
-        "has no quorum, because every voting office is revoked or expired; run \"vantage "
-        "force-ready\" at one of the remaining offices");
+  if (HasLostMajority()) {
+    return describe(fmt::format(
+        "has no quorum, because {} revoked or expired; make any office reachable that was added "
+        "meanwhile or, if there is none, start the rest and run \"vantage force-ready\" at one",
+        GetVoters().empty() ? "every voting office is" : "most voting offices are"));
   }
   std::vector<std::string> voters;
   std::vector<std::string> missing;

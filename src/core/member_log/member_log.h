@@ -52,6 +52,9 @@ class MemberLog {
   const LogHead& GetHead() const { return GetState().GetHead(); }
   // Empty without a log. Omits those that are revoked or finally expired.
   std::vector<Voter> GetVoters() const;
+  // True if most voters are revoked or finally expired. They may have continued the log without
+  // this office, so only ForceCurrent() or a later head lets it commit.
+  bool HasLostMajority() const { return log_.GetElectorate().HasLostMajority(); }
   // `callback` runs soon after each change of GetHead() or IsCurrent().
   void AddChangeCallback(std::function<void()> callback) {
     change_callbacks_.push_back(std::move(callback));

@@ -15,7 +15,7 @@ struct FieldList<StatusMessage> {
   static void Visit(auto& codec, auto& status) {
     codec(status.requests_reply, status.health, status.revocation_digest, status.public_digest,
           status.full_digest, status.member_count, status.held_fingerprint, status.observed_address,
-          status.wall_time, status.log_digest, status.policy_version, status.policy_fingerprint);
+          status.wall_time, status.log_digest);
   }
 };
 

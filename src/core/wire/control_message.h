@@ -31,9 +31,6 @@ struct StatusMessage {
   WallTime wall_time;
   // From an office, for another: the fingerprint of the membership log's head.
   uint64_t log_digest = 0;
-  // The PolicyRank of the sender's policy.
-  uint64_t policy_version = 0;
-  uint64_t policy_fingerprint = 0;
 
   bool operator==(const StatusMessage&) const = default;
 };

@@ -16,7 +16,7 @@ constexpr Bandwidth kRate = Bandwidth::FromMbps(80);
 std::vector<ControlMessage> ListControlMessages() {
   const SocketAddress address = SocketAddress::FromIpv4(0xc0000201, 7400);
   return {StatusMessage{true,
-                        {true, true, true, 40},
+                        {true, true, true, 40, true, 7, 8},
                         1,
                         2,
                         3,
@@ -24,9 +24,7 @@ std::vector<ControlMessage> ListControlMessages() {
                         5,
                         address,
                         WallTime(1'800'000'000s),
-                        6,
-                        7,
-                        8},
+                        6},
           RecordMessage{{1, 2, 3}},
           RevocationMessage{{4, 5}},
           LookupMessage{kMember},
