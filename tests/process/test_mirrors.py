@@ -220,7 +220,7 @@ def test_daemon_stops_during_an_update(home, share, tmp_path):
 def test_office_offers_only_whole_versions_of_its_mirror(cluster, office, home, tmp_path):
     share = add_share(office, tmp_path / "share", allow=["*"])
     paris = cluster.add_node("paris", "office")
-    paris_copy = add_share(paris, tmp_path / "paris") / "latest"
+    paris_copy = add_share(paris, tmp_path / "paris", allow_write=[]) / "latest"
     paris_copy.mkdir()
     set_mirror(paris, paris_copy, delete=True)
     copy = set_mirror(home, write_texts(tmp_path / "copy", {"0": "0"}), "paris:builds/latest",
@@ -315,7 +315,7 @@ def test_replaced_build_that_reaches_another_office_late_is_no_rollback(cluster,
 def test_rollback_reaches_a_mirror_through_another_office(cluster, office, home, tmp_path):
     share = add_share(office, tmp_path / "share", allow=["*"])
     paris = cluster.add_node("paris", "office")
-    paris_share = add_share(paris, tmp_path / "paris", allow=["node:other"])
+    paris_share = add_share(paris, tmp_path / "paris", allow=["node:other"], allow_write=[])
     set_mirror(paris, paris_share / "latest", delete=True)
     texts = publish_build(share, "1", {"a": "1"})
     copy = set_mirror(home, tmp_path / "copy", "any:builds/latest")
@@ -449,8 +449,8 @@ def test_mirror_runs_as_the_user_of_the_package(office, home, tmp_path):
 def test_mirrors_of_a_whole_share_and_of_a_file_use_peers(cluster, office, home, tmp_path):
     share = write_build(add_share(office, tmp_path / "share", allow=["*"]))
     paris = cluster.add_node("paris", "office")
-    paris_share = set_mirror(paris, add_share(paris, tmp_path / "paris"), "london:builds",
-                             delete=True)
+    paris_share = set_mirror(paris, add_share(paris, tmp_path / "paris", allow_write=[]),
+                             "london:builds", delete=True)
     cluster.start()
     wait_until(lambda: paris.get_status()["peer_distribution"]["version_count"], "paris can serve")
     wait_for_texts(set_mirror(home, tmp_path / "copy", "london:builds", max_rate_mbit=50),

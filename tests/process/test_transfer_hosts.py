@@ -247,7 +247,7 @@ def test_damaged_mount_record_fails_a_share_until_it_is_deleted(cluster, office,
         content = record.read_bytes()
         record.write_bytes(damage(content))
         for arguments in (["get", "--delete", "london:builds", copy],
-                          ["put", copy, "london:builds"]):
+                          ["put", copy, "london:builds/"]):
             error = home.run(*arguments, expected_code=1).stderr
             assert "cannot verify" in error
             assert str(share) not in error and "share-mounts" not in error

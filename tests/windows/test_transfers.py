@@ -188,3 +188,28 @@ def test_mirror_follows_its_source_and_reports_a_misread_name(home, source, loca
     wait_until((copy / "auxiliary.h").exists, "the mirror has the new file")
     wait_for_state("current")
     assert_equal_trees(copy, source)
+
+
+def test_get_goes_inside_the_working_directory_of_a_drive(home, source, local_directory):
+    write_texts(source, {"asset": "asset"})
+    write_texts(local_directory, {"notes": "notes"})
+    home.run("get", "--delete", f"london:builds/{source.name}", "C:.", cwd=local_directory)
+    assert read_texts(local_directory) == {"notes": "notes", f"{source.name}/asset": "asset"}
+
+
+def test_exclude_pattern_with_a_backslash_is_refused(home, source, local_directory):
+    write_texts(source, {"asset": "asset"})
+    write_texts(local_directory, {"saves/slot": "slot"})
+    assert "has a backslash" in home.run(
+        "get", "--delete", r"--exclude=\saves", f"london:builds/{source.name}",
+        home.wine.format_path(local_directory), expected_code=2).stderr
+    assert read_texts(local_directory) == {"saves/slot": "slot"}
+
+
+def test_mirrors_may_not_overlap_in_another_case(home, source, local_directory):
+    (local_directory / "game").mkdir()
+    home.config["mirror"] = [
+        {"from": f"london:builds/{source.name}",
+         "path": home.wine.format_path(local_directory / name)} for name in ("game", "GAME")]
+    home.write_config()
+    assert "overlaps the mirror" in home.run("config", "check", expected_code=2).stderr

@@ -208,6 +208,18 @@ Result<> ParseTrafficArguments(const TransferArguments& arguments,
   return {};
 }
 
+// By the rule for destinations, a directory would become the share's root, which no `put` replaces.
+Result<> CheckShareRootDestination(const TransferArguments& arguments) {
+  if (std::error_code error; arguments.operation == Operation::kPut &&
+                             arguments.remote_path.find('/') == std::string::npos &&
+                             std::filesystem::is_directory(arguments.local_path, error)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a directory cannot become the root of a share; write {} to put it inside",
+                     QuoteText(arguments.remote_path + "/"));
+  }
+  return {};
+}
+
 Result<> RunTransferCommand(const TransferArguments& arguments, const Config& config) {
   const Result<RemotePath> remote = RemotePath::Parse(arguments.remote_path);
   if (!remote) {
@@ -226,9 +238,9 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
   if (arguments.allows_empty_source) {
     options.deletion_guard = transfer::DeletionGuard::kNone;
   }
-  if (Result<> status = ParseVersionArguments(arguments, options).and_then([&] {
-        return ParseTrafficArguments(arguments, options);
-      });
+  if (Result<> status = ParseVersionArguments(arguments, options)
+                            .and_then([&] { return ParseTrafficArguments(arguments, options); })
+                            .and_then([&] { return CheckShareRootDestination(arguments); });
       !status) {
     return status;
   }

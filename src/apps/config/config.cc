@@ -10,13 +10,13 @@
 #include <sstream>
 
 #include "base/text.h"
+#include "config/path_overlap.h"
 #include "config/service_hosts.h"
 #include "config/table_reader.h"
 #include "config/toml_text.h"
 #include "congestion/circuit_controller.h"
 #include "crypto/hash.h"
 #include "io/durable_file.h"
-#include "io/mount_table.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
 #include "io/system.h"
@@ -88,51 +88,14 @@ std::optional<Duration> ReadStallTimeout(TableReader& table) {
   return seconds ? std::optional(FromSeconds(*seconds)) : std::nullopt;
 }
 
-// Compares inodes, so that a symbolic link or a bind mount of `directory` matches too.
-bool HasAncestor(std::filesystem::path path, const std::filesystem::path& directory) {
-  std::error_code error;
-  const std::filesystem::path canonical_directory =
-      std::filesystem::weakly_canonical(directory, error) / "";
-  for (; !path.empty(); path = path.has_relative_path() ? path.parent_path() : "") {
-    if (path / "" == canonical_directory || std::filesystem::equivalent(path, directory, error)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool IsInsideShare(const std::filesystem::path& path, const ShareConfig& share) {
-  const auto is_inside = [&](const auto& alias) { return HasAncestor(alias, share.path); };
-  // A writer could also replace a symbolic link that leads out of the share.
-  return std::ranges::any_of(ListPathAliases(path), is_inside) ||
-         (!share.allow_write.empty() && HasAncestor(path.lexically_normal(), share.path));
-}
-
-Result<> CheckShareContent(const ShareConfig& share, const std::filesystem::path& state_directory,
-                           const std::array<std::filesystem::path, 2>& readable_paths) {
-  if (IsInsideShare(state_directory, share)) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "share {} contains state_dir {}, so members could read this node's keys",
-                     QuoteText(share.name), state_directory.string());
-  }
-  for (const std::filesystem::path& path : readable_paths) {
-    if (!share.allow_write.empty() && IsInsideShare(path, share)) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "share {} has allow_write and contains {}, so members could replace it",
-                       QuoteText(share.name), path.string());
-    }
-  }
-  return {};
-}
-
 // Its checks have one deadline, because many shares can be on one stalled file server.
 class ShareChecker {
  public:
   Result<> CheckShare(const ShareConfig& share, const Config& config,
                       const std::filesystem::path& config_path) const {
     const auto check = [share, state_directory = config.state_directory,
-                        readable_paths = std::array{config_path, config.socket_path}] {
-      return CheckShareContent(share, state_directory, readable_paths);
+                        socket_path = config.socket_path, config_path] {
+      return CheckSharePath(share, state_directory, socket_path, config_path);
     };
     return RunCheck(check);
   }
@@ -141,12 +104,12 @@ class ShareChecker {
     return RunCheck([mirror, config] { return CheckMirrorPath(mirror, config); });
   }
 
- private:
   Result<> RunCheck(const std::function<Result<>()>& check) const {
     return CallWithTimeout(check, std::max(deadline_ - ReadMonotonicClock(), kMinShareTimeout))
         .value_or(Result<>());
   }
 
+ private:
   const Instant deadline_ = ReadMonotonicClock() + kShareTimeout;
 };
 
@@ -228,6 +191,17 @@ class ConfigParser {
       return path;
     };
     return table.ReadString(key, parse);
+  }
+
+  // Returns a lexically normal path, which is empty if `key` is absent.
+  std::filesystem::path ReadNormalPath(TableReader& table, std::string_view key) {
+    const std::filesystem::path path = ReadPath(table, key).value_or("");
+    if (share_check_ == ShareCheck::kPerformed && std::ranges::count(path, "..") != 0) {
+      ShareChecker()
+          .RunCheck([path] { return CheckNormalForm(path); })
+          .or_else([&](const Error& error) { table.AddError(key, error.message); });
+    }
+    return path.lexically_normal();
   }
 
   SocketAddress ReadListenAddress(TableReader& table, Protocol protocol, uint16_t default_port) {
@@ -314,7 +288,7 @@ class ConfigParser {
 
   MirrorConfig ReadMirror(TableReader& table) {
     table.Require({"from", "path"});
-    const std::filesystem::path path = ReadPath(table, "path").value_or("").lexically_normal();
+    const std::filesystem::path path = ReadNormalPath(table, "path");
     MirrorConfig mirror{
         .from = table.ReadString("from", RemotePath::Parse).value_or(RemotePath{}),
         .path = path.has_filename() ? path : path.parent_path(),
@@ -327,7 +301,9 @@ class ConfigParser {
             table.ReadNumber("max_rate_mbit", kMinTransferRateMbit, kMaxTransferRateMbit)) {
       mirror.max_rate = Bandwidth::FromMbps(*rate);
     }
-    if (const Result<> status = CheckUserExcludePatterns(mirror.exclude_patterns); !status) {
+    if (const Result<> status = is_rule_ ? CheckRuleExcludePatterns(mirror.exclude_patterns)
+                                         : CheckUserExcludePatterns(mirror.exclude_patterns);
+        !status) {
       table.AddError("exclude", status.error().message);
     }
     return mirror;
@@ -349,16 +325,11 @@ class ConfigParser {
       if (mirror.path.empty()) {
         continue;
       }
-      if (std::ranges::any_of(config_.mirrors, [&](const MirrorConfig& other) {
-            return AreNested(other.path, mirror.path);
-          })) {
-        table.AddError("path", fmt::format("{} overlaps the path of an earlier mirror",
-                                           QuoteText(mirror.path.string())));
-      } else if (share_check_ == ShareCheck::kPerformed) {
-        checker.CheckMirror(mirror, config_).or_else([&](const Error& error) {
-          table.AddError("path", error.message);
-        });
+      Result<> status = CheckMirrorPathText(mirror, config_);
+      if (status && share_check_ == ShareCheck::kPerformed) {
+        status = checker.CheckMirror(mirror, config_);
       }
+      status.or_else([&](const Error& error) { table.AddError("path", error.message); });
       config_.mirrors.push_back(std::move(mirror));
     }
   }
@@ -446,8 +417,7 @@ class ConfigParser {
   void ReadPolicyTable() {
     if (std::optional<TableReader> table =
             root_.ReadTable("policy", {"enabled", "mirror_directory", "service_networks"})) {
-      config_.policy_mirror_directory =
-          ReadPath(*table, "mirror_directory").value_or("").lexically_normal();
+      config_.policy_mirror_directory = ReadNormalPath(*table, "mirror_directory");
       config_.policy_service_networks =
           table->ReadStringArray("service_networks", IpNetwork::Parse);
       config_.accepts_policy = table->ReadBoolean("enabled").value_or(true);
@@ -585,11 +555,6 @@ std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path&
   return config.socket_path.is_absolute() ? std::optional(config.socket_path) : std::nullopt;
 }
 
-bool AreNested(const std::filesystem::path& first, const std::filesystem::path& second) {
-  const auto [first_rest, second_rest] = std::ranges::mismatch(first, second);
-  return first_rest == first.end() || second_rest == second.end();
-}
-
 Result<> CheckMirrorSource(const MirrorConfig& mirror, const Config& config) {
   if (mirror.from.IsAnycast() &&
       std::ranges::count(config.shares, mirror.from.share, &ShareConfig::name) != 0) {
@@ -597,18 +562,6 @@ Result<> CheckMirrorSource(const MirrorConfig& mirror, const Config& config) {
                      "this node offers share {} too, so it could follow its own copy; name the "
                      "node that has the original",
                      QuoteText(mirror.from.share));
-  }
-  return {};
-}
-
-Result<> CheckMirrorPath(const MirrorConfig& mirror, const Config& config) {
-  const ShareConfig writable{.path = mirror.path, .allow_write = {AccessRule{}}};
-  for (const auto& path : {config.state_directory, config.socket_path, config.file_path}) {
-    if (IsInsideShare(path, writable)) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "{} contains {}, so the mirror's source could replace it",
-                       QuoteText(mirror.path.string()), path.string());
-    }
   }
   return {};
 }

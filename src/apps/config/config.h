@@ -177,12 +177,7 @@ std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path&
 // few seconds, because each request repeats the check.
 Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,
                      const std::filesystem::path& config_path);
-// True if one of two lexically normal paths is at or below the other.
-bool AreNested(const std::filesystem::path& first, const std::filesystem::path& second);
 // Fails if `mirror` could take a share of `config` for its source.
 Result<> CheckMirrorSource(const MirrorConfig& mirror, const Config& config);
-// Fails if the source of `mirror` could replace the state directory, the socket or the file of
-// `config`. May block on the file system of the mirror.
-Result<> CheckMirrorPath(const MirrorConfig& mirror, const Config& config);
 
 }  // namespace vantage

@@ -81,6 +81,7 @@ TEST(ConfigTest, ReadsMirror) {
   EXPECT_EQ(mirror, (MirrorConfig{{"london", "builds", "latest"},
                                   "/srv/game",
                                   true,
+                                  false,
                                   {"/saves"},
                                   Bandwidth::FromMbps(5),
                                   HourRange{22h + 30min, 7h}}));

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "config/path_overlap.h"
 #include "config/service_hosts.h"
 #include "config/table_reader.h"
 #include "config/toml_text.h"
@@ -218,15 +219,14 @@ class RuleMerger {
       if (other.path == mirror.path && !other.confinement_directory.empty()) {
         return {};
       }
-      if (AreNested(other.path, mirror.path)) {
-        return MakeError(ErrorCode::kDenied, "it overlaps the mirror at {}",
-                         QuoteText(other.path.string()));
-      }
     }
     if (mirrors.size() >= kMaxMirrorCount) {
       return MakeError(ErrorCode::kOverloaded, "max_mirror_count={}", kMaxMirrorCount);
     }
-    return CheckMirrorSource(mirror, owner_).map([&] { mirrors.push_back(std::move(mirror)); });
+    return CheckMirrorPathText(mirror, outcome_.config)
+        .and_then([&] { return CheckUserExcludePatterns(mirror.exclude_patterns); })
+        .and_then([&] { return CheckMirrorSource(mirror, owner_); })
+        .map([&] { mirrors.push_back(std::move(mirror)); });
   }
 
   bool ClaimAddress(const PolicyRule& rule, std::string_view table, Protocol protocol,

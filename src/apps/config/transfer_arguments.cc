@@ -1,6 +1,7 @@
 #include "config/transfer_arguments.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <optional>
 
 #include "base/text.h"
@@ -67,7 +68,7 @@ Result<> CheckExcludePatterns(const std::vector<std::string>& patterns) {
   return {};
 }
 
-Result<> CheckUserExcludePatterns(const std::vector<std::string>& patterns) {
+Result<> CheckRuleExcludePatterns(const std::vector<std::string>& patterns) {
   for (const std::string& pattern : patterns) {
     if (pattern.starts_with("+ ")) {
       return MakeError(
@@ -77,6 +78,19 @@ Result<> CheckUserExcludePatterns(const std::vector<std::string>& patterns) {
     }
   }
   return CheckExcludePatterns(patterns);
+}
+
+Result<> CheckUserExcludePatterns(const std::vector<std::string>& patterns) {
+  for (const std::string& pattern : patterns) {
+    if (std::filesystem::path::preferred_separator == '\\' &&
+        pattern.find('\\') != std::string::npos) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the exclude pattern {} has a backslash; separate names with \"/\", and "
+                       "write \"[[]\" for a literal \"[\"",
+                       QuoteText(pattern));
+    }
+  }
+  return CheckRuleExcludePatterns(patterns);
 }
 
 Result<HourRange> HourRange::Parse(std::string_view text) {

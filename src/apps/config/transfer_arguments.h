@@ -36,6 +36,9 @@ struct RemotePath {
 // Checks the limits above.
 Result<> CheckExcludePatterns(const std::vector<std::string>& patterns);
 // Also rejects rsync's include rules, whose author would not expect them to exclude.
+Result<> CheckRuleExcludePatterns(const std::vector<std::string>& patterns);
+// For the patterns that this node applies. Also rejects a backslash where that separates the names
+// of local paths, since it would protect nothing from deletion.
 Result<> CheckUserExcludePatterns(const std::vector<std::string>& patterns);
 
 // A daily interval, which may span midnight. Both times count from midnight, and they differ.

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/text.h"
+#include "config/path_overlap.h"
 #include "io/system.h"
 #include "transfer/interruptible_sleep.h"
 #include "transfer/office_selection.h"
@@ -68,8 +69,7 @@ Mirror::Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<Transf
 
 void Mirror::Run() {
   // The transfer reports the same problem, such as a directory that cannot be written.
-  static_cast<void>(
-      CheckMirrorPath(mirror_, config_).and_then([&] { return copy_.MarkIfUnfilled(); }));
+  static_cast<void>(CheckPath().and_then([&] { return copy_.MarkIfUnfilled(); }));
   do {
     const Result<> status =
         CatchThreadFailure([this]() -> Result<> { return tl::unexpected(FollowAnyNode()); });
@@ -203,7 +203,7 @@ Result<> Mirror::StorePublication(const PublicationRecord& record) {
 }
 
 Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& identity) {
-  RETURN_IF_ERROR(CheckMirrorPath(mirror_, config_));
+  RETURN_IF_ERROR(CheckPath());
   // A repeated update keeps its problem until it makes progress.
   if (update_failure_count_ == 0) {
     SetState(MirrorState::kUpdating, node);
@@ -258,6 +258,18 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
                  progress.total_file_count.load(), progress.transferred_byte_count.load());
     RecordSuccess(node, result->version);
   });
+}
+
+void Mirror::SetCurrentConfig(std::shared_ptr<const Config> config) {
+  const std::lock_guard lock(mutex_);
+  current_config_ = std::move(config);
+}
+
+Result<> Mirror::CheckPath() const {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const Config> config = current_config_;
+  lock.unlock();
+  return CheckMirrorPath(mirror_, config ? *config : config_);
 }
 
 bool Mirror::IsWithinHours() const {

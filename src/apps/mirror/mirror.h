@@ -39,6 +39,8 @@ class Mirror {
   const MirrorConfig& GetConfig() const { return mirror_; }
   MirrorStatus GetStatus() const;
   void Stop() { stop_.request_stop(); }
+  // `config` has the shares and mirrors that later updates must not overlap.
+  void SetCurrentConfig(std::shared_ptr<const Config> config);
 
  private:
   // Tries each node of the source, and returns the most relevant error.
@@ -51,6 +53,7 @@ class Mirror {
   Result<> AcceptPublication(const std::string& node, const PublicationRecord& next);
   Result<> StorePublication(const PublicationRecord& record);
   Result<> UpdateCopy(const std::string& node, const SourceIdentity& identity);
+  Result<> CheckPath() const;
   bool IsWithinHours() const;
   // Clears the problem.
   void SetState(MirrorState state, const std::string& node);
@@ -72,6 +75,7 @@ class Mirror {
   int update_failure_count_ = 0;
   mutable std::mutex mutex_;
   MirrorStatus status_;
+  std::shared_ptr<const Config> current_config_;
 };
 
 }  // namespace vantage::transfer

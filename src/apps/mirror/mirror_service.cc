@@ -25,6 +25,10 @@ void MirrorService::Reconfigure(const Config& config) {
     }
     return is_removed;
   });
+  const auto current_config = std::make_shared<const Config>(config);
+  for (const std::shared_ptr<Mirror>& mirror : mirrors_) {
+    mirror->SetCurrentConfig(current_config);
+  }
   for (const MirrorConfig& table : config.mirrors) {
     if (std::ranges::count(mirrors_, table, &Mirror::GetConfig) != 0) {
       continue;

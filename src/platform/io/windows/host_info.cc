@@ -31,10 +31,10 @@ std::filesystem::path GetCacheDirectory() {
 }
 
 std::string ConvertUserPath(std::string path) {
-  // "D:name" starts at the working directory of that drive.
+  // "D:name" starts at the working directory of that drive. A final "." or ".." must stay.
   if (const std::filesystem::path parsed = path;
       parsed.has_root_name() && !parsed.has_root_directory()) {
-    path = std::filesystem::absolute(parsed).string();
+    path = (std::filesystem::absolute(parsed.root_name()) / parsed.relative_path()).string();
   }
   std::ranges::replace(path, '\\', '/');
   return path;
