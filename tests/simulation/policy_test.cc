@@ -252,6 +252,54 @@ TEST(PolicyTest, RestartedOfficeAdmitsNobodyBeforeItHasTheLatestPolicy) {
   }
 }
 
+// office-2 signs the removals of home-2 from `count` groups.
+std::vector<Bytes> SignRemovals(PolicyMesh& mesh, int count) {
+  const Issuer& signer = mesh.signers.at(GetIndex(mesh.simulator, "office-2")).issuer.value();
+  std::vector<Bytes> removals;
+  for (int index = 0; index < count; ++index) {
+    const GroupChange change{fmt::format("group-{}", index), 1, false};
+    removals.push_back(
+        Revocation::Sign(signer, {.name = "home-2", .group_change = change})->Encode());
+  }
+  return removals;
+}
+
+TEST(RevokedSignerTest, HomeWithoutAPathToAnOfficeGetsItsRemovalsAndALease) {
+  PolicyMesh mesh(3, 3);
+  mesh.simulator.RunUntil(0s);
+  ASSERT_TRUE(RunPing(mesh.simulator, "home-0", "home-1"));
+  const NodeIndex home = GetIndex(mesh.simulator, "home-0");
+  mesh.isolated_nodes.insert(home);
+  for (const Bytes& removal : SignRemovals(mesh, 8)) {
+    ASSERT_TRUE(Revoke(mesh.simulator, "office-0", removal));
+  }
+  const Bytes revocation = SignRevocation(mesh.simulator, "office-2");
+  ASSERT_TRUE(Revoke(mesh.simulator, "office-0", revocation));
+  ASSERT_TRUE(WakeRouter(mesh.simulator, "home-0").GetDirectory().AddRevocation(revocation));
+  mesh.simulator.RunFor(30s);
+  mesh.relayed_homes = std::exchange(mesh.isolated_nodes, {});
+  mesh.simulator.RunFor(1min);
+  EXPECT_EQ(GetNode(mesh.simulator, "home-0").GetMembers().GetRevocations().GetSize(), 9);
+  EXPECT_TRUE(WakeRouter(mesh.simulator, "home-0").CheckRequester(GetNodeId("home-1")));
+}
+
+TEST(RevokedSignerTest, RemovalThatItSignsAfterItsRevocationReachesNoOtherNode) {
+  PolicyMesh mesh(3, 3);
+  mesh.simulator.RunUntil(0s);
+  ASSERT_TRUE(RunPing(mesh.simulator, "home-0", "home-1"));
+  ASSERT_TRUE(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "office-2")));
+  mesh.simulator.RunFor(5s);
+  mesh.relayed_homes.insert(GetIndex(mesh.simulator, "home-0"));
+  ASSERT_TRUE(WakeRouter(mesh.simulator, "home-1")
+                  .GetContext()
+                  .members.AddRevocation(SignRemovals(mesh, 1).front(),
+                                         RevocationSet::Source::kOfficeOrDisk));
+  mesh.simulator.RunFor(1min);
+  for (const std::string_view node : {"home-0", "home-2", "office-0", "office-1"}) {
+    EXPECT_EQ(GetNode(mesh.simulator, node).GetMembers().GetRevocations().GetSize(), 1) << node;
+  }
+}
+
 TEST(PolicyTest, ConcurrentDocumentsNeverShareAVersion) {
   PolicyMesh mesh(2, 5);
   mesh.simulator.RunUntil(0s);

@@ -31,9 +31,14 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
                                    Callback callback) {
   log_.Submit(std::nullopt, [this, member = std::move(member), group = std::move(group),
                              is_addition, callback = std::move(callback)](const Result<>& current) {
+    const Result<> signer =
+        current.and_then([this] { return CheckSigner(identity_, members_.GetRevocations()); });
     const Result<Revocation> change =
-        current.and_then([this] { return CheckSigner(identity_, members_.GetRevocations()); })
-            .and_then([&] { return CreateChange(member, group, is_addition); });
+        signer.and_then([&] { return CreateChange(member, group, is_addition); });
+    if (signer && !change && !is_addition && directory_.GetMinChangeVersion() > 0) {
+      CommitUnknownRemoval(member, group, change.error(), callback);
+      return;
+    }
     if (!change && change.error().code != ErrorCode::kInvalidArgument) {
       callback(change);
       return;
@@ -47,6 +52,29 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
                   callback(committed.and_then([&] { return change; }));
                 });
   });
+}
+
+// A repaired log may lack the member or its addition. The command still fails, because the names
+// may be misspelt.
+void GroupEditor::CommitUnknownRemoval(const std::string& member, const std::string& group,
+                                       Error error, const Callback& callback) {
+  const Result<Revocation> removal =
+      SignSuccessor({.name = member,
+                     .issued_until = directory_.GetCatchUpMonitor().GetRepairTime(),
+                     .group_change = {{group, 0, false}}});
+  if (!removal) {
+    callback(removal);
+    return;
+  }
+  error.message += "; the removal is stored anyway, because this office was restored or replaced";
+  if (log_.GetRegistry().GetGroupVersion(member, group) >= directory_.GetMinChangeVersion()) {
+    callback(tl::unexpected(error));
+    return;
+  }
+  log_.Submit(ChangeGroup{{*removal}, log_.GetHead().index},
+              [error, callback](const Result<>& committed) {
+                callback(tl::unexpected(committed ? error : committed.error()));
+              });
 }
 
 Result<Revocation> GroupEditor::CreateChange(const std::string& member, const std::string& group,
@@ -66,7 +94,8 @@ Result<Revocation> GroupEditor::CreateChange(const std::string& member, const st
   if (previous != changes.end()) {
     const Revocation& entry = *previous->second;
     if (entry.group_change->is_addition == is_addition &&
-        entry.group_change->version >= log_.GetRegistry().GetGroupVersion(member, group) &&
+        entry.group_change->version >= std::max(log_.GetRegistry().GetGroupVersion(member, group),
+                                                directory_.GetMinChangeVersion()) &&
         entry.intermediate == identity_.issuer.value().intermediate) {
       return entry;
     }
@@ -81,12 +110,16 @@ Result<Revocation> GroupEditor::CreateChange(const std::string& member, const st
                      kMaxGroupCount);
   }
   const uint32_t version = previous != changes.end() ? previous->second->group_change->version : 0;
-  return SignSuccessor({.name = member,
-                        .issued_until = latest.issued_at,
-                        .group_change = {{group, version, is_addition}}});
+  // A removal also covers the certificates that a repaired log has lost.
+  return SignSuccessor(
+      {.name = member,
+       .issued_until =
+           is_addition ? latest.issued_at
+                       : std::max(latest.issued_at, directory_.GetCatchUpMonitor().GetRepairTime()),
+       .group_change = {{group, version, is_addition}}});
 }
 
-// Raises the version above that of `change` and of the log.
+// Raises the version above that of `change` and of the log, and any that the log has lost.
 Result<Revocation> GroupEditor::SignSuccessor(Revocation change) const {
   uint32_t& version = change.group_change->version;
   version = std::max(version,
@@ -95,6 +128,7 @@ Result<Revocation> GroupEditor::SignSuccessor(Revocation change) const {
     return MakeError(ErrorCode::kDenied, "this group of {} has no further version; enrol it again",
                      change.name);
   }
+  version = std::max(version, directory_.GetMinChangeVersion());
   return Revocation::Sign(identity_.issuer.value(), std::move(change));
 }
 

@@ -28,6 +28,8 @@ class GroupEditor {
   void ChangeMembership(std::string member, std::string group, bool is_addition, Callback callback);
 
  private:
+  void CommitUnknownRemoval(const std::string& member, const std::string& group, Error error,
+                            const Callback& callback);
   Result<Revocation> CreateChange(const std::string& member, const std::string& group,
                                   bool is_addition) const;
   Result<Revocation> SignSuccessor(Revocation change) const;

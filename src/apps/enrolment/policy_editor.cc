@@ -1,5 +1,6 @@
 #include "enrolment/policy_editor.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "enrolment/signer_check.h"
@@ -22,6 +23,7 @@ void PolicyEditor::CommitDocument(std::string document, Callback callback) {
     if (!current) {
       callback(tl::unexpected(current.error()));
     } else if (latest != nullptr && latest->document == document &&
+               latest->version >= directory_.GetMinChangeVersion() &&
                latest->signer == identity_.issuer.value().intermediate) {
       directory_.GetLog().Submit(ConfirmSetting{.version = latest->version},
                                  [policy = *latest, callback](const Result<>& confirmed) {
@@ -37,9 +39,10 @@ void PolicyEditor::CommitDocument(std::string document, Callback callback) {
 void PolicyEditor::CommitSuccessor(std::string document, const Callback& callback) {
   MemberLog& log = directory_.GetLog();
   const SignedPolicy* latest = log.GetRegistry().FindPolicy();
-  const Result<SignedPolicy> policy =
-      SignedPolicy::Sign(identity_.issuer.value(), latest != nullptr ? latest->version + 1 : 1,
-                         runtime_.GetWallTime(), std::move(document));
+  const uint64_t version = std::max<uint64_t>(latest != nullptr ? latest->version + 1 : 1,
+                                              directory_.GetMinChangeVersion());
+  const Result<SignedPolicy> policy = SignedPolicy::Sign(
+      identity_.issuer.value(), version, runtime_.GetWallTime(), std::move(document));
   if (!policy) {
     callback(policy);
     return;

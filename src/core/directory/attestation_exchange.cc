@@ -131,12 +131,19 @@ void AttestationExchange::Handle(NodeId peer, const Attestation& attestation) {
   const std::optional<ControlMessage> message = DecodeControlMessage(attestation.status);
   const auto* status = message ? std::get_if<StatusMessage>(&*message) : nullptr;
   const AttestationRequest request = CreateRequest();
-  if (status != nullptr && attestation.office != context_.self &&
-      status->revocation_digest == context_.members.GetRevocations().GetDigest() &&
+  if (status == nullptr || attestation.office == context_.self) {
+    return;
+  }
+  const bool has_same_revocations =
+      status->revocation_digest == context_.members.GetRevocations().GetDigest();
+  if ((has_same_revocations || status->revocation_digest == importer_.GetUnconfirmedDigest()) &&
       budget_.TryConsume(context_.GetNow()) &&
       office->GetCertificate().key.VerifySignature(
           kAttestationLabel, EncodeSignedFields(request, attestation.status),
           ByteReader(attestation.signature).ReadArray<kSignatureSize>())) {
+    if (!has_same_revocations) {
+      importer_.ConfirmRemovals();
+    }
     if (status->health.is_ready && !std::exchange(is_nonce_answered_, true)) {
       forwarder_ = peer;
     }

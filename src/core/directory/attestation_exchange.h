@@ -3,6 +3,7 @@
 #include "base/action_budget.h"
 #include "directory/catch_up_monitor.h"
 #include "directory/own_record.h"
+#include "directory/revocation_importer.h"
 
 namespace vantage {
 
@@ -15,12 +16,13 @@ class AttestationExchange {
  public:
   AttestationExchange(const ControlContext& context, const SetupKeyRing& setup_keys,
                       const OwnRecord& own_record, const Replica& replica, CatchUpMonitor& catch_up,
-                      std::function<void(NodeId)> request_status)
+                      RevocationImporter& importer, std::function<void(NodeId)> request_status)
       : context_(context),
         setup_keys_(setup_keys),
         own_record_(own_record),
         replica_(replica),
         catch_up_(catch_up),
+        importer_(importer),
         request_status_(std::move(request_status)) {}
 
   void RequestAttestation(NodeId neighbor);
@@ -43,6 +45,7 @@ class AttestationExchange {
   const OwnRecord& own_record_;
   const Replica& replica_;
   CatchUpMonitor& catch_up_;
+  RevocationImporter& importer_;
   std::function<void(NodeId)> request_status_;
   // Thousands of homes may connect to an office that has just started.
   ActionBudget request_budget_{100ms, 8};

@@ -53,6 +53,7 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     state_store_.Load(OfficeState::kStateName, [this](ByteView saved) {
       return OfficeState::Decode(saved, context_.self).map([this](OfficeState state) {
         office_state_ = std::move(state);
+        repair_time_ = office_state_.repair_time;
       });
     });
     if (IsNew()) {
@@ -199,6 +200,9 @@ void CatchUpMonitor::ForceReady() {
       }
     }
     log.ForceCurrent();
+    if (log.GetVoters().size() == 1) {
+      repair_time_ = context_.runtime.GetWallTime();
+    }
   }
   if (!is_ready_) {
     BecomeReady(/*has_source=*/false);
@@ -286,6 +290,9 @@ bool CatchUpMonitor::MayStartAlone() const {
 // unknown. The log is then left to ForceReady().
 void CatchUpMonitor::FoundMesh() {
   lease_.SetOffices({context_.self});
+  if (!office_state_.predecessors.empty()) {
+    repair_time_ = context_.runtime.GetWallTime();
+  }
   if (CheckPredecessors([this](const Certificate& office) {
         return context_.members.GetRevocations().IsRevoked(office);
       })) {
@@ -386,7 +393,8 @@ void CatchUpMonitor::SaveOfficeState() {
     return;
   }
   OfficeState state{.stage = is_established ? Stage::kEstablished : Stage::kLost,
-                    .offices = lease_.GetOffices()};
+                    .offices = lease_.GetOffices(),
+                    .repair_time = repair_time_};
   if (lease_.IsValid()) {
     const WallTime start_time =
         context_.runtime.GetWallTime() - std::chrono::floor<std::chrono::seconds>(lease_.GetAge());

@@ -65,6 +65,10 @@ class CatchUpMonitor {
   OfficeLease& GetLease() { return lease_; }
   const OfficeLease& GetLease() const { return lease_; }
   ReplicaHealth GetHealth() const;
+  // When this office last continued without the mesh's log: as the only voter after ForceReady(),
+  // or in place of all earlier offices. Otherwise zero. Members may hold changes from before that
+  // time that its log lacks, so the versions of later ones start at that Unix time.
+  WallTime GetRepairTime() const { return repair_time_; }
   // True at a new office if the CA has signed a revocation of `member` that may be unpublished.
   bool MayBeRevokedOffline(NodeId member) const {
     return offline_revocations_.IsUnresolved(member);
@@ -110,6 +114,7 @@ class CatchUpMonitor {
   std::function<void()> startup_callback_;
   // As last loaded or saved.
   OfficeState office_state_;
+  WallTime repair_time_;
   // Empty once this office has been ready.
   OfflineRevocations offline_revocations_{context_.members};
   // The latest report of each peer with which the revocations were compared before readiness.

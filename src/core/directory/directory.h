@@ -44,6 +44,10 @@ class Directory {
   bool CanDenyMember(NodeId member) const;
   // Fails if this node's certificate is revoked or expired. It then cannot know the mesh's offices.
   Result<> CheckOwnMembership() const;
+  // The least version of a change of a group or of the policy that outranks every earlier one.
+  uint32_t GetMinChangeVersion() const {
+    return static_cast<uint32_t>(catch_up_.GetRepairTime().time_since_epoch() / 1s);
+  }
   CatchUpMonitor& GetCatchUpMonitor() { return catch_up_; }
   size_t GetMemberCount() const;
 
@@ -99,6 +103,7 @@ class Directory {
   CloneProber clone_prober_{context_, replica_, own_record_};
   PolicyReplica policy_{context_, replica_};
   CatchUpMonitor catch_up_;
+  RevocationImporter importer_{context_, replica_, catch_up_};
   AttestationExchange attestations_;
   Synchronizer synchronizer_;
   Broadcaster broadcaster_;

@@ -12,7 +12,9 @@ namespace vantage {
 namespace {
 
 constexpr uint8_t kReleasedFormatVersion = 1;
-constexpr uint8_t kFormatVersion = 2;
+// Of release 0.3.0. It ends before `repair_time`.
+constexpr uint8_t kShortFormatVersion = 2;
+constexpr uint8_t kFormatVersion = 3;
 
 using Stage = OfficeState::Stage;
 
@@ -60,10 +62,12 @@ Bytes EncodeRevocations(const std::vector<Revocation>& revocations) {
 }  // namespace
 
 Result<OfficeState> OfficeState::Decode(ByteView encoded, NodeId office) {
-  const bool is_released = !encoded.empty() && encoded[0] == kReleasedFormatVersion;
+  const uint8_t version = encoded.empty()
+                              ? kFormatVersion
+                              : std::clamp(encoded[0], kReleasedFormatVersion, kFormatVersion);
   OfficeState state;
   const auto parse = [&](ByteReader& reader) {
-    if (is_released) {
+    if (version == kReleasedFormatVersion) {
       state = ReadReleasedState(reader, office);
       return;
     }
@@ -71,9 +75,11 @@ Result<OfficeState> OfficeState::Decode(ByteView encoded, NodeId office) {
              .predecessors = ReadOffices(reader),
              .offices = ReadOffices(reader),
              .lease_start_time = WallTime(std::chrono::seconds(reader.ReadU32()))};
+    if (version != kShortFormatVersion) {
+      state.repair_time = WallTime(std::chrono::seconds(reader.ReadU32()));
+    }
   };
-  return DecodeStoredValue(encoded, is_released ? kReleasedFormatVersion : kFormatVersion, parse)
-      .map([&] { return state; });
+  return DecodeStoredValue(encoded, version, parse).map([&] { return state; });
 }
 
 Bytes OfficeState::Encode() const {
@@ -82,6 +88,7 @@ Bytes OfficeState::Encode() const {
   WriteOffices(writer, predecessors);
   WriteOffices(writer, offices);
   writer.WriteU32(static_cast<uint32_t>(lease_start_time.time_since_epoch().count()));
+  writer.WriteU32(static_cast<uint32_t>(repair_time.time_since_epoch().count()));
   return EncodeStoredValue(kFormatVersion, body);
 }
 

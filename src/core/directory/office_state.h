@@ -34,8 +34,10 @@ struct OfficeState {
   std::set<NodeId> offices;
   // The start of the office's lease, or an earlier one. Zero if it has none.
   WallTime lease_start_time;
+  // See CatchUpMonitor::GetRepairTime().
+  WallTime repair_time;
 
-  // Also reads the format of releases 0.2.0 and 0.2.1, which `office` wrote.
+  // Also reads the formats of releases 0.2.0 to 0.3.0, which `office` wrote.
   static Result<OfficeState> Decode(ByteView encoded, NodeId office);
   Bytes Encode() const;
 

@@ -45,7 +45,8 @@ Result<> PolicyReplica::Add(const SignedPolicy& policy, RevocationSet::Source so
   }
   const MemberStore& members = context_.members;
   if (source != RevocationSet::Source::kOfficeOrDisk &&
-      members.GetRevocations().IsRevoked(std::optional(policy.signer))) {
+      members.GetRevocations().IsRevoked(std::optional(policy.signer)) &&
+      !replica_.PredatesLog(policy.signer)) {
     return MakeError(ErrorCode::kDenied, "policy {} was signed by a revoked intermediate",
                      policy.version);
   }

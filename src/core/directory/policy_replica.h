@@ -28,7 +28,8 @@ class PolicyReplica {
   void AddChangeCallback(std::function<void()> callback);
 
   // Verifies a committed policy, and keeps it if its rank is greater. Whoever stole a revoked
-  // intermediate can still sign, so a home cannot introduce a policy with a revoked signer.
+  // intermediate can still sign, so a home cannot introduce a policy with a revoked signer, unless
+  // the log must continue from that version because it began later.
   Result<> Add(const SignedPolicy& policy, RevocationSet::Source source);
   void HandlePeerRank(NodeId peer, const PolicyRank& rank);
 

@@ -197,6 +197,17 @@ std::vector<NodeId> Replica::ListLinkedOffices() const {
   return offices;
 }
 
+// An intermediate has the `issued_at` of its office.
+bool Replica::PredatesLog(const IntermediateCertificate& signer) const {
+  const auto is_later = [&](const Voter& office) {
+    return office.issued_at > signer.issued_at ||
+           (office.issued_at == signer.issued_at && office.name != signer.name);
+  };
+  const LogState& state = log_.GetState();
+  return state.HasLog() && std::ranges::all_of(state.voters, is_later) &&
+         std::ranges::all_of(state.offices, is_later);
+}
+
 bool Replica::IsSigner(NodeId member) const {
   const MemberRecordPtr record = context_.members.FindRecord(member);
   // An intermediate has the `issued_at` of its office.

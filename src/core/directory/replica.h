@@ -45,6 +45,8 @@ class Replica {
   // The offices whose record is held, and which can therefore be contacted, except this node.
   const std::set<NodeId>& GetOffices() const { return offices_; }
   std::vector<NodeId> ListLinkedOffices() const;
+  // True at an office whose log began after the office of `signer`, and so lacks what that signed.
+  bool PredatesLog(const IntermediateCertificate& signer) const;
   // True for an office that can sign certificates.
   bool IsSigner(NodeId member) const;
   // True if an office other than `excluded`, which may be this node, can sign certificates.

@@ -40,11 +40,12 @@ std::vector<uint64_t> SortFingerprints(std::vector<uint64_t> fingerprints) {
 }  // namespace
 
 Synchronizer::Synchronizer(const ControlContext& context, Replica& replica, Rpc& rpc,
-                           CatchUpMonitor& catch_up)
+                           CatchUpMonitor& catch_up, RevocationImporter& importer)
     : context_(context),
       replica_(replica),
       rpc_(rpc),
       catch_up_(catch_up),
+      importer_(importer),
       import_timer_(context.runtime, [this] { ImportBatch(); }) {}
 
 void Synchronizer::Synchronize(NodeId peer, DirectoryScope scope) {
@@ -91,6 +92,7 @@ void Synchronizer::RequestDifference(Bytes bucket_mask) {
   CallPeer<DifferenceResponse>(request, [this](DifferenceResponse response) {
     job_->difference = std::move(response);
     job_->imported_count = 0;
+    job_->refused_removals.clear();
     ImportBatch();
   });
 }
@@ -99,10 +101,11 @@ void Synchronizer::RequestDifference(Bytes bucket_mask) {
 void Synchronizer::ImportItem(size_t index) {
   const DirectoryItems& items = job_->difference.items;
   if (index < items.revocations.size()) {
-    std::ignore = context_.members.AddRevocation(items.revocations[index],
-                                                 context_.IsOffice(job_->peer)
-                                                     ? RevocationSet::Source::kOfficeOrDisk
-                                                     : RevocationSet::Source::kAnyMember);
+    std::ignore =
+        importer_.AddRevocation(items.revocations[index],
+                                context_.IsOffice(job_->peer) ? RevocationSet::Source::kOfficeOrDisk
+                                                              : RevocationSet::Source::kAnyMember,
+                                job_->refused_removals);
   } else {
     std::ignore = context_.members.AddRecord(items.records[index - items.revocations.size()],
                                              context_.runtime.GetWallTime());
@@ -120,7 +123,11 @@ void Synchronizer::ImportBatch() {
   // Revocations come first, so a response with another item has all of them.
   if (end >= revocation_count && (!difference.is_truncated || item_count > revocation_count) &&
       !std::exchange(job_->has_all_revocations, true)) {
-    catch_up_.HandleComparison(job_->peer, difference.health);
+    if (job_->refused_removals.empty()) {
+      catch_up_.HandleComparison(job_->peer, difference.health);
+    } else {
+      importer_.SetUnconfirmedRemovals(job_->refused_removals);
+    }
   }
   if (end < item_count) {
     import_timer_.ArmAfter(kImportBatchInterval);
@@ -199,8 +206,11 @@ Result<DirectoryItems> Synchronizer::Respond(const DirectoryItems& request) {
                      request.GetCount(), kMaxRequestItemCount);
   }
   Result<> result;
+  RevocationImporter::RemovalMap refused_removals;
   for (const Bytes& revocation : request.revocations) {
-    if (const Result<bool> added = context_.members.AddRevocation(revocation); !added) {
+    if (const Result<bool> added = importer_.AddRevocation(
+            revocation, RevocationSet::Source::kAnyMember, refused_removals);
+        !added) {
       result = tl::unexpected(added.error());
     }
   }

@@ -6,6 +6,7 @@
 
 #include "directory/catch_up_monitor.h"
 #include "directory/replica.h"
+#include "directory/revocation_importer.h"
 #include "directory/rpc.h"
 
 namespace vantage {
@@ -27,7 +28,8 @@ void CallDirectory(Rpc& rpc, NodeId peer, const DirectoryMessage& request, Durat
 class Synchronizer {
  public:
   // Reports completed comparisons to `catch_up`.
-  Synchronizer(const ControlContext& context, Replica& replica, Rpc& rpc, CatchUpMonitor& catch_up);
+  Synchronizer(const ControlContext& context, Replica& replica, Rpc& rpc, CatchUpMonitor& catch_up,
+               RevocationImporter& importer);
 
   bool IsBusy() const { return job_.has_value(); }
   // Requires !IsBusy(). A failure ends the job silently; the next status exchange repeats it.
@@ -45,6 +47,8 @@ class Synchronizer {
     DifferenceResponse difference;
     size_t imported_count = 0;
     bool has_all_revocations = false;
+    // Of the current round.
+    RevocationImporter::RemovalMap refused_removals;
   };
 
   // Ends the job if the call fails.
@@ -62,6 +66,7 @@ class Synchronizer {
   Replica& replica_;
   Rpc& rpc_;
   CatchUpMonitor& catch_up_;
+  RevocationImporter& importer_;
   std::optional<Job> job_;
   Timer import_timer_;
 };

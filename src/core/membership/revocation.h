@@ -76,7 +76,8 @@ class RevocationSet {
 
   static constexpr size_t kMaxGroupChangeCount = 16384;
 
-  // Whoever stole a revoked intermediate can still sign removals, so a home cannot introduce one.
+  // Whoever stole a revoked intermediate can still sign removals, so one is taken only from this
+  // node's disk or on an office's authority.
   enum class Source : uint8_t { kAnyMember, kOfficeOrDisk };
 
   // Returns false if `revocation` is already present. Fails if its signer is revoked, except as
