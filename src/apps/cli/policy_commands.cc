@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/report_format.h"
 #include "config/policy.h"
+#include "config/token_redaction.h"
 #include "io/durable_file.h"
 #include "local_api/control.h"
 #include "membership/signed_policy.h"
@@ -26,9 +27,17 @@ Result<PolicyFile> LoadPolicyFile(const std::string& path) {
   if (!content) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", content.error().message);
   }
-  return ParsePolicy(AsText(*content), path).map([&](const Policy& policy) {
-    return PolicyFile{std::string(AsText(*content)), policy.rules.size()};
-  });
+  if (std::error_code error; content->empty() && std::filesystem::is_fifo(path, error)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the pipe {} is empty, as after a command that failed; use an empty file to "
+                     "remove every rule",
+                     path);
+  }
+  return CheckNoJoinToken(AsText(*content), path)
+      .and_then([&] { return ParsePolicy(AsText(*content), path); })
+      .map([&](const Policy& policy) {
+        return PolicyFile{std::string(AsText(*content)), policy.rules.size()};
+      });
 }
 
 Result<> CheckPolicyFile(const std::string& path, bool is_json) {

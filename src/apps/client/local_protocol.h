@@ -20,7 +20,8 @@ inline constexpr uint16_t kVersion = 1;
 // Type (1 byte), payload size (3 bytes), channel ID (8 bytes).
 inline constexpr size_t kHeaderSize = 12;
 // The payload limits from and to a client.
-inline constexpr size_t kMaxRequestPayloadSize = size_t{128} << 10;
+// Leaves room for the largest policy, whose size JSON can double.
+inline constexpr size_t kMaxRequestPayloadSize = size_t{129} << 10;
 inline constexpr size_t kMaxResponsePayloadSize = (size_t{1} << 24) - 1;
 // The initial credit of each direction of a stream, and the most that can be outstanding.
 inline constexpr size_t kWindowSize = size_t{128} << 10;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/text.h"
+#include "config/token_redaction.h"
 #include "daemon/json_values.h"
 #include "daemon/policy_service.h"
 #include "daemon/status_report.h"
@@ -59,7 +60,7 @@ HealthReport CreateHealthReport(const DaemonView& daemon, const PolicyService& p
       .receive_rate = access.receive_rate,
       .nat_kind = static_cast<uint8_t>(router.GetDiagnostics().nat_kind),
       .policy_version = policy.GetVersion(),
-      .problem = fmt::format("{}", fmt::join(problems, "; "))};
+      .problem = RedactJoinTokens(fmt::format("{}", fmt::join(problems, "; ")))};
   if (const std::optional<LinkMetrics> link = FindNearestLink(router)) {
     report.rtt = link->smoothed_rtt;
     report.loss =

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "config/token_redaction.h"
 #include "daemon/json_values.h"
 #include "enrolment/signer_check.h"
 #include "gateway/gateway.h"
@@ -85,7 +86,7 @@ void PolicyService::UpdateValidPolicy() {
 }
 
 PolicyService::Inputs PolicyService::GetInputs() const {
-  if (!valid_policy_ || revocations_.IsRevoked(std::optional(valid_policy_->signer))) {
+  if (!valid_policy_ || revocations_.IsDistrusted(valid_policy_->signer)) {
     return {};
   }
   return {valid_policy_, revocations_.GetGroups(daemon_.identity.certificate)};
@@ -116,7 +117,7 @@ std::vector<std::string> PolicyService::ListProblems() const {
     return {"this node's configuration has policy.enabled = false"};
   }
   std::vector<std::string> problems;
-  if (parsed_policy_ && revocations_.IsRevoked(std::optional(parsed_policy_->signer))) {
+  if (parsed_policy_ && revocations_.IsDistrusted(parsed_policy_->signer)) {
     problems.push_back(fmt::format(
         R"(version {} is suspended, because office {} is revoked; run "vantage policy apply" again)",
         parsed_policy_->version, parsed_policy_->signer.name));
@@ -170,7 +171,9 @@ void PolicyService::CommitPolicy(const json::object& request, const ControlReply
         if (!request.contains("document") || !request.at("document").is_string()) {
           return MakeError(ErrorCode::kInvalidArgument, "the request has no document");
         }
-        return ParsePolicy(document, kDocumentName);
+        return CheckNoJoinToken(document, kDocumentName).and_then([&] {
+          return ParsePolicy(document, kDocumentName);
+        });
       });
   if (!rules) {
     reply(tl::unexpected(rules.error()));

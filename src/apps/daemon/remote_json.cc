@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "base/text.h"
+#include "config/token_redaction.h"
 #include "daemon/json_values.h"
 
 namespace vantage {
@@ -31,7 +32,9 @@ json::value MaskTexts(const json::value& value) {  // NOLINT(misc-no-recursion)
 
 }  // namespace
 
-Bytes EncodeJson(const json::object& object) { return CopyBytes(AsBytes(json::serialize(object))); }
+Bytes EncodeJson(const json::object& object) {
+  return CopyBytes(AsBytes(RedactJoinTokens(json::serialize(object))));
+}
 
 Result<json::object> DecodeRemoteJson(const Result<Bytes>& response) {
   if (!response) {

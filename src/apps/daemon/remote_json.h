@@ -7,6 +7,7 @@
 
 namespace vantage {
 
+// For a report that leaves this node: it holds no join token.
 Bytes EncodeJson(const boost::json::object& object);
 // Parses another member's response. Each string and key of the result, and the message of an error,
 // has only printable ASCII characters.

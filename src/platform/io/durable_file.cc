@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdio>
 #include <string>
@@ -99,10 +100,18 @@ Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size
     return MakeError(ErrorCode::kInvalidArgument, "{} is too large: size={}, max_size={}",
                      path.string(), size, max_size);
   }
-  Bytes content(size);
-  if (size > 0) {
-    content.resize(std::fread(content.data(), 1, size, file.get()));
+  // A pipe has no size, and a file may grow. A short read shows the end.
+  Bytes content;
+  size_t read_size = 0;
+  for (size_t capacity = size + 1; read_size == content.size(); capacity *= 2) {
+    if (read_size > max_size) {
+      return MakeError(ErrorCode::kInvalidArgument, "{} is too large: max_size={}", path.string(),
+                       max_size);
+    }
+    content.resize(std::min(capacity - 1, max_size) + 1);
+    read_size += std::fread(&content[read_size], 1, content.size() - read_size, file.get());
   }
+  content.resize(read_size);
   if (std::ferror(file.get()) != 0) {
     return MakeFileError("read", path);
   }

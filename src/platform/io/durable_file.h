@@ -44,7 +44,7 @@ Result<> RestrictFileAccess(const std::filesystem::path& path);
 // Waits for an advisory lock, which lasts until the result is closed.
 Result<Descriptor> LockDirectory(const std::filesystem::path& directory);
 
-// Fails if the file is larger than `max_size` bytes.
+// Reads to the end, also of a pipe. Fails if the file is larger than `max_size` bytes.
 Result<Bytes> ReadBoundedFile(const std::filesystem::path& path, size_t max_size);
 
 // Unlike std::filesystem::exists(), never throws: an inaccessible path counts as missing.
