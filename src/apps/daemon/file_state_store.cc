@@ -111,13 +111,22 @@ void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
     }
     while (has_values()) {
       auto entry = pending_values_.extract(pending_values_.begin());
-      failed_values.erase(entry.key());
+      std::vector<SaveReceipt>& earlier_receipts = entry.mapped().earlier_receipts;
+      if (auto failed = failed_values.extract(entry.key())) {
+        earlier_receipts = std::move(failed.mapped().earlier_receipts);
+        earlier_receipts.push_back(std::move(failed.mapped().receipt));
+        std::erase_if(earlier_receipts,
+                      [](const auto& receipt) { return receipt.use_count() == 1; });
+      }
       lock.unlock();
       const Result<> status = WriteValue(entry.key(), entry.mapped().value);
       lock.lock();
       if (status) {
         save_errors_.erase(entry.key());
         *entry.mapped().receipt = true;
+        for (const SaveReceipt& receipt : earlier_receipts) {
+          *receipt = true;
+        }
       } else {
         save_errors_.insert_or_assign(entry.key(), status.error());
         failed_values.insert(std::move(entry));

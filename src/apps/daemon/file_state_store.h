@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/state_store.h"
 #include "io/volatile_record.h"
@@ -14,7 +15,8 @@
 namespace vantage {
 
 // Stores each value as the file NAME.state in one directory, and logs failures. A failed background
-// save is repeated until it succeeds or is replaced. Destruction waits for one more try of each.
+// save is repeated until it, or one that replaces it, succeeds. Destruction waits for one more try
+// of each.
 class FileStateStore final : public StateStore {
  public:
   // With kEnabled, the files of the revocations and the log end with the birth time of their
@@ -51,6 +53,8 @@ class FileStateStore final : public StateStore {
   struct PendingValue {
     Bytes value;
     SaveReceipt receipt = std::make_shared<std::atomic<bool>>(false);
+    // Of the failed saves that this one has replaced.
+    std::vector<SaveReceipt> earlier_receipts;
   };
 
   Result<std::optional<Bytes>> ReadValue(std::string_view name) override;

@@ -53,19 +53,30 @@ TEST_F(FileStateStoreTest, ValueThatDoesNotParseIsNeverOverwritten) {
   EXPECT_EQ(loaded_value, Bytes{1});
 }
 
+bool WaitUntil(const std::function<bool()>& condition) {
+  for (int poll_count = 0; poll_count < 6000 && !condition(); ++poll_count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return condition();
+}
+
+TEST_F(FileStateStoreTest, FailedSaveIsConfirmedByTheOneThatReplacesIt) {
+  FileStateStore store(directory);
+  std::filesystem::remove(directory);
+  const SaveReceipt receipt = store.SaveInBackground("counter", Bytes{1});
+  ASSERT_TRUE(WaitUntil([&] { return store.FindSaveError().has_value(); }));
+  std::filesystem::create_directory(directory);
+  store.SaveInBackground("counter", Bytes{2});
+  EXPECT_TRUE(WaitUntil([&] { return receipt->load(); }));
+}
+
 TEST_F(FileStateStoreTest, FailedBackgroundSaveIsReportedAndRepeated) {
-  const auto wait_until = [](const auto& condition) {
-    for (int poll_count = 0; poll_count < 6000 && !condition(); ++poll_count) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
-    return condition();
-  };
   FileStateStore store(directory);
   std::filesystem::remove(directory);
   const SaveReceipt receipt = store.SaveInBackground("counter", Bytes{2});
-  ASSERT_TRUE(wait_until([&] { return store.FindSaveError().has_value(); }));
+  ASSERT_TRUE(WaitUntil([&] { return store.FindSaveError().has_value(); }));
   std::filesystem::create_directory(directory);
-  ASSERT_TRUE(wait_until([&] { return receipt->load(); }));
+  ASSERT_TRUE(WaitUntil([&] { return receipt->load(); }));
   EXPECT_FALSE(store.FindSaveError());
   EXPECT_EQ(LoadValue(store, "counter"), LoadOutcome::kLoaded);
   EXPECT_EQ(loaded_value, Bytes{2});

@@ -17,7 +17,7 @@ namespace vantage {
 
 enum class LoadOutcome : uint8_t { kLoaded, kAbsent, kUnreadable };
 
-// Becomes true once a background save is durable, and stays false if it fails.
+// Becomes true once a background save, or a later one of its name, is durable.
 using SaveReceipt = std::shared_ptr<std::atomic<bool>>;
 
 // Small named values that survive a restart. They may come back stale, damaged or not at all. A

@@ -2,11 +2,13 @@
 
 #include <utility>
 
+#include "member_log/log_context.h"
+
 namespace vantage {
 namespace {
 
 // Holds the fingerprints of about 260,000 items, at 8 bytes each.
-constexpr size_t kMaxRequestSize = size_t{2} << 20;
+constexpr size_t kMaxRequestSize = LogTransport::kMaxRequestSize;
 // Holds a snapshot of the membership log at its limits.
 constexpr size_t kMaxResponseSize = size_t{48} << 20;
 // Limits over all exchanges, beyond which one fails with `overloaded`.

@@ -13,8 +13,10 @@ constexpr Duration kReceiptPollInterval = 2ms;
 // The mean wait after another coordinator's higher ballot doubles between these.
 constexpr Duration kMinBackoff = 200ms;
 constexpr Duration kMaxBackoff = 3s;
-// An entry takes further batches until it has this many changes, so it stays under 1 MB.
+// An entry takes further batches until it has this many changes.
 constexpr size_t kTargetEntrySize = Batch::kMaxSize;
+
+static_assert(2 * LogEntry::kMaxByteCount <= LogTransport::kMaxRequestSize);
 
 }  // namespace
 
@@ -159,8 +161,10 @@ Bytes Coordinator::CreateEntry() {
   EntryBody body{.previous = log_.GetHead(), .time = context_.runtime.GetWallTime()};
   Registry included;
   size_t size = 0;
+  size_t byte_count = 0;
   for (const PendingBatch& pending : batches_) {
-    if (size >= kTargetEntrySize) {
+    byte_count += EncodeLogMessage(pending.batch).size();
+    if (size >= kTargetEntrySize || (size > 0 && byte_count > LogEntry::kMaxByteCount)) {
       break;
     }
     Batch& batch = body.batches.emplace_back(pending.batch);

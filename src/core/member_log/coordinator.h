@@ -25,6 +25,7 @@ class Coordinator {
   void HandleCommit(const LogState::Outcomes& outcomes);
   // Call at least every few seconds.
   bool NeedsVoterChange() { return !voter_selector_.SelectVoters({}).empty(); }
+  void ExcludeVoter(NodeId office) { voter_selector_.ExcludeVoter(office); }
 
  private:
   struct PendingBatch {

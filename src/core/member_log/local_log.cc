@@ -99,6 +99,12 @@ Result<> LocalLog::LoadValue(ByteView value) {
       }
       may_have_outbox_ = !stored.outbox.empty();
       vote_ = std::move(stored.vote);
+      // Release 0.3.0 could accept an entry of its own that no other voter can receive. That entry
+      // was not chosen, and shows that no earlier one was.
+      if (vote_.value.size() > LogTransport::kMaxRequestSize &&
+          GetElectorate().valid_voters.size() > 1) {
+        vote_ = {.promised = vote_.promised};
+      }
       has_import_ = stored.has_import;
       trust_ = stored.is_lost ? DiskTrust::kLost : DiskTrust::kRestarted;
       if (context_.state_store.IsContinuous()) {

@@ -12,6 +12,8 @@ namespace vantage {
 // Carries the log's requests between offices.
 class LogTransport {
  public:
+  static constexpr size_t kMaxRequestSize = size_t{2} << 20;
+
   using Callback = std::function<void(Result<Bytes> response)>;
 
   virtual ~LogTransport() = default;

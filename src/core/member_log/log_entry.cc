@@ -73,6 +73,17 @@ bool Voter::IsValid(const RevocationSet& revocations, WallTime now) const {
          !revocations.IsRevoked(Certificate{{.name = name, .issued_at = issued_at}});
 }
 
+size_t Batch::CountBytes() const {
+  size_t count = 0;
+  for (const Fact& fact : facts) {
+    count += EncodeLogMessage(fact).size();
+  }
+  for (const Operation& operation : operations) {
+    count += EncodeLogMessage(operation).size();
+  }
+  return count;
+}
+
 uint64_t Setting::GetFingerprint() const {
   return ComputeFingerprint(AsBytes(fmt::format("{} {}", member, group)));
 }

@@ -69,6 +69,8 @@ using Operation =
 // What one office submits at once. The facts are applied before the operations.
 struct Batch {
   static constexpr size_t kMaxSize = 512;
+  // Of its encoded facts and operations. The largest one is a policy.
+  static constexpr size_t kMaxByteCount = size_t{256} << 10;
 
   // Random.
   uint64_t nonce = 0;
@@ -79,6 +81,7 @@ struct Batch {
   uint64_t incarnation = 0;
 
   size_t GetSize() const { return facts.size() + operations.size(); }
+  size_t CountBytes() const;
 };
 
 // One enrolment of an office.
@@ -134,6 +137,10 @@ struct EntryBody {
 };
 
 struct LogEntry {
+  // Of all its batches. An entry must fit into a LogTransport's request, or no voter could accept
+  // it and every later round would propose it again.
+  static constexpr size_t kMaxByteCount = 2 * Batch::kMaxByteCount;
+
   EntryBody body;
   // The head after this entry, signed by its proposer.
   SignedHead signed_head;

@@ -257,6 +257,9 @@ Result<T> DecodeLogMessage(ByteView encoded) {
   return std::move(*message);
 }
 
+template Bytes EncodeLogMessage(const Fact&);
+template Bytes EncodeLogMessage(const Operation&);
+template Bytes EncodeLogMessage(const Batch&);
 template Bytes EncodeLogMessage(const EntryBody&);
 template Bytes EncodeLogMessage(const EncodedEntry&);
 template Bytes EncodeLogMessage(const SignedHead&);

@@ -69,7 +69,8 @@ struct LogResponse {
   Bytes snapshot;
 };
 
-// Both are defined for EntryBody, EncodedEntry, SignedHead, LogRequest and LogResponse.
+// Both are defined for EntryBody, EncodedEntry, SignedHead, LogRequest and LogResponse. The
+// first is also defined for Fact, Operation and Batch.
 template <typename T>
 Bytes EncodeLogMessage(const T& message);
 template <typename T>

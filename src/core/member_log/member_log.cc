@@ -25,6 +25,8 @@ constexpr Duration kMinOperationInterval = 200ms;
 constexpr Duration kVoterOutboxDelay = 500ms;
 constexpr Duration kOtherOutboxDelay = 15s;
 constexpr Duration kVoterCheckInterval = 2s;
+// The coordinator may have a link and still be unable to commit, as with an unreadable log.
+constexpr Duration kVoterChangeTimeout = 6s;
 
 }  // namespace
 
@@ -47,6 +49,7 @@ MemberLog::MemberLog(Runtime& runtime, const Identity& identity, const MemberSto
 void MemberLog::Activate() {
   if (CheckWritable() && !std::exchange(is_active_, true)) {
     ScheduleBatch();
+    voter_change_deadline_ = context_.GetNow() + kVoterChangeTimeout;
     voter_timer_.ArmCoarselyAfter(kVoterCheckInterval);
   }
 }
@@ -66,6 +69,22 @@ std::vector<Voter> MemberLog::GetVoters() const {
     return !voter.IsValid(context_.members.GetRevocations(), context_.runtime.GetWallTime());
   });
   return voters;
+}
+
+bool MemberLog::NeedsVoteOf(NodeId office) const {
+  const std::set<NodeId> voters = log_.GetElectorate().valid_voters;
+  const size_t up_count =
+      std::ranges::count_if(voters, [this](NodeId voter) { return peers_.IsUp(voter); });
+  return voters.contains(office) && peers_.IsUp(office) && up_count < voters.size() &&
+         up_count == (GetState().voters.size() / 2) + 1;
+}
+
+bool MemberLog::RemoveVoter(NodeId office) {
+  coordinator_.ExcludeVoter(office);
+  const bool is_pending = is_active_ && NeedsVoteOf(office) && coordinator_.NeedsVoterChange();
+  needs_voter_change_ |= is_pending;
+  ScheduleBatch();
+  return is_pending;
 }
 
 bool MemberLog::IsCurrent() const {
@@ -203,26 +222,37 @@ void MemberLog::ScheduleBatch() {
 
 // An operation follows every fact that was recorded before it.
 void MemberLog::CreateBatch() {
-  Batch batch{.office = context_.identity.certificate, .facts = log_.ListOutbox()};
-  if (batch.facts.empty() && !NeedsBatch()) {
+  Batch batch{.office = context_.identity.certificate};
+  const std::vector<Fact> outbox = log_.ListOutbox();
+  if (outbox.empty() && !NeedsBatch()) {
     return;
   }
   batch.nonce = context_.runtime.GetRandom()();
   batch.incarnation = log_.AcquireIncarnation(batch.nonce);
-  batch.facts.resize(std::min(batch.facts.size(), Batch::kMaxSize));
+  // Once a change has not fitted, no later one does.
+  size_t byte_count = 0;
+  const auto add_change = [&]<typename Change>(std::vector<Change>& changes, const Change& change) {
+    byte_count += EncodeLogMessage(change).size();
+    const bool fits = batch.GetSize() < Batch::kMaxSize && byte_count <= Batch::kMaxByteCount;
+    if (fits) {
+      changes.push_back(change);
+    }
+    return fits;
+  };
+  const bool has_all_facts =
+      std::ranges::all_of(outbox, [&](const Fact& fact) { return add_change(batch.facts, fact); });
   for (const std::string& founder : GetState().importing_founders) {
-    if (batch.GetSize() < Batch::kMaxSize &&
-        (waives_imports_ || (founder == batch.office.name && log_.OwesImport()))) {
-      batch.operations.emplace_back(FinishImport{founder});
+    if (waives_imports_ || (founder == batch.office.name && log_.OwesImport())) {
+      add_change(batch.operations, Operation(FinishImport{founder}));
     }
   }
   for (const Request& request : requests_) {
-    if (batch.GetSize() == Batch::kMaxSize) {
+    if (!has_all_facts ||
+        (request.operation && !add_change(batch.operations, *request.operation))) {
       break;
     }
     ++batched_count_;
     if (request.operation) {
-      batch.operations.push_back(*request.operation);
       next_batch_time_ =
           GetState().voters.size() > 1 ? context_.GetNow() + kMinOperationInterval : kDistantPast;
     }
@@ -325,8 +355,16 @@ void MemberLog::HandleCommit(const LogState::Outcomes& outcomes) {
 void MemberLog::CheckVoters() {
   voter_timer_.ArmCoarselyAfter(kVoterCheckInterval);
   // Every office notes the failures, because it may be the next coordinator.
-  needs_voter_change_ = coordinator_.NeedsVoterChange() && log_.IsVoter() &&
-                        SelectCoordinator() == context_.GetSelf();
+  const Instant now = context_.GetNow();
+  const bool is_needed = coordinator_.NeedsVoterChange() && log_.IsVoter();
+  const bool is_overdue = now >= voter_change_deadline_;
+  needs_voter_change_ = is_needed && (SelectCoordinator() == context_.GetSelf() || is_overdue);
+  if (!is_needed) {
+    voter_change_deadline_ = now + kVoterChangeTimeout;
+  } else if (is_overdue) {
+    // A coordinator that sees other links keeps the voters, so this is rarely repeated.
+    voter_change_deadline_ = now + VoterSelector::kReplacementDelay;
+  }
   ScheduleBatch();
 }
 
@@ -367,6 +405,10 @@ Result<> MemberLog::AcceptBatch(NodeId office, Batch batch, const LogHead& head)
   if (batch.office.GetId() != office) {
     return MakeError(ErrorCode::kDenied, "the batch of {} came from another office",
                      batch.office.name);
+  }
+  if (const size_t byte_count = batch.CountBytes(); byte_count > Batch::kMaxByteCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "batch_byte_count={}: expected at most {}",
+                     byte_count, Batch::kMaxByteCount);
   }
   return VerifyBatch(batch, context_.members).map([&] {
     coordinator_.AddBatch(std::move(batch), head);

@@ -55,6 +55,12 @@ class MemberLog {
   // True if most voters are revoked or finally expired. They may have continued the log without
   // this office, so only ForceCurrent() or a later head lets it commit.
   bool HasLostMajority() const { return log_.GetElectorate().HasLostMajority(); }
+  // True if the log has a majority only with the vote of `office`, as with three of four voters up.
+  // Its revocation would then stop the log.
+  bool NeedsVoteOf(NodeId office) const;
+  // Call before the revocation of such a voter, which can then vote for its own removal. Returns
+  // false if it is removed, or if no other voters have a majority.
+  bool RemoveVoter(NodeId office);
   // `callback` runs soon after each change of GetHead() or IsCurrent().
   void AddChangeCallback(std::function<void()> callback) {
     change_callbacks_.push_back(std::move(callback));
@@ -107,6 +113,8 @@ class MemberLog {
   // ForceCurrent() has run, and waives the imports that are outstanding.
   bool waives_imports_ = false;
   bool needs_voter_change_ = false;
+  // When this office proposes a change of the voters that the coordinator has not.
+  Instant voter_change_deadline_ = kDistantFuture;
   // In the order of their deadlines. The first `batched_count_` are in `batch_`.
   std::deque<Request> requests_;
   size_t batched_count_ = 0;

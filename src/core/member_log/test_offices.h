@@ -222,6 +222,9 @@ class TestOffices {
     Schedule(client, runtime_.GetNow() + timeout,
              [finish] { finish(MakeError(ErrorCode::kTimeout, "no response")); });
     const size_t size = request.size();
+    if (size > LogTransport::kMaxRequestSize) {
+      return;
+    }
     Transmit(client, server, size, [this, &client, &server, finish, request = std::move(request)] {
       Respond(server, client,
               server.log->HandleRequest(client.identity.certificate.GetId(), request), finish,

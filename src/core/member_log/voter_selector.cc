@@ -43,6 +43,7 @@ std::vector<Voter> VoterSelector::SelectVoters(const std::vector<Batch>& batches
                         .is_up = peers_.IsUp(id),
                         .is_retired = revocations.IsRetired(FormerSigner{id, office.issued_at})};
     if ((!candidate.is_voter && !candidate.is_up) ||
+        (id == exclusion_.first && context_.GetNow() < exclusion_.second) ||
         !office.IsValid(revocations, context_.runtime.GetWallTime()) ||
         !candidate_ids.insert(id).second) {
       continue;

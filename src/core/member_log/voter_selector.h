@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "member_log/log_peers.h"
@@ -21,13 +22,19 @@ class VoterSelector {
   // Returns the voters for an entry of `batches`, or nothing if they should stay. Call it at least
   // every few seconds, because it also notes which voters are up.
   std::vector<Voter> SelectVoters(const std::vector<Batch>& batches);
+  // Treats `office` as revoked for kExclusionTime, in which its revocation follows.
+  void ExcludeVoter(NodeId office) { exclusion_ = {office, context_.GetNow() + kExclusionTime}; }
 
  private:
+  static constexpr Duration kExclusionTime = 30s;
+
   const LogContext& context_;
   const LocalLog& log_;
   const LogPeers& peers_;
   // Since when each voter that is down has been so.
   std::map<NodeId, Instant> failure_times_;
+  // The office, and the end of its exclusion.
+  std::pair<NodeId, Instant> exclusion_ = {NodeId(), kDistantPast};
 };
 
 }  // namespace vantage
