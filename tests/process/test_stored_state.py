@@ -9,6 +9,7 @@ import pytest
 from cluster import REPOSITORY, Node, format_address, run_vantage, wait_until
 from members import (copy_disk, invite, is_ready_after_startup, join, replace_token_address, revoke,
                      wait_until_voting)
+from policies import apply_policy
 from servers import echo, exchange
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures/membership-0.1.0"
@@ -151,9 +152,9 @@ def test_offices_of_0_2_0_keep_their_tokens_names_and_revocations(cluster, is_re
     wait_until(lambda: "has been revoked" in contractor.get_status()["health"], "it is refused")
 
 
-def load_mesh_of_0_2_1(cluster):
+def load_mesh(cluster, release):
     """Returns its three offices, whose files are not copies, and the tokens by their names."""
-    directory = REPOSITORY / "tests/fixtures/membership-0.2.1"
+    directory = REPOSITORY / f"tests/fixtures/membership-{release}"
     offices = load_fixture(cluster, directory, ["london", "paris", "tokyo"], keeps_times=False)[:]
     for office in offices:
         office.config["seeds"] = [format_address(other.address) for other in offices]
@@ -166,7 +167,7 @@ def load_mesh_of_0_2_1(cluster):
 
 @pytest.mark.parametrize("order", itertools.permutations(range(3)), ids=str)
 def test_offices_of_0_2_1_keep_their_tokens_names_and_revocations(cluster, order):
-    offices, tokens = load_mesh_of_0_2_1(cluster)
+    offices, tokens = load_mesh(cluster, "0.2.1")
     for index in order:
         offices[index].start(waits_until_ready=False)
     wait_until_voting(*offices)
@@ -183,7 +184,7 @@ def test_offices_of_0_2_1_keep_their_tokens_names_and_revocations(cluster, order
 
 
 def test_members_of_0_2_1_keep_their_access(cluster, start_server):
-    offices, _ = load_mesh_of_0_2_1(cluster)
+    offices, _ = load_mesh(cluster, "0.2.1")
     rome, home, contractor = (Node(cluster, name, [offices[0].address])
                               for name in ("rome", "home-17", "contractor"))
     cluster.nodes += [rome, home, contractor]
@@ -197,6 +198,41 @@ def test_members_of_0_2_1_keep_their_access(cluster, start_server):
     assert [member["name"] for member in json.loads(rome.run("members", "--json").stdout)[
         "members"]] == ["farm", "home-17", "intern", "laptop", "london", "paris", "rome", "tokyo",
                         "trainee"]
+
+
+@pytest.mark.parametrize("is_log_alone", [False, True])
+def test_offices_of_0_3_0_keep_their_tokens_groups_and_policy(cluster, is_log_alone):
+    offices, tokens = load_mesh(cluster, "0.3.0")
+    home, contractor = (Node(cluster, name, [offices[2].address])
+                        for name in ("home-17", "contractor"))
+    cluster.nodes += [home, contractor]
+    if is_log_alone:
+        for office in offices:
+            (office.state_directory / "policy.state").unlink()
+    for node in reversed(cluster.nodes):
+        node.start(waits_until_ready=False)
+    wait_until_voting(*offices)
+    for office in offices:
+        assert json.loads(office.run("group", "list", "--json").stdout)["groups"] == [
+            {"name": "leads", "members": ["home-17"]}]
+    wait_until(lambda: home.get_status()["max_stream_count"] == 77, "the policy applies")
+    assert home.run("policy", "show").stdout == (cluster.directory / "policy.toml").read_text()
+    wait_until(lambda: "has been revoked" in contractor.get_status()["health"], "it is refused")
+    for token, name, refusal in [("cancelled", "first", "cancelled"), ("spent", "first", "used up"),
+                                 ("shared", "intern", "is taken"), ("shared", "first", ""),
+                                 ("shared", "second", "used up")]:
+        assert refusal in join(cluster, replace_token_address(tokens[token], offices[2].address),
+                               name, 1 if refusal else 0)[1]
+    offices[2].run("group", "remove", "leads", "home-17")
+    assert apply_policy(offices[2])["version"] > 2
+
+
+def test_support_bundle_omits_the_token_in_a_policy_of_0_3_0(cluster, tmp_path):
+    offices, tokens = load_mesh(cluster, "0.3.0")
+    offices[0].start(waits_until_ready=False)
+    offices[0].run("support-bundle", "--out", tmp_path / "bundle.json")
+    bundle = (tmp_path / "bundle.json").read_text()
+    assert "max_streams = 77" in bundle and tokens["shared"].strip() not in bundle
 
 
 def test_office_of_0_2_0_that_never_ran_is_not_awaited(cluster):

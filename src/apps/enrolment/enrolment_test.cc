@@ -8,7 +8,9 @@
 #include "directory/name_reserver.h"
 #include "enrolment/certificate_renewer.h"
 #include "enrolment/enrolment_server.h"
+#include "enrolment/group_editor.h"
 #include "enrolment/join_token.h"
+#include "enrolment/policy_editor.h"
 #include "membership/test_authority.h"
 #include "node/node.h"
 #include "routing/router.h"
@@ -183,6 +185,41 @@ TEST_F(EnrolmentTest, CertificateDoesNotOutlastTheRevocationOfItsTokensOffice) {
   EXPECT_TRUE(certificate.DependsOnOffice("paris"));
   Revoke("paris");
   EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(certificate));
+}
+
+TEST_F(EnrolmentTest, CommandThatChangesNothingIsNotOvertakenByAnEarlierOne) {
+  MemberStore& members = node->GetRouter().GetContext().members;
+  MemberLog& log = GetDirectory().GetLog();
+  PolicyEditor policies(runtime, office, members, GetDirectory());
+  GroupEditor groups(runtime, office, members, GetDirectory());
+  PublishRecord(CreateHome("home"));
+  const auto run_commands = [&] {
+    policies.CommitDocument("", [](const Result<SignedPolicy>& policy) { EXPECT_TRUE(policy); });
+    groups.ChangeMembership("home", "artists", /*is_addition=*/false,
+                            [](const Result<Revocation>& change) { EXPECT_TRUE(change); });
+    AdvanceTime(1s);
+  };
+  run_commands();
+  const SignedPolicy confirmed = *log.GetRegistry().FindPolicy();
+  const Issuer& issuer = office.issuer.value();
+  const ChangePolicy late_policy{
+      {std::make_shared<const SignedPolicy>(
+          SignedPolicy::Sign(issuer, confirmed.version + 1, kStartTime, "#").value())},
+      log.GetHead().index};
+  const uint32_t version = log.GetRegistry().GetGroupVersion("home", "artists");
+  const ChangeGroup late_addition{
+      {Revocation::Sign(issuer, {.name = "home",
+                                 .issued_until = kStartTime,
+                                 .group_change = {{"artists", version + 1, true}}})
+           .value()},
+      log.GetHead().index};
+  run_commands();
+  for (const Operation& operation : {Operation(late_policy), Operation(late_addition)}) {
+    log.Submit(operation, [](const Result<>& committed) { EXPECT_FALSE(committed); });
+  }
+  AdvanceTime(1s);
+  EXPECT_EQ(*log.GetRegistry().FindPolicy(), confirmed);
+  EXPECT_EQ(log.GetRegistry().GetGroupVersion("home", "artists"), version);
 }
 
 TEST_F(EnrolmentTest, RefusesUnknownAlteredAndExpiredTokens) {
