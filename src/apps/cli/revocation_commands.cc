@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/name_reservation.h"
@@ -17,6 +19,10 @@ namespace {
 namespace json = boost::json;
 
 constexpr auto kRequired = Command::Presence::kRequired;
+// Counted from the last adoption that the command has seen.
+constexpr Duration kAdoptionTimeout = 6s;
+constexpr Duration kVoterRemovalTimeout = 4s;
+constexpr Duration kPollInterval = 200ms;
 
 struct RevocationOptions {
   std::string directory;
@@ -40,6 +46,31 @@ Result<json::value> InspectName(const Config& config, const std::string& name,
   });
 }
 
+double CountDependentChanges(const json::value& inspection) {
+  return GetNumber(inspection, "dependent_addition_count") +
+         (inspection.at("dependent_policy") == true ? 1 : 0);
+}
+
+// If `awaits_adoption`, waits while the other offices adopt the changes of a retired one.
+Result<json::value> InspectTarget(const Config& config, const std::string& name,
+                                  bool awaits_adoption) {
+  double least_count = HUGE_VAL;
+  for (Instant deadline = kDistantFuture;; std::this_thread::sleep_for(kPollInterval)) {
+    Result<json::value> inspection = InspectName(config, name);
+    if (!inspection || !awaits_adoption || inspection->at("retired") != true) {
+      return inspection;
+    }
+    const double change_count = CountDependentChanges(*inspection);
+    if (change_count < least_count) {
+      least_count = change_count;
+      deadline = ReadMonotonicClock() + kAdoptionTimeout;
+    }
+    if (change_count == 0 || ReadMonotonicClock() >= deadline) {
+      return inspection;
+    }
+  }
+}
+
 WallTime GetLatestIssueTime(const json::value& inspection) {
   return WallTime(std::chrono::seconds(inspection.at("latest_issued_at").to_number<int64_t>()));
 }
@@ -51,6 +82,41 @@ tl::unexpected<Error> MakeConfirmationError(std::string_view office,
       "revoking {0} would also revoke {1} home(s) whose certificates it signed. Move "
       "them first with \"vantage ca retire --dir CA {0}\", or confirm with --revoke-homes",
       office, home_count ? fmt::to_string(*home_count) : "an unknown number of");
+}
+
+Result<> CheckDependentChanges(const RevocationOptions& options, const Revocation& revocation,
+                               const json::value& inspection) {
+  if (CountDependentChanges(inspection) == 0) {
+    return {};
+  }
+  const std::string changes = fmt::format(
+      "the {} group addition(s){} that {} signed",
+      GetNumber(inspection, "dependent_addition_count"),
+      inspection.at("dependent_policy") == true ? " and the policy" : "", revocation.name);
+  const bool is_adoptable = revocation.keeps_changes && inspection.at("retired") == true;
+  const bool is_silent = std::ranges::count(inspection.at("silent_offices").as_array(),
+                                            json::value(revocation.name)) > 0;
+  // The revocation of an office that is down may be what restores the quorum for the adoption.
+  if (is_adoptable && (is_silent || options.revokes_homes)) {
+    fmt::print(stderr,
+               "vantage: warning: another signing office adopts {} once it has a quorum. Until "
+               "then the additions do not apply\n",
+               changes);
+  } else if (is_adoptable) {
+    return MakeError(ErrorCode::kUnreachable,
+                     "no other office has adopted {} yet. Start another signing office, or stop {} "
+                     "if it cannot vote, and repeat the command",
+                     changes, revocation.name);
+  } else if (options.revokes_homes) {
+    fmt::print(stderr, "vantage: warning: this also ends {}\n", changes);
+  } else {
+    return MakeError(
+        ErrorCode::kDenied,
+        "this would also end {0}. To keep them, run \"vantage ca retire --dir CA {1}\" "
+        "before you sign the revocation. If {1} was stolen, confirm with --revoke-homes",
+        changes, revocation.name);
+  }
+  return {};
 }
 
 Result<> CheckConsequences(const RevocationOptions& options, const Revocation& revocation,
@@ -92,7 +158,7 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
                "revoked, or has never run\n",
                name);
   }
-  return {};
+  return CheckDependentChanges(options, revocation, inspection);
 }
 
 // An office whose clock is ahead of the CA's may have issued a certificate that `revocation`
@@ -146,8 +212,28 @@ Result<> CheckCoverage(const Config& config, const Revocation& revocation,
       });
 }
 
+// A revoked voter still counts towards the majority, and cannot vote for its own removal. The
+// revocation is more urgent than the log, so it follows even if this fails.
+void RemoveVoter(const Config& config, const Revocation& revocation) {
+  const json::object request = {
+      {"name", revocation.name}, {"quick", true}, {"revocation", EncodeHex(revocation.Encode())}};
+  for (const Instant deadline = ReadMonotonicClock() + kVoterRemovalTimeout;
+       ReadMonotonicClock() < deadline; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<json::object> inspection = CallDaemon(config.socket_path, "inspect_name", request);
+    if (!inspection || inspection->at("needed_voter") != true) {
+      return;
+    }
+  }
+  fmt::print(stderr,
+             "vantage: warning: {} is still a voter, so joins wait until another office is up\n",
+             revocation.name);
+}
+
 Result<> DistributeRevocation(const RevocationOptions& options, const Config& config,
-                              const Revocation& revocation) {
+                              const Revocation& revocation, const json::value& inspection) {
+  if (!revocation.is_retirement && inspection.at("needed_voter") == true) {
+    RemoveVoter(config, revocation);
+  }
   return CallDaemon(config.socket_path, "revoke", {{"revocation", EncodeHex(revocation.Encode())}})
       .and_then([&](const json::object& report) {
         const bool needs_check = report.at("not_stored").as_array().empty();
@@ -186,23 +272,26 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
                      config_path);
   }
   return LoadConfig(config_path).and_then([&](const Config& config) {
-    return InspectName(config, revocation.name)
+    const bool may_keep_changes = !revocation.is_retirement && !options.revokes_homes;
+    return InspectTarget(config, revocation.name, may_keep_changes)
         .and_then([&](const json::value& inspection) {
+          revocation.keeps_changes = may_keep_changes && inspection.at("retired") == true;
           revocation.issued_until =
               std::max(revocation.issued_until, GetLatestIssueTime(inspection));
-          return CheckSameCa(options.directory, inspection).and_then([&] {
-            return CheckConsequences(options, revocation, inspection);
-          });
-        })
-        .and_then([&] { return CreateRevocation(options.directory, revocation); })
-        .and_then([&](const Revocation& created) {
-          return DistributeRevocation(options, config, created);
+          return CheckSameCa(options.directory, inspection)
+              .and_then([&] { return CheckConsequences(options, revocation, inspection); })
+              .and_then([&] { return CreateRevocation(options.directory, revocation); })
+              .and_then([&](const Revocation& created) {
+                return DistributeRevocation(options, config, created, inspection);
+              });
         });
   });
 }
 
 // A new office gets the CA directory's revocations, so signing one needs the confirmation too.
-Result<> RevokeOffline(const RevocationOptions& options, const Revocation& revocation) {
+Result<> RevokeOffline(const RevocationOptions& options, Revocation revocation) {
+  revocation.keeps_changes =
+      !revocation.is_retirement && IsRetiredOffice(options.directory, revocation.name);
   if (!revocation.is_retirement && !options.revokes_homes &&
       IsIssuedOffice(options.directory, revocation.name)) {
     return MakeConfirmationError(revocation.name, std::nullopt);
@@ -251,7 +340,8 @@ Result<> RunPublish(const RevocationOptions& options, const Config& config) {
     }
   }
   return ReadRevocationFile(options.path).and_then([&](const Revocation& revocation) {
-    return InspectName(config, revocation.name)
+    return InspectTarget(config, revocation.name,
+                         revocation.keeps_changes && !options.revokes_homes)
         .and_then([&](const json::value& inspection) {
           // Signing the file took the confirmation. An office that has lost its revocations
           // counts homes that are already revoked. So does one restored from its issued directory,
@@ -260,15 +350,17 @@ Result<> RunPublish(const RevocationOptions& options, const Config& config) {
           effective_options.revokes_homes |=
               inspection.at("lost_revocations") == true ||
               (inspection.at("new_office") == true && IsDistributedRevocation(options.path));
-          return CheckConsequences(effective_options, revocation, inspection);
-        })
-        .and_then([&] { return DistributeRevocation(options, config, revocation); });
+          return CheckConsequences(effective_options, revocation, inspection).and_then([&] {
+            return DistributeRevocation(options, config, revocation, inspection);
+          });
+        });
   });
 }
 
 void AddRevokeHomesFlag(Command& command, RevocationOptions& options) {
-  command.AddFlag("--revoke-homes", options.revokes_homes,
-                  "Confirm that the homes that this office signed are revoked too");
+  command.AddFlag(
+      "--revoke-homes", options.revokes_homes,
+      "Confirm that the homes, group additions and policy that this office signed end too");
 }
 
 void AddSigningCommand(Command command, bool is_retirement) {

@@ -44,22 +44,13 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
           {"issued_by_ca", report.is_issued_by_ca},
           {"latest_issued_at", report.latest_issued_at.time_since_epoch().count()},
           {"dependent_home_count", report.dependent_home_count},
+          {"dependent_addition_count", report.dependent_addition_count},
+          {"dependent_policy", report.has_dependent_policy},
+          {"needed_voter", report.is_needed_voter},
+          {"retired", report.is_retired},
           {"open_token",
            report.open_invitation_id != 0 ? FormatInvitationId(report.open_invitation_id) : ""},
           {"other_signer", report.has_other_signer}};
-}
-
-void InspectName(const DaemonView& daemon, const json::object& request, const ControlReply& reply) {
-  const Result<std::string> name = NormalizeName(GetString(request, "name"));
-  if (!name) {
-    reply(tl::unexpected(name.error()));
-    return;
-  }
-  daemon.node.GetRouter().GetAdministration().InspectName(
-      *name, request.contains("quick") ? kQuickInspectionTimeout : kFullInspectionTimeout,
-      [daemon, name, reply](const NameReport& report) {
-        reply(DescribeName(daemon, *name, report));
-      });
 }
 
 Result<Bytes> DecodeHexField(const json::object& request, std::string_view key) {
@@ -70,6 +61,21 @@ Result<Bytes> DecodeHexField(const json::object& request, std::string_view key) 
     return MakeError(ErrorCode::kInvalidArgument, "{} is not hexadecimal", key);
   }
   return decoded;
+}
+
+void InspectName(const DaemonView& daemon, const json::object& request, const ControlReply& reply) {
+  const Result<std::string> name = NormalizeName(GetString(request, "name"));
+  const Result<Bytes> revocation = DecodeHexField(request, "revocation");
+  if (!name || !revocation) {
+    reply(tl::unexpected(name ? revocation.error() : name.error()));
+    return;
+  }
+  daemon.node.GetRouter().GetAdministration().InspectName(
+      {*name, *revocation},
+      request.contains("quick") ? kQuickInspectionTimeout : kFullInspectionTimeout,
+      [daemon, name, reply](const NameReport& report) {
+        reply(DescribeName(daemon, *name, report));
+      });
 }
 
 Result<> CheckIssuedCertificate(const DaemonView& daemon, const Certificate& certificate) {

@@ -181,6 +181,20 @@ bool Administration::MayPredateLog(const Certificate& certificate) const {
          });
 }
 
+// Returns true while the log is removing the voter that `encoded` revokes.
+bool Administration::PrepareRevocation(ByteView encoded) const {
+  MemberLog& log = directory_.GetLog();
+  const Result<Revocation> revocation =
+      Revocation::Verify(encoded, context_.members.GetCaKey(), context_.members.GetCache());
+  return revocation && !revocation->intermediate && !revocation->is_retirement &&
+         std::ranges::any_of(log.GetVoters(),
+                             [&](const Voter& voter) {
+                               return voter.name == revocation->name &&
+                                      voter.issued_at <= revocation->issued_until;
+                             }) &&
+         log.RemoveVoter(GetNodeId(revocation->name));
+}
+
 NameResponse Administration::Respond(const NameRequest& request) const {
   const MemberLog& log = directory_.GetLog();
   const RevocationSet& revocations = context_.members.GetRevocations();
@@ -218,22 +232,32 @@ NameResponse Administration::Respond(const NameRequest& request) const {
   if (std::ranges::count(certificates, Role::kOffice, &Certificate::role) > 0) {
     response.dependent_home_count = static_cast<uint32_t>(log.GetRegistry().CountDependentHomes(
         request.name, context_.members, context_.runtime.GetWallTime()));
+    response.dependent_addition_count = static_cast<uint32_t>(std::ranges::count_if(
+        log.GetRegistry().ListGroupAdditions(revocations), [&](const Revocation* addition) {
+          return addition->intermediate && addition->intermediate->name == request.name;
+        }));
+    const SignedPolicy* policy = log.GetRegistry().FindPolicy();
+    response.has_dependent_policy = policy != nullptr && policy->signer.name == request.name &&
+                                    !revocations.IsDistrusted(policy->signer);
   }
+  response.is_needed_voter = request.revocation.empty() ? log.NeedsVoteOf(GetNodeId(request.name))
+                                                        : PrepareRevocation(request.revocation);
   for (const auto& [id, office] : directory_.GetReplica().ListMeshOffices()) {
     response.offices.push_back(office.Encode());
   }
   return response;
 }
 
-void Administration::InspectName(const std::string& name, Duration timeout,
+void Administration::InspectName(const NameRequest& request, Duration timeout,
                                  std::function<void(const NameReport&)> callback) {
-  const auto job = std::make_shared<NameJob>(NameJob{
-      .request = {name},
-      .timeout = timeout,
-      .callback = std::move(callback),
-      .report = {.has_other_signer = directory_.GetReplica().HasOtherSigner(GetNodeId(name))},
-      .pending_count = 1});
-  MergeNameResponse(job, directory_.GetOwnRecord().Get()->GetName(), Respond(NameRequest{name}));
+  const auto job = std::make_shared<NameJob>(
+      NameJob{.request = request,
+              .timeout = timeout,
+              .callback = std::move(callback),
+              .report = {.has_other_signer =
+                             directory_.GetReplica().HasOtherSigner(GetNodeId(request.name))},
+              .pending_count = 1});
+  MergeNameResponse(job, directory_.GetOwnRecord().Get()->GetName(), Respond(request));
   FinishNameQuery(*job);
 }
 
@@ -270,6 +294,10 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
   report.latest_issued_at = std::max(report.latest_issued_at, response.latest_issued_at);
   report.dependent_home_count =
       std::max<size_t>(report.dependent_home_count, response.dependent_home_count);
+  report.dependent_addition_count =
+      std::max<size_t>(report.dependent_addition_count, response.dependent_addition_count);
+  report.is_needed_voter |= response.is_needed_voter;
+  report.has_dependent_policy |= response.has_dependent_policy;
   const MemberStore& members = context_.members;
   for (const Bytes& encoded :
        std::span(response.offices).first(std::min(response.offices.size(), kMaxOfficeCount))) {
@@ -292,6 +320,8 @@ void Administration::FinishNameQuery(NameJob& job) const {
   }
   const std::string& name = job.request.name;
   report.has_answer = !job.intact_offices.empty();
+  report.is_retired = context_.members.GetRevocations().IsRetired(
+      FormerSigner{GetNodeId(name), report.latest_issued_at});
   report.is_home_count_complete =
       report.has_answer && !job.predates_log && 2 * job.intact_offices.size() >= job.offices.size();
   if (const auto office = job.offices.find(name); office != job.offices.end()) {

@@ -23,7 +23,7 @@ class Administration {
   // The callbacks may run before these calls return.
   void ListMembers(std::function<void(Result<MemberList>)> callback);
   // Waits for each office for at most `timeout`.
-  void InspectName(const std::string& name, Duration timeout,
+  void InspectName(const NameRequest& request, Duration timeout,
                    std::function<void(const NameReport&)> callback);
   // Fails, after storing and flooding the revocation, if this node may not know every office.
   void Revoke(ByteView revocation, std::function<void(Result<RevocationReport>)> callback);
@@ -33,6 +33,7 @@ class Administration {
   struct RevocationJob;
 
   uint32_t GetContactAge(NodeId member) const;
+  bool PrepareRevocation(ByteView encoded) const;
   bool MayPredateLog(const Certificate& certificate) const;
   void QueryOffice(const std::shared_ptr<NameJob>& job, const Certificate& office);
   void MergeNameResponse(const std::shared_ptr<NameJob>& job, const std::string& responder,

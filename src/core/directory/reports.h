@@ -46,12 +46,18 @@ struct NameReport {
   WallTime latest_issued_at;
   // The homes that a revocation of this office would revoke too.
   size_t dependent_home_count = 0;
+  // The additions to groups, and the policy, that it would end.
+  size_t dependent_addition_count = 0;
+  bool has_dependent_policy = false;
+  // The latest certificate of the name is retired.
+  bool is_retired = false;
   // No office that did not answer can know a further such home.
   bool is_home_count_complete = false;
   // Another office that is not retired holds an intermediate.
   bool has_other_signer = false;
   // See NameResponse.
   uint64_t open_invitation_id = 0;
+  bool is_needed_voter = false;
 };
 
 }  // namespace vantage

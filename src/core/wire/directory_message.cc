@@ -68,7 +68,7 @@ struct FieldList<ReservationResponse> {
 
 template <>
 struct FieldList<NameRequest> {
-  static void Visit(auto& codec, auto& request) { codec(request.name); }
+  static void Visit(auto& codec, auto& request) { codec(request.name, request.revocation); }
 };
 
 template <>
@@ -76,7 +76,8 @@ struct FieldList<NameResponse> {
   static void Visit(auto& codec, auto& response) {
     codec(response.has_intact_log, response.has_unrevoked_certificate, response.latest_issued_at,
           response.dependent_home_count, response.offices, response.is_issued_by_ca,
-          response.may_predate_log, response.open_invitation_id);
+          response.may_predate_log, response.open_invitation_id, response.dependent_addition_count,
+          response.has_dependent_policy, response.is_needed_voter);
   }
 };
 

@@ -114,6 +114,9 @@ struct ReservationResponse {
 // Asks an office what a revocation of `name` must cover, and what it would take with it.
 struct NameRequest {
   std::string name;
+  // If not empty, the root's revocation of that office, which follows once the log has removed it
+  // from its voters.
+  Bytes revocation;
 
   bool operator==(const NameRequest&) const = default;
 };
@@ -134,6 +137,11 @@ struct NameResponse {
   bool may_predate_log = false;
   // The token that the name's latest holder joined with, if it has uses left. Otherwise 0.
   uint64_t open_invitation_id = 0;
+  // The additions to groups, and the policy, that rest on the signature of the name's intermediate.
+  uint32_t dependent_addition_count = 0;
+  bool has_dependent_policy = false;
+  // MemberLog::NeedsVoteOf() or, after a `revocation`, MemberLog::RemoveVoter().
+  bool is_needed_voter = false;
 
   bool operator==(const NameResponse&) const = default;
 };

@@ -343,6 +343,12 @@ bool IsIssuedOffice(const std::filesystem::path& ca_directory, const std::string
   return certificate && certificate->role == Role::kOffice;
 }
 
+bool IsRetiredOffice(const std::filesystem::path& ca_directory, const std::string& name) {
+  const Result<Certificate> certificate = ReadCertificateFile(ca_directory / "issued" / name);
+  const Result<Revocation> retirement = ReadRevocationFile(ca_directory / "retired" / name);
+  return certificate && retirement && certificate->issued_at <= retirement->issued_until;
+}
+
 bool CaContents::HasValidOffice(WallTime now) const {
   RevocationSet revoked;
   for (const Revocation& revocation : revocations) {

@@ -28,6 +28,8 @@ Result<Issuer> LoadRootIssuer(const std::filesystem::path& ca_directory);
 
 // `name` is normalized.
 bool IsIssuedOffice(const std::filesystem::path& ca_directory, const std::string& name);
+// True if the CA has signed a retirement of the latest certificate of `name`.
+bool IsRetiredOffice(const std::filesystem::path& ca_directory, const std::string& name);
 
 // The latest certificate and revocation that the root signed for each name.
 struct CaContents {

@@ -1,0 +1,113 @@
+"""What an office has confirmed outlasts its removal, unless it is declared stolen."""
+
+import json
+import signal
+
+import pytest
+from cluster import connect, wait_until
+from members import open_stream, revoke, wait_until_voting
+from policies import apply_policy, format_forward, get_policy_state, wait_for_echo
+from servers import assert_echoes, echo
+
+
+class Mesh:
+    """paris has added home-17 to the group "leads", and given it a forward to a service of those."""
+
+    def __init__(self, cluster, office, home, target, other_names):
+        self.office, self.home = office, home
+        self.paris, *others = (cluster.add_node(name, "office", ["--intermediate"])
+                               for name in ("paris", *other_names))
+        office.add_service("echo", target)
+        office.add_service("review", target, ["group:leads"])
+        self.address = cluster.allocate_address()
+        cluster.start()
+        wait_until_voting(office, self.paris, *others)
+        self.apply_changes(self.paris)
+        wait_for_echo(self.address)
+
+    def apply_changes(self, office):
+        office.run("group", "add", "leads", "home-17")
+        apply_policy(office, format_forward("node:home-17", self.address))
+
+    def list_leads(self):
+        report = json.loads(self.office.run("group", "list", "leads", "--json").stdout)
+        return [member for group in report["groups"] for member in group["members"]]
+
+    def assert_changes_apply(self):
+        wait_until(lambda: self.list_leads() == ["home-17"], "the addition applies")
+        wait_until(lambda: "signed by paris" not in self.home.run("policy", "show").stderr,
+                   "another office has signed the policy")
+        assert open_stream(self.home, "review.london").stdout == "ping"
+        assert get_policy_state(self.home)["problems"] == []
+        wait_for_echo(self.address)
+
+
+@pytest.fixture
+def start_mesh(cluster, office, home, start_server):
+    return lambda *other_names: Mesh(cluster, office, home, start_server(echo), other_names)
+
+
+def retire_paris(office, *options):
+    office.run("ca", "retire", "--dir", office.cluster.ca_directory, "paris", *options,
+               expected_code=None)
+
+
+def test_revocation_needs_a_retirement_and_awaits_the_adoption(office, start_mesh):
+    mesh = start_mesh("rome")
+    error = revoke(office, "paris", expected_code=1).stderr
+    assert "1 group addition(s) and the policy" in error and "ca retire" in error
+    with connect(mesh.address) as connection:
+        assert_echoes(connection)
+        retire_paris(office)
+        revoke(office, "paris")
+        assert mesh.list_leads() == ["home-17"]
+        mesh.assert_changes_apply()
+        assert_echoes(connection)
+
+
+@pytest.mark.parametrize("is_offline", [False, True], ids=["online", "offline"])
+def test_changes_are_adopted_once_the_revocation_has_restored_the_quorum(office, start_mesh,
+                                                                         tmp_path, is_offline):
+    mesh = start_mesh()
+    mesh.paris.stop(signal.SIGKILL)
+    with connect(mesh.address) as connection:
+        assert_echoes(connection)
+        if is_offline:
+            path = tmp_path / "paris.revocation"
+            retire_paris(office, "--out", path)
+            office.run("ca", "publish", path, expected_code=None)
+            revoke(office, "paris", "--out", path, "--revoke-homes")
+            office.run("ca", "publish", path)
+        else:
+            retire_paris(office)
+            revoke(office, "paris")
+        mesh.assert_changes_apply()
+        assert_echoes(connection)
+
+
+def test_nothing_is_adopted_from_an_office_that_is_declared_stolen(office, home, start_mesh):
+    mesh = start_mesh()
+    # The retirement comes second, as it does if the name is issued again.
+    assert "also ends" in revoke(office, "paris", "--revoke-homes").stderr
+    retire_paris(office)
+    revoke(office, "paris")
+    office.run("group", "add", "other", "home-17")
+    wait_until(lambda: get_policy_state(home)["problems"], "the policy is suspended")
+    assert mesh.list_leads() == []
+
+
+def test_repetition_at_another_office_outlasts_the_first_office(office, start_mesh):
+    mesh = start_mesh()
+    mesh.apply_changes(office)
+    revoke(office, "paris", "--revoke-homes")
+    mesh.assert_changes_apply()
+
+
+def test_two_of_three_offices_commit_after_the_revocation_of_a_fourth(cluster, office):
+    paris, tokyo, rome = (cluster.add_node(name, "office") for name in ("paris", "tokyo", "rome"))
+    cluster.start()
+    wait_until_voting(*cluster.nodes)
+    tokyo.stop()
+    assert "Revoked" in revoke(office, "rome", expected_code=1).stdout
+    wait_until(lambda: office.run("ca", "invite", expected_code=None).returncode == 0,
+               "london and paris have a quorum")
