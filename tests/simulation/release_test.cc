@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <set>
 
 #include "network/report.h"
@@ -153,6 +154,45 @@ TEST(ReleaseTest, SymmetricNatsDoNotStarve) {
   const FetchMetrics fetch = WorkloadRunner(scenario).Run().release.fetches.at(0);
   EXPECT_LT(fetch.time_s.p50 / fetch.bound_s, 1.83);
   EXPECT_LT(fetch.bound_ratio, 2.3);
+}
+
+// Homes behind symmetric NATs reach each other only through a relay. The parameter adds relays
+// that are too narrow for all of them.
+class RelayedReleaseTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(RelayedReleaseTest, IsNotSlowerThanItsOriginAlone) {
+  constexpr int kHomeCount = 20;
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("office", 20, 100, "buffer_ms = 300") +
+          FormatNode("home", 5, 50,
+                     fmt::format("buffer_ms = 300\nnat = 'symmetric'\ncount = {}", kHomeCount)) +
+          GetParam() + FormatRelease(2) +
+          FormatTraffic("interactive", "home-*", "office", "rate_per_s = 1") +
+          FormatPath("*", "*", 40, "loss_percent = 1"),
+      "settle_s = 10\nduration_s = 35");
+  const Metrics metrics = WorkloadRunner(scenario).Run();
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_EQ(metrics.release.fetches.at(0).failed_count, 0);
+  // The count includes headers and lookups.
+  EXPECT_LT(metrics.release.origin_copy_count, 1.4 * kHomeCount);
+  EXPECT_EQ(metrics.labels.at(0).failed_count, 0);
+  EXPECT_LT(metrics.labels.at(0).floor_ratio.p50, 1.2);
+}
+
+constexpr std::array kRelayNames = {"None", "Office", "Homes"};
+INSTANTIATE_TEST_SUITE_P(Relays, RelayedReleaseTest,
+                         testing::Values("", FormatNode("office-b", 2, 100, "buffer_ms = 300"),
+                                         FormatNode("home-open", 2, 50,
+                                                    "buffer_ms = 300\ncount = 2")),
+                         [](const auto& info) { return kRelayNames.at(info.index); });
+
+// The origin alone would need 64 s.
+TEST(ReleaseTest, AnotherOfficeRelaysBetweenSymmetricNats) {
+  const Scenario scenario = MakeScenario(
+      FormatNode("office", 5, 100, "buffer_ms = 300") + FormatNode("office-b", 100, 100) +
+      FormatNode("home", 5, 50, "buffer_ms = 300\nnat = 'symmetric'\ncount = 10") +
+      FormatRelease(4));
+  EXPECT_LT(WorkloadRunner(scenario).Run().release.end_s, 25);
 }
 
 // home-holder has the build by 12 s. The office is then too slow to matter.

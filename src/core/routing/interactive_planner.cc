@@ -86,7 +86,9 @@ void InteractivePlanner::Update(bool has_been_used) {
   current = circuits_.Find(route_);
   if (const bool is_in_doubt = IsRouteInDoubt(*current); is_in_doubt || !current->IsWorking()) {
     SetState(State::kRacing);
-    race_.Update(*current, is_in_doubt);
+    if (!ranker_.IsReplaceable()) {
+      race_.Update(*current, is_in_doubt);
+    }
     return;
   }
   if (state_ == State::kRacing) {

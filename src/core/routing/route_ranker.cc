@@ -111,6 +111,13 @@ void RouteRanker::SetExhaustive(bool is_exhaustive) {
   }
 }
 
+void RouteRanker::SetOrigins(std::vector<NodeId> origins) {
+  if (origins != origins_) {
+    origins_ = std::move(origins);
+    ranking_expiry_ = kDistantPast;
+  }
+}
+
 void RouteRanker::RankCandidates() {
   // Load costs decay.
   ranking_expiry_ = context_.GetNow() + kMaxEnumerationInterval;
@@ -127,6 +134,11 @@ void RouteRanker::RankCandidates() {
   std::vector<std::pair<Rank, RouteCandidate>> ranked = {
       {{first.is_suspect, RouteEstimate::Basis::kMeasured, first.cost}, first}};
   for (const RouteEstimate& estimate : estimates_) {
+    if (IsReplaceable() &&
+        (HasHomeRelay(estimate.route) ||
+         std::ranges::find_first_of(estimate.route, origins_) != estimate.route.end())) {
+      continue;
+    }
     const RouteCandidate candidate = CreateCandidate(estimate);
     ranked.push_back({{candidate.is_suspect,
                        candidate.is_estimated ? RouteEstimate::Basis::kMeasured : estimate.basis,

@@ -53,6 +53,9 @@ class RouteRanker {
   size_t GetDegradationCount() const { return degradation_count_; }
   // See EnumerationOptions.
   void SetExhaustive(bool is_exhaustive);
+  // `origins` is empty unless all streams are ReplaceableStreams, which limit the relays.
+  void SetOrigins(std::vector<NodeId> origins);
+  bool IsReplaceable() const { return !origins_.empty(); }
   bool HasHomeRelay(const Route& route) const;
   // See RouteEstimate.
   bool IsCollocated(const Route& route) const;
@@ -113,6 +116,7 @@ class RouteRanker {
   // Of `candidates_`.
   uint64_t hop_table_version_ = 0;
   bool is_exhaustive_ = false;
+  std::vector<NodeId> origins_;
   Duration min_direct_rtt_ = Duration::max();
   Route degraded_route_;
   Instant degradation_expiry_ = kDistantPast;

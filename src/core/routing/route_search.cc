@@ -14,7 +14,7 @@ constexpr Duration kMinSearchRtt = 10ms;
 
 }  // namespace
 
-void RouteSearch::Advance(bool is_replaceable, bool is_direct) {
+void RouteSearch::Advance(bool is_replaceable) {
   const Instant now = context_.GetNow();
   const LinkMap::Report* report = context_.links.FindReport(peer_);
   if (query_time_ && report != nullptr && report->links_time > *query_time_) {
@@ -40,8 +40,7 @@ void RouteSearch::Advance(bool is_replaceable, bool is_direct) {
   context_.hole_puncher.RequestIntroduction(peer_);
   // The earlier measurement may be old, or from a moment of overload.
   context_.prober.Probe(peer_);
-  // The first round's introduction usually makes the route direct.
-  if (context_.UsesRelays() && !(is_replaceable && (is_direct || index == 0))) {
+  if (context_.UsesRelays() && !is_replaceable) {
     query_time_ = now;
     context_.exchange.QuerySessionPeer(peer_, LinkQuery::Scope::kAllLinks);
   }

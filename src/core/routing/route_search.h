@@ -14,8 +14,8 @@ class RouteSearch {
       : context_(context), peer_(peer), ranker_(ranker) {}
 
   // Call regularly while the session is established and in use. Rounds become rarer with time,
-  // until the route degrades. For `is_replaceable`, see Router::GetReplaceableStreams().
-  void Advance(bool is_replaceable, bool is_direct);
+  // until the route degrades. For `is_replaceable`, see ReplaceableStreams.
+  void Advance(bool is_replaceable);
 
  private:
   Duration GetBestRtt();

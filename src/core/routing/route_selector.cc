@@ -80,6 +80,12 @@ void RouteSelector::ProbeDirectPath(NodeId peer) {
   }
 }
 
+std::optional<Route> RouteSelector::FindRoute(NodeId peer) const {
+  const SessionRouter* router =
+      HasSession(peer) ? std::prev(sessions_.upper_bound(peer))->second.router.get() : nullptr;
+  return router != nullptr ? std::optional(router->GetRoute()) : std::nullopt;
+}
+
 std::optional<SessionMetrics> RouteSelector::InspectSession(NodeId peer, Duration duration) {
   if (!HasSession(peer)) {
     return std::nullopt;

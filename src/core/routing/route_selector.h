@@ -29,6 +29,8 @@ class RouteSelector final : public RoutePolicy {
   void ProbeDirectPath(NodeId peer);
 
   bool HasSession(NodeId peer) const { return sessions_.contains(peer); }
+  // See Router::FindRoute().
+  std::optional<Route> FindRoute(NodeId peer) const;
   // Calls SessionRouter::Inspect() on the newest session to `peer`, and returns its metrics.
   std::optional<SessionMetrics> InspectSession(NodeId peer, Duration duration);
 

@@ -170,7 +170,7 @@ class Router::Components final : public NeighborObserver {
   RelayRecovery relay_recovery{context, links, hops, prober, hole_puncher};
   ActionBudgets budgets;
   std::multiset<NodeId> standby_relays;
-  std::multiset<NodeId> replaceable_streams;
+  ReplaceableStreams replaceable_streams;
   RoutingContext routing{context,
                          config.tuning,
                          rpc,
@@ -298,7 +298,7 @@ NameReserver& Router::GetNameReserver() { return components_->name_reserver; }
 
 const ControlContext& Router::GetContext() const { return components_->context; }
 
-std::multiset<NodeId>& Router::GetReplaceableStreams() { return components_->replaceable_streams; }
+ReplaceableStreams& Router::GetReplaceableStreams() { return components_->replaceable_streams; }
 
 PeerHealth& Router::GetPeerHealth() { return components_->health; }
 
@@ -308,6 +308,10 @@ StateAnnouncer& Router::GetStateAnnouncer() { return components_->announcer; }
 
 PathEstimate Router::EstimatePath(NodeId office) {
   return components_->path_estimator.EstimatePath(office);
+}
+
+std::optional<Route> Router::FindRoute(NodeId peer) const {
+  return components_->route_selector.FindRoute(peer);
 }
 
 void Router::Start(std::function<void()> startup_callback) {

@@ -2,7 +2,7 @@
 
 #include <functional>
 #include <memory>
-#include <set>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,6 +26,7 @@ struct Identity;
 class MemberStore;
 class NameReserver;
 class PeerHealth;
+class ReplaceableStreams;
 class ServiceCatalog;
 class SetupKeyRing;
 class StateAnnouncer;
@@ -69,9 +70,7 @@ class Router {
   PeerHealth& GetPeerHealth();
   ServiceCatalog& GetServiceCatalog();
   StateAnnouncer& GetStateAnnouncer();
-  // An application keeps the peer of each stream here that it can replace by one to another peer.
-  // A session with only such streams searches for no relay if it has a direct route.
-  std::multiset<NodeId>& GetReplaceableStreams();
+  ReplaceableStreams& GetReplaceableStreams();
 
   // Loads the saved directory, signs this node's record and contacts the seeds. `startup_callback`
   // runs once, when the node is ready and within 3 s. Until then the node holds back incoming
@@ -92,6 +91,8 @@ class Router {
   std::string GetMemberName(NodeId id) const;
   RoutingDiagnostics GetDiagnostics() const;
   PathEstimate EstimatePath(NodeId office);
+  // The interactive route of the newest session that this node has opened to `peer`.
+  std::optional<Route> FindRoute(NodeId peer) const;
 
   // Takes about 2 s, or about 8 s `with_load`. Fails as a stream to `node` would.
   void Ping(std::string_view node, bool with_load, Callback<PingReport> callback);

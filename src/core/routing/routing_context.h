@@ -11,6 +11,7 @@
 #include "routing/link_exchange.h"
 #include "routing/link_map.h"
 #include "routing/relay_recovery.h"
+#include "routing/replaceable_streams.h"
 #include "routing/rtt_prober.h"
 
 namespace vantage {
@@ -40,8 +41,7 @@ struct RoutingContext {
   ActionBudgets& budgets;
   // Has one element for each session whose standby starts with that relay.
   std::multiset<NodeId>& standby_relays;
-  // See Router::GetReplaceableStreams().
-  const std::multiset<NodeId>& replaceable_streams;
+  const ReplaceableStreams& replaceable_streams;
   const Directory& directory;
   HopTable& hops;
 

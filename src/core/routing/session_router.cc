@@ -46,6 +46,10 @@ SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& sessi
   }
   context.links.RecordAllLinks();
   Update();
+  // The origin may be the peer's only office, which leaves only the direct path.
+  if (ranker_.IsReplaceable()) {
+    context.hole_puncher.RequestIntroduction(session.GetPeer());
+  }
 }
 
 void SessionRouter::ScheduleUpdate() { timer_.ArmNoLaterThan(context_.GetNow()); }
@@ -58,7 +62,7 @@ void SessionRouter::ProbeDirectPath() {
 }
 
 void SessionRouter::HandleStallNotice(NodeId office) {
-  if (!stall_notice_budget_.TryConsume(context_.GetNow())) {
+  if (ranker_.IsReplaceable() || !stall_notice_budget_.TryConsume(context_.GetNow())) {
     return;
   }
   if (context_.UsesRelays()) {
@@ -91,6 +95,7 @@ void SessionRouter::Update() {
   }
   circuits_.Refresh();
   TrackUse();
+  TrackReplaceableStreams();
   interactive_.Update(last_use_time_ != kDistantPast);
   const TrackedCircuit* current = circuits_.Find(interactive_.GetRoute());
   if (current == nullptr) {
@@ -99,20 +104,23 @@ void SessionRouter::Update() {
   const bool is_working = current->IsWorking();
   const bool is_in_use = now < last_use_time_ + kUseTimeout;
   if (is_working && is_in_use) {
-    search_.Advance(/*is_replaceable=*/has_replaceable_use_ && !has_other_use_,
-                    /*is_direct=*/current->route.empty());
+    search_.Advance(ranker_.IsReplaceable());
   } else if (!is_working && circuits_.GetStreamCount() > 0 && now >= next_record_request_time_ &&
              !circuits_.IsPeerOverloaded()) {
     // The peer may have moved to another address or office.
     const Duration interval =
         std::clamp(now - current->state_time, kRecordRequestInterval, kMaxRecordRequestInterval);
     next_record_request_time_ = now + context_.control.DrawInterval(interval);
-    context_.resolver.RequestRecord(session_.GetPeer());
     context_.hole_puncher.RequestIntroduction(session_.GetPeer());
-    context_.relay_recovery.HandleMissingRoute();
-    ReconnectOffices();
+    if (!ranker_.IsReplaceable()) {
+      context_.resolver.RequestRecord(session_.GetPeer());
+      context_.relay_recovery.HandleMissingRoute();
+      ReconnectOffices();
+    }
   }
-  if (context_.tuning.routing != "single_path") {
+  if (ranker_.IsReplaceable()) {
+    bulk_.clear();
+  } else if (context_.tuning.routing != "single_path") {
     UpdateBulkPolicies();
   }
   if (now < inspection_end_) {
@@ -155,9 +163,20 @@ void SessionRouter::TrackUse() {
     interactive_.StartConvergence();
   }
   last_use_time_ = std::max(last_use_time_, circuits_.GetLastActivityTime());
-  const size_t replaceable_count = context_.replaceable_streams.count(session_.GetPeer());
-  has_replaceable_use_ |= replaceable_count > 0;
-  has_other_use_ |= circuits_.GetStreamCount() > replaceable_count;
+}
+
+void SessionRouter::TrackReplaceableStreams() {
+  if (auto entries = context_.replaceable_streams.ListEntries(session_.GetPeer());
+      !entries.empty()) {
+    replaceable_streams_ = std::move(entries);
+  }
+  std::vector<NodeId> origins;
+  for (const auto& [service, origin] : replaceable_streams_) {
+    if (session_.HasOnlyStreamsTo(service)) {
+      origins.push_back(origin);
+    }
+  }
+  ranker_.SetOrigins(std::move(origins));
 }
 
 void SessionRouter::UpdateBulkPolicies() {

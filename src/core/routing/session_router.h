@@ -23,11 +23,13 @@ class SessionRouter {
   void HandleStallNotice(NodeId office);
   // Keeps a circuit on the direct path and probes every circuit for `duration`.
   void Inspect(Duration duration);
+  const Route& GetRoute() const { return interactive_.GetRoute(); }
 
  private:
   void Update();
   void ReconnectOffices();
   void TrackUse();
+  void TrackReplaceableStreams();
   void UpdateBulkPolicies();
   void ApplyRoles();
   void ProbeCandidates();
@@ -46,9 +48,8 @@ class SessionRouter {
   CircuitRoles roles_;
   // When an application's stream was last active. The control plane's own calls do not count.
   Instant last_use_time_ = kDistantPast;
-  // Since the start. See Router::GetReplaceableStreams().
-  bool has_replaceable_use_ = false;
-  bool has_other_use_ = false;
+  // The last entries for the peer. They outlive their streams, which may still be closing.
+  std::vector<ReplaceableStreams::Entry> replaceable_streams_;
   Instant inspection_end_ = kDistantPast;
   Instant next_probe_time_ = kDistantPast;
   Instant next_dormant_update_time_ = kDistantPast;

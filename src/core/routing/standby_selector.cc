@@ -56,7 +56,10 @@ Duration StandbySelector::GetTierCost(const RouteCandidate& candidate) const {
 
 void StandbySelector::SelectStandby() {
   // The direct path has no relay to lose, and a standby per session would double the offices' load.
-  if (interactive_route_.empty() && circuits_.HasSharedOffice()) {
+  // A replaceable session needs a second route only to get its first answer.
+  if ((interactive_route_.empty() && circuits_.HasSharedOffice()) ||
+      (ranker_.IsReplaceable() &&
+       circuits_.Find(interactive_route_)->state != CircuitState::kConnecting)) {
     standby_.reset();
     return;
   }

@@ -51,6 +51,14 @@ StreamMultiplexer::~StreamMultiplexer() {
   FailStreams({ErrorCode::kReset, "the session closed"}, StreamTable::Notification::kNone);
 }
 
+bool StreamMultiplexer::HasOnlyStreamsTo(std::string_view service) const {
+  return std::ranges::all_of(streams_,
+                             [&](const auto& entry) { return entry.second->service == service; }) &&
+         std::ranges::all_of(attempts_, [&](const OpenAttempt& attempt) {
+           return attempt.stream->service == service;
+         });
+}
+
 Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
   CheckInvariant(role_ == Role::kOpener, "only the opener of a session opens streams");
   return CreateStream(service).map([this](Stream* stream) {

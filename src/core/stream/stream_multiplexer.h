@@ -97,6 +97,8 @@ class StreamMultiplexer {
 
   // Counts the streams that still exchange frames, including closed ones that linger.
   size_t GetStreamCount() const { return stream_count_; }
+  // True unless one of those streams leads to another service than `service`.
+  bool HasOnlyStreamsTo(std::string_view service) const;
   // True if there is no stream and no unacknowledged reset or refusal.
   bool IsIdle() const { return stream_count_ == 0 && GetAbortCount() == 0; }
   // Counts the resets and refusals that the peer has not acknowledged.

@@ -25,6 +25,11 @@ constexpr Duration kMaxReplacementInterval = 30s;
 // first.
 constexpr double kReplacementGain = 2;
 constexpr double kEndgameGain = 1.5;
+// A source's route has become direct by then, if the NATs allow it.
+constexpr Duration kRouteSettlingTime = 2s;
+// Relayed sources share the relays' uplinks, so further ones only divide the same rate among more
+// circuits. A reader adds one for each multiple of this rate, and drops them at half of it.
+constexpr Bandwidth kRelayedSourceRate = Bandwidth::FromMbps(1);
 constexpr std::chrono::seconds kGrantRenewalInterval = 1min;
 // Without a new piece: while the origin cannot help, and otherwise.
 constexpr Duration kPeerOnlyTimeout = 10s;
@@ -94,7 +99,7 @@ void Download::HandleTrackerReply(const std::optional<TrackerReply>& reply) {
   for (const Candidate& candidate : candidates_) {
     if (candidates.size() < kMaxKeptCandidateCount &&
         std::ranges::count(candidates, candidate.id, &Candidate::id) == 0) {
-      candidates.push_back({candidate.id});
+      candidates.push_back({.id = candidate.id, .needs_relay = candidate.needs_relay});
     }
   }
   candidates_ = std::move(candidates);
@@ -158,9 +163,7 @@ void Download::HandleStreamEvents(StreamHandle handle, StreamEvents /*events*/) 
     SendRequests(source);
     return;
   }
-  if (!source.is_origin && failed_sources_.size() < kMaxCandidateCount) {
-    failed_sources_.push_back(source.id);
-  }
+  ReportFailure(source);
   CloseSource(handle);
   OpenSources();
   SendAllRequests();
@@ -221,6 +224,7 @@ void Download::HandleTimer() {
     progress_time_ = now;
   }
   timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kCheckInterval, 0.2));
+  CheckRoutes();
   CheckSources();
   ReplaceSlowestSource();
   OpenSources();
@@ -274,6 +278,27 @@ size_t Download::GetTargetSourceCount() const {
   return static_cast<size_t>(std::round(std::clamp(count, kMinSourceCount, kMaxSourceCount)));
 }
 
+ptrdiff_t Download::CountRelayedVacancies(Bandwidth source_rate) const {
+  const Instant now = runtime_.GetNow();
+  ptrdiff_t count = 0;
+  Bandwidth total_rate;
+  for (const auto& [handle, source] : sources_) {
+    if (source->is_relayed && !source->is_retiring) {
+      ++count;
+      if (source->HasAnswered() && now - source->open_time >= kRouteSettlingTime) {
+        total_rate += source->EstimateRate(now);
+      }
+    }
+  }
+  return 1 + static_cast<ptrdiff_t>(total_rate / source_rate) - count;
+}
+
+std::vector<Candidate>::const_iterator Download::FindNextCandidate() const {
+  return CountRelayedVacancies(kRelayedSourceRate) > 0
+             ? candidates_.begin()
+             : std::ranges::find(candidates_, false, &Candidate::needs_relay);
+}
+
 void Download::OpenSources() {
   if (!grant_ || needed_.IsEmpty()) {
     return;
@@ -281,9 +306,13 @@ void Download::OpenSources() {
   if (origin_state_ == TrackerReply::OriginState::kAvailable) {
     OpenSource({options_.origin});
   }
-  while (!candidates_.empty() && CountPeerSources() < GetTargetSourceCount()) {
-    const Candidate candidate = candidates_.front();
-    candidates_.erase(candidates_.begin());
+  while (CountPeerSources() < GetTargetSourceCount()) {
+    const auto next = FindNextCandidate();
+    if (next == candidates_.end()) {
+      return;
+    }
+    const Candidate candidate = *next;
+    candidates_.erase(next);
     if (candidate.id != options_.origin) {
       OpenSource(candidate);
     }
@@ -296,14 +325,18 @@ void Download::OpenSource(const Candidate& candidate) {
                           [&](const auto& entry) { return entry.second->id == candidate.id; })) {
     return;
   }
+  auto registration = candidate.id == options_.origin
+                          ? nullptr
+                          : std::make_unique<ReplaceableStreams::Registration>(
+                                node_.GetRouter().GetReplaceableStreams(), candidate.id,
+                                ReplaceableStreams::Entry{kPieceService, options_.origin});
   const Result<StreamHandle> handle = node_.GetStreams().Open(
       candidate.id, kPieceService, {.handler = this, .stream_class = StreamClass::kBulk});
   if (!handle) {
     return;
   }
-  auto source = std::make_unique<SourceLink>(
-      node_.GetStreams(), node_.GetRouter().GetReplaceableStreams(), *handle, candidate,
-      candidate.id == options_.origin, needed_.GetPieceCount(), runtime_.GetNow());
+  auto source = std::make_unique<SourceLink>(node_.GetStreams(), std::move(registration), *handle,
+                                             candidate, needed_.GetPieceCount(), runtime_.GetNow());
   source->channel.QueueFrame(FrameType::kSubscribe, Subscription{options_.swarm, *grant_}.Encode());
   source->channel.Flush();
   sources_.emplace(*handle, std::move(source));
@@ -340,6 +373,35 @@ void Download::CheckSources() {
   }
 }
 
+// A session that another application uses too can cross the origin.
+void Download::CheckRoutes() {
+  const Instant now = runtime_.GetNow();
+  SourceLink* slowest = nullptr;
+  for (const auto& [handle, source] : sources_) {
+    const std::optional<Route> route = node_.GetRouter().FindRoute(source->id);
+    if (source->is_origin || !route || !source->HasAnswered() ||
+        now - source->open_time < kRouteSettlingTime) {
+      continue;
+    }
+    source->is_relayed = !route->empty();
+    source->is_retiring |= std::ranges::count(*route, options_.origin) > 0;
+    if (source->is_relayed && !source->is_retiring &&
+        (slowest == nullptr || source->EstimateRate(now) < slowest->EstimateRate(now))) {
+      slowest = source.get();
+    }
+  }
+  if (slowest != nullptr && CountRelayedVacancies(kRelayedSourceRate / 2) < 0) {
+    slowest->is_retiring = true;
+  }
+}
+
+// The failure of a relayed source is more likely its relay's, and says nothing to other readers.
+void Download::ReportFailure(const SourceLink& source) {
+  if (!source.is_origin && !source.is_relayed && failed_sources_.size() < kMaxCandidateCount) {
+    failed_sources_.push_back(source.id);
+  }
+}
+
 void Download::ToggleAbandoned(SourceLink& source) {
   source.is_abandoned = !source.is_abandoned;
   for (const SourceLink::Request& request : source.GetRequests()) {
@@ -351,8 +413,8 @@ void Download::ToggleAbandoned(SourceLink& source) {
   source.pieces.VisitIndices([&](PieceIndex index) {
     source.is_abandoned ? picker_.RemoveSource(index) : picker_.AddSource(index);
   });
-  if (source.is_abandoned && failed_sources_.size() < kMaxCandidateCount) {
-    failed_sources_.push_back(source.id);
+  if (source.is_abandoned) {
+    ReportFailure(source);
   }
 }
 
@@ -379,10 +441,10 @@ void Download::ReplaceSlowestSource() {
     return;
   }
   const bool is_useless = slowest->GetRequests().empty() && slowest->useful_time <= previous_time;
-  slowest->is_retiring =
-      CountPeerSources() > GetTargetSourceCount() + 1 ||
-      (!candidates_.empty() &&
-       (is_useless || candidates_.front().expected_rate > slowest_rate * kReplacementGain));
+  const auto next = is_useless && slowest->is_relayed ? candidates_.cbegin() : FindNextCandidate();
+  slowest->is_retiring = CountPeerSources() > GetTargetSourceCount() + 1 ||
+                         (next != candidates_.end() &&
+                          (is_useless || next->expected_rate > slowest_rate * kReplacementGain));
 }
 
 bool Download::IsAvoided(NodeId id) const {

@@ -72,10 +72,17 @@ class Download final : private StreamHandler {
 
   size_t CountPeerSources() const;
   size_t GetTargetSourceCount() const;
+  // Returns how many more relayed sources the present ones' total rate allows, at `source_rate` for
+  // each but the first. Negative if they are too many.
+  ptrdiff_t CountRelayedVacancies(Bandwidth source_rate) const;
+  // The best of `candidates_` that may be opened now, or their end.
+  std::vector<Candidate>::const_iterator FindNextCandidate() const;
   void OpenSources();
   void OpenSource(const Candidate& candidate);
   void CloseSource(StreamHandle handle);
   void CheckSources();
+  void CheckRoutes();
+  void ReportFailure(const SourceLink& source);
   void ToggleAbandoned(SourceLink& source);
   void ReplaceSlowestSource();
   bool IsAvoided(NodeId id) const;

@@ -147,7 +147,7 @@ Result<TrackerReply> TrackerReply::Decode(ByteView payload) {
   }
   result.candidates.resize(reader.ReadBoundedU8(kMaxCandidateCount));
   for (Candidate& candidate : result.candidates) {
-    candidate = {NodeId{reader.ReadU64()}, ReadRate(reader)};
+    candidate = {NodeId{reader.ReadU64()}, ReadRate(reader), reader.ReadBoundedU8(1) != 0};
   }
   return CheckDecoding(reader, "tracker reply", std::move(result));
 }
@@ -171,6 +171,7 @@ Bytes TrackerReply::Encode() const {
   for (const Candidate& candidate : candidates) {
     writer.WriteU64(static_cast<uint64_t>(candidate.id));
     WriteRate(candidate.expected_rate, writer);
+    writer.WriteU8(candidate.needs_relay ? 1 : 0);
   }
   return payload;
 }

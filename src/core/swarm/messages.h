@@ -94,6 +94,8 @@ struct Candidate {
   NodeId id{};
   // Its upload rate, divided among its readers and one more.
   Bandwidth expected_rate;
+  // The two members' NATs allow no direct path.
+  bool needs_relay = false;
 
   bool operator==(const Candidate&) const = default;
 };

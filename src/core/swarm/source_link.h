@@ -1,8 +1,9 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <memory>
 
+#include "routing/replaceable_streams.h"
 #include "swarm/frame_channel.h"
 
 namespace vantage::swarm {
@@ -16,23 +17,19 @@ class SourceLink {
     Instant time;
   };
 
-  // For `replaceable_streams`, see Router::GetReplaceableStreams().
-  SourceLink(StreamHost& streams, std::multiset<NodeId>& replaceable_streams, StreamHandle handle,
-             const Candidate& candidate, bool is_origin, size_t piece_count, Instant now)
+  // `registration` is null for the origin, which no other source replaces.
+  SourceLink(StreamHost& streams, std::unique_ptr<ReplaceableStreams::Registration> registration,
+             StreamHandle handle, const Candidate& candidate, size_t piece_count, Instant now)
       : id(candidate.id),
-        is_origin(is_origin),
+        is_origin(registration == nullptr),
         open_time(now),
         channel(streams, handle, kMaxPayloadSize + 16),
         pieces(piece_count),
         useful_time(now),
-        replaceable_streams_(replaceable_streams),
+        is_relayed(candidate.needs_relay),
+        registration_(std::move(registration)),
         input_time_(now),
-        sample_time_(now) {
-    replaceable_streams_.insert(id);
-  }
-  SourceLink(const SourceLink&) = delete;
-  SourceLink& operator=(const SourceLink&) = delete;
-  ~SourceLink() { replaceable_streams_.erase(replaceable_streams_.find(id)); }
+        sample_time_(now) {}
 
   // Call for each read that returned `size` bytes, after its frames have been handled.
   void RecordInput(size_t size, Instant now);
@@ -69,6 +66,8 @@ class SourceLink {
   PieceSet pieces;
   // When it last had a request.
   Instant useful_time;
+  // As the tracker expects, until its route has settled.
+  bool is_relayed;
   // It gets no further request, and is closed after its last piece.
   bool is_retiring = false;
   // Its requests no longer keep other sources from being asked.
@@ -84,7 +83,7 @@ class SourceLink {
     double seconds = 0;
   };
 
-  std::multiset<NodeId>& replaceable_streams_;
+  std::unique_ptr<ReplaceableStreams::Registration> registration_;
   bool has_answered_ = false;
   Duration rtt_{};
   std::deque<Request> requests_;

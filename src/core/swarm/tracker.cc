@@ -24,9 +24,16 @@ constexpr double kRelayedPreference = 0.05;
 constexpr double kReservedPreference = 0.5;
 constexpr double kSuspectedPreference = 0.01;
 
-bool HasDirectPath(Reachability first, Reachability second) {
-  return first == Reachability::kPublic || second == Reachability::kPublic ||
-         (first != Reachability::kSymmetric && second != Reachability::kSymmetric);
+bool ShareSite(const MemberProfile& first, const MemberProfile& second) {
+  return first.site_key != 0 && first.site_key == second.site_key;
+}
+
+bool HasDirectPath(const MemberProfile& first, const MemberProfile& second) {
+  const auto has_reachability = [&](Reachability reachability) {
+    return first.reachability == reachability || second.reachability == reachability;
+  };
+  return ShareSite(first, second) || has_reachability(Reachability::kPublic) ||
+         !has_reachability(Reachability::kSymmetric);
 }
 
 }  // namespace
@@ -185,7 +192,8 @@ std::vector<Candidate> Tracker::SelectCandidates(const Announcement& announcemen
     // A path on one LAN does not share the source's uplink.
     const bool is_rate_scaled = preference > kRegionPreference || preference < 1;
     ranking.push_back({rate.ToMbps() * preference * jitter,
-                       {source_id, is_rate_scaled ? rate * preference : rate},
+                       {source_id, is_rate_scaled ? rate * preference : rate,
+                        !HasDirectPath(announcement.profile, source.profile)},
                        &source});
   }
   std::ranges::stable_sort(ranking, std::greater(), &RankedSource::score);
@@ -195,7 +203,9 @@ std::vector<Candidate> Tracker::SelectCandidates(const Announcement& announcemen
       std::min({ranking.size(), kMaxCandidateCount, announcement.vacancy_count + spare_count}));
   std::vector<Candidate> candidates;
   for (const RankedSource& source : ranking) {
-    source.member->reader_count += candidates.size() < announcement.vacancy_count ? 1 : 0;
+    // A reader starts with one relayed source.
+    const size_t used_count = source.candidate.needs_relay ? 1 : announcement.vacancy_count;
+    source.member->reader_count += candidates.size() < used_count ? 1 : 0;
     candidates.push_back(source.candidate);
   }
   return candidates;
@@ -206,10 +216,10 @@ double Tracker::ComputePreference(const MemberProfile& reader, const Member& sou
   if (source.is_suspected) {
     return kSuspectedPreference;
   }
-  if (reader.site_key != 0 && reader.site_key == profile.site_key) {
+  if (ShareSite(reader, profile)) {
     return kSitePreference;
   }
-  if (!HasDirectPath(reader.reachability, profile.reachability)) {
+  if (!HasDirectPath(reader, profile)) {
     return kRelayedPreference;
   }
   const bool is_reserved = symmetric_reader_count_ > 0 &&

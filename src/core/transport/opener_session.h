@@ -36,6 +36,9 @@ class OpenerSession final : public Session, public RoutedSession {
   NodeId GetPeer() const override { return GetPeerId(); }
   SessionMetrics GetMetrics() const override;
   bool IsDormant() const override { return Session::IsDormant(); }
+  bool HasOnlyStreamsTo(std::string_view service) const override {
+    return streams_->HasOnlyStreamsTo(service);
+  }
   std::optional<CircuitNumber> AddCircuit(const Route& route) override;
   void RemoveCircuit(CircuitNumber number) override;
   void SetRoles(const CircuitRoles& roles) override;

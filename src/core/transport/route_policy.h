@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/error.h"
@@ -99,6 +100,8 @@ class RoutedSession {
   virtual SessionMetrics GetMetrics() const = 0;
   // True if no route has worked for the stall timeout, and no stream waits for one.
   virtual bool IsDormant() const = 0;
+  // True unless the session has a stream to another service than `service`.
+  virtual bool HasOnlyStreamsTo(std::string_view service) const = 0;
 
   // Sets up and probes a circuit, with no round trip before it can carry data. The first circuit
   // takes the interactive role. Returns std::nullopt if the MemberStore has no record of the peer
