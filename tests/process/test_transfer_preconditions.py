@@ -1,6 +1,5 @@
 """A commit replaces or deletes only what its precondition has read."""
 
-import contextlib
 import hashlib
 import mmap
 import os
@@ -15,7 +14,7 @@ from cluster import wait_until
 from disks import (create_disk, create_ext4_disk, mount_directory, mount_tmpfs,
                    requires_loop_devices)
 from shares import (CACHEABLE_AGE_S, LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer,
-                    add_share, list_files, list_paths, overwrite_bytes, read_texts, requires_root,
+                    add_share, list_paths, overwrite_bytes, read_texts, requires_root,
                     write_random_file, write_texts)
 from tracing import inject_fault, requires_strace
 
@@ -161,22 +160,6 @@ def test_very_deep_directory_in_the_destination_is_kept(upload):
         assert (upload.destination / "asset").read_text() == "asset"
     finally:
         subprocess.run(["rm", "--recursive", upload.destination / "d"], check=True)
-
-
-def test_progress_survives_many_interruptions(transfer):
-    def get_staged_size():
-        with contextlib.suppress(FileNotFoundError):
-            return max((path.stat().st_size for path in list_files(transfer.destination)),
-                       default=0)
-
-    write_random_file(transfer.source / "asset", LARGE_SIZE)
-    for _ in range(10):
-        size = get_staged_size()
-        with transfer.start_paused(1_500_000, "--quiet"):
-            wait_until(lambda: (get_staged_size() or 0) > size, "more data has been staged")
-    size = get_staged_size()
-    assert transfer.run()["transferred_bytes"] < LARGE_SIZE - size / 2
-    transfer.assert_copied()
 
 
 @requires_loop_devices

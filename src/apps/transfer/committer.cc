@@ -15,8 +15,8 @@ FileTime GetTime(const Entry& entry) { return {entry.time_s, entry.time_ns}; }
 
 // Syncs everything in `directory` that `manifest` has, unless a sync of the file system of `home`
 // covers it. A later commit may have changed the tree already.
-Result<> FinishChildren(const Manifest& manifest, const Directory& directory,
-                        const std::string& entry_path, const FileStatus& home) {
+Result<> FinishChildren(const Manifest& manifest, const Directory& directory, const Entry& parent,
+                        const FileStatus& home) {
   ASSIGN_OR_RETURN(const FileStatus status, directory.GetStatus());
   const bool needs_syncs = status.device != home.device || !directory.GetVolumeTraits().is_native;
   const auto finish_child = [&](const Entry& entry) -> Result<> {
@@ -32,16 +32,18 @@ Result<> FinishChildren(const Manifest& manifest, const Directory& directory,
     ASSIGN_OR_RETURN(const DirectoryPointer child, directory.OpenDirectory(name));
     // An existing directory keeps the permissions of its group and of others.
     RETURN_IF_ERROR(child->SetAttributes(0, 0, GetTime(entry)));
-    RETURN_IF_ERROR(FinishChildren(manifest, *child, entry.path, home));
-    return child->SetAttributes(kOwnerBits, entry.mode);
+    return FinishChildren(manifest, *child, entry, home);
   };
-  RETURN_IF_ERROR(manifest.VisitChildren(entry_path, [&](const Entry& entry) {
+  RETURN_IF_ERROR(manifest.VisitChildren(parent.path, [&](const Entry& entry) {
     const Result<> result = finish_child(entry);
     return HasFileError(result, FileError::kNotFound) ||
                    HasFileError(result, FileError::kNoPermission)
                ? Result<>()
                : result;
   }));
+  // FinishRoot() sets the mode of the root.
+  RETURN_IF_ERROR(parent.path.empty() ? Result<>()
+                                      : directory.SetAttributes(kOwnerBits, parent.mode));
   return needs_syncs ? directory.Sync() : Result<>();
 }
 
@@ -431,8 +433,9 @@ Result<> ApplyAttributes(const Destination& destination, const Manifest& manifes
   }
   ASSIGN_OR_RETURN(const auto root, AllowMissing(home.OpenDirectory(destination.name)));
   ASSIGN_OR_RETURN(const FileStatus home_status, home.GetStatus());
-  return root && destination.options.is_tree ? FinishChildren(manifest, **root, "", home_status)
-                                             : Result<>();
+  return root && destination.options.is_tree
+             ? FinishChildren(manifest, **root, Entry{}, home_status)
+             : Result<>();
 }
 
 Result<> FinishRoot(const Destination& destination, const Manifest& manifest) {

@@ -12,9 +12,13 @@
 namespace vantage::transfer {
 namespace {
 
+// In an observation, the change time under this path, which no entry has, is when it ended.
+constexpr std::string_view kObservationTimePath = kReservedPrefix;
+
 struct TreeVisitor {
   // Precedes the listing of a directory.
-  std::function<Result<>(const Directory& directory, const std::string& path)> enter_directory;
+  std::function<Result<>(const Directory& directory, const std::string& path)> enter_directory =
+      [](const Directory&, const std::string&) { return Result<>(); };
   // `children` is empty unless the entry is a directory of a tree.
   std::function<Result<>(const Directory& parent, const std::string& path, const FileStatus& status,
                          const std::vector<DirectoryEntry>& children)>
@@ -50,6 +54,10 @@ Result<> VisitEntry(const Destination& destination, const Directory& parent,
     }
   }
   return {};
+}
+
+bool IsHome(const std::vector<DirectoryEntry>& children) {
+  return std::ranges::any_of(children, IsReservedName, &DirectoryEntry::name);
 }
 
 // A store to a mapped page that is already dirty sets no time. Writeback makes the next store fault
@@ -178,10 +186,13 @@ Result<> Destination::Observe() {
   observed = SnapshotTable();
   const auto add_snapshot = [&](const Directory& parent, const std::string& path,
                                 const FileStatus& status, const auto& children) -> Result<> {
-    if (std::ranges::any_of(children, IsReservedName, &DirectoryEntry::name)) {
-      nested_homes.insert(path);
-    }
     Snapshot snapshot = Snapshot::FromStatus(status, parent.GetVolumeTraits());
+    if (IsHome(children)) {
+      nested_homes.insert(path);
+    } else {
+      // A directory that is moved here keeps the change times of its content.
+      snapshot.change_time = status.change_time;
+    }
     if (status.type == FileType::kFile && options.precondition == Precondition::kUnchanged &&
         NeedsDigest(parent, GetFileName(path))) {
       // Hashing fails if the stamp changes, which then shows the write.
@@ -192,9 +203,45 @@ Result<> Destination::Observe() {
     }
     return observed.PutSnapshot(path, snapshot);
   };
-  const TreeVisitor visitor{[](const Directory&, const std::string&) { return Result<>(); },
-                            add_snapshot};
-  return home ? VisitEntry(*this, *home, name, visitor) : Result<>();
+  RETURN_IF_ERROR(home ? VisitEntry(*this, *home, name, {.visit_entry = add_snapshot})
+                       : Result<>());
+  // An upload need not store an empty observation.
+  ASSIGN_OR_RETURN(const std::optional<Snapshot> root, observed.FindSnapshot(name));
+  if (!root) {
+    return {};
+  }
+  return observed.PutSnapshot(kObservationTimePath,
+                              Snapshot{.change_time = ToFileTime(options.file_system.GetTime())});
+}
+
+Result<> Destination::FindNestedHomes() {
+  const auto add_home = [this](const Directory&, const std::string& path, const FileStatus&,
+                               const auto& children) {
+    if (IsHome(children)) {
+      nested_homes.insert(path);
+    }
+    return Result<>();
+  };
+  return home ? VisitEntry(*this, *home, name, {.visit_entry = add_home}) : Result<>();
+}
+
+// A later change time is one that a validation has accepted, or that of a clock which has been set
+// back. No repetition of the command could get past that.
+Result<> Destination::DistrustChangesSince(FileSystem::Time start_time, Duration clock_lead) {
+  ASSIGN_OR_RETURN(const auto end, observed.FindSnapshot(kObservationTimePath));
+  if (!end) {
+    return {};
+  }
+  const FileTime min_time = ToFileTime(start_time + clock_lead);
+  const FileTime max_time = ToFileTime(FromFileTime(end->change_time) + clock_lead);
+  SnapshotTable changed;
+  RETURN_IF_ERROR(observed.VisitSnapshots([&](const std::string& path, const Snapshot& snapshot) {
+    return path != kObservationTimePath && snapshot.change_time > min_time &&
+                   snapshot.change_time <= max_time
+               ? changed.PutSnapshot(path, kUnmatchedSnapshot)
+               : Result<>();
+  }));
+  return changed.VisitSnapshots(std::bind_front(&SnapshotTable::PutSnapshot, &observed));
 }
 
 Result<std::optional<Version>> Destination::ComputeVersion(

@@ -9,6 +9,11 @@
 
 namespace vantage::transfer {
 
+// In an upload's directory: Destination::observed.
+inline constexpr const char* kObservedName = "observed";
+// In an observation, it makes any replacement of the entry a conflict.
+inline constexpr Snapshot kUnmatchedSnapshot{.type = FileType::kSpecial};
+
 // Bounds the recursion of every walk of a destination. No path of kMaxPathSize bytes is deeper.
 inline constexpr size_t kMaxDestinationDepth = kMaxPathSize / 2;
 bool IsTooDeep(std::string_view path);
@@ -43,6 +48,11 @@ struct Destination {
 
   // Replaces `observed` by the current stamps, and by a digest where a stamp would miss a write.
   Result<> Observe();
+  // Adds to `nested_homes`, as Observe() does.
+  Result<> FindNestedHomes();
+  // Makes each entry that changed between `start_time` and the observation count as unobserved.
+  // The clock that sets change times is `clock_lead` ahead of FileSystem::GetTime().
+  Result<> DistrustChangesSince(FileSystem::Time start_time, Duration clock_lead);
   // Returns the version that a transfer from the destination would have, if that exists. Calls
   // `check_lock` for each directory.
   Result<std::optional<Version>> ComputeVersion(

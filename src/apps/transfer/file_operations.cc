@@ -1,5 +1,7 @@
 #include "transfer/file_operations.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "io/mount_table.h"
 #include "transfer/result_macros.h"
@@ -228,6 +230,13 @@ Result<FileStatus> InspectDirectory(FileSystem& file_system, const std::filesyst
 FileTime ToFileTime(FileSystem::Time time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
   return {seconds.time_since_epoch().count(), static_cast<uint32_t>((time - seconds).count())};
+}
+
+FileSystem::Time FromFileTime(FileTime time) {
+  constexpr int64_t kMaxSeconds = INT64_MAX / std::nano::den - 1;
+  return FileSystem::Time(
+      std::chrono::seconds(std::clamp(time.seconds, -kMaxSeconds, kMaxSeconds)) +
+      std::chrono::nanoseconds(time.nanoseconds));
 }
 
 }  // namespace vantage::transfer

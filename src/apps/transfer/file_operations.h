@@ -58,5 +58,7 @@ bool ContainsPath(FileSystem& file_system, const FileStatus& status,
 Result<FileStatus> InspectDirectory(FileSystem& file_system, const std::filesystem::path& path);
 
 FileTime ToFileTime(FileSystem::Time time);
+// Clamps a time that is out of range.
+FileSystem::Time FromFileTime(FileTime time);
 
 }  // namespace vantage::transfer

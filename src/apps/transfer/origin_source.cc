@@ -119,6 +119,10 @@ Result<> OriginSource::ReceiveAvailableChunks() {
 
 Result<> OriginSource::HandleMessage(const Message& message) {
   PendingRequest& pending = window_.front();
+  if (open_file_ && open_file_ != pending.request.file) {
+    open_file_->Close();
+  }
+  open_file_ = pending.request.file;
   uint64_t& chunk_mask = pending.request.chunk_mask;
   const uint64_t start_count = progress_.finished_byte_count;
   RETURN_IF_ERROR(VisitChunks(pending.request.located, uint64_t{1} << std::countr_zero(chunk_mask),

@@ -45,6 +45,8 @@ class OriginSource final : public ChunkSource {
   bool is_pushed_;
   Progress& progress_;
   std::deque<PendingRequest> window_;
+  // A file can wait for duplicate chunks until the transfer's end, so only this one stays open.
+  std::shared_ptr<IncomingFile> open_file_;
   // Totals of `window_`.
   uint64_t window_size_ = 0;
   size_t window_piece_count_ = 0;

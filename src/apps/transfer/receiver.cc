@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "transfer/duplicate_source.h"
 #include "transfer/early_data.h"
+#include "transfer/file_operations.h"
 #include "transfer/manifest_reader.h"
 #include "transfer/origin_source.h"
 #include "transfer/peer_manifest.h"
@@ -129,6 +130,7 @@ Result<Summary> Receiver::Receive(MessageStream& messages, const Header& header)
         options_.progress.compared_byte_count += segment.GetSize();
         return CheckStream(messages);
       }));
+  RETURN_IF_ERROR(options_.source_has_modes ? Result<>() : KeepExistingModes());
   if (options_.peers != nullptr && !options_.is_dry_run && header.allows_peers &&
       PieceLayout::IsDistributable(header)) {
     peers_.emplace(*options_.peers, snapshot_, *transaction_, *options_.transaction.base,
@@ -236,6 +238,36 @@ Result<> Receiver::ReceiveManifest(MessageStream& messages, const Manifest::Visi
   ASSIGN_OR_RETURN(const std::optional<Entry> root, snapshot_.manifest.FindEntry(""));
   has_pushed_chunks_ = root && IsPushed(*root);
   return {};
+}
+
+Result<> Receiver::KeepExistingModes() {
+  const TransactionOptions& options = options_.transaction;
+  const std::string& target_path = transaction_->GetTargetPath();
+  const std::string name = options.is_tree ? "" : GetFileName(target_path);
+  ASSIGN_OR_RETURN(const auto home,
+                   AllowMissing(options.base->OpenDirectory(
+                       options.is_tree ? target_path : GetParentPath(target_path))));
+  const auto keep_mode = [&](Entry entry) -> Result<> {
+    const std::string path = JoinPath(name, entry.path);
+    const Result<FileStatus> status =
+        (*home)->OpenDirectory(GetParentPath(path)).and_then([&](const DirectoryPointer& parent) {
+          return parent->GetChildStatus(GetFileName(path));
+        });
+    if (!status) {
+      // The plan reports an entry that is inaccessible.
+      return HasFileError(status, FileError::kNotFound) ||
+                     HasFileError(status, FileError::kNoPermission)
+                 ? Result<>()
+                 : tl::unexpected(status.error());
+    }
+    if (status->type !=
+        (entry.type == EntryType::kDirectory ? FileType::kDirectory : FileType::kFile)) {
+      return {};
+    }
+    entry.mode = status->mode & kPermissionBits;
+    return snapshot_.manifest.PutEntry(entry);
+  };
+  return home ? snapshot_.manifest.VisitEntries(keep_mode) : Result<>();
 }
 
 Result<Sha256Digest> Receiver::HashFile(const Directory& root, const std::string& path) {

@@ -22,6 +22,8 @@ class Receiver {
     // Signatures reveal the destination's content.
     bool may_disclose_content = true;
     bool is_dry_run = false;
+    // If false, the manifest's modes apply only to new entries.
+    bool source_has_modes = true;
     // A further tree that can have chunks, or null.
     DirectoryPointer reuse_root;
     // Set for a download.
@@ -49,6 +51,7 @@ class Receiver {
  private:
   std::string GetDisplayPath() const;
   Result<> ReceiveManifest(MessageStream& messages, const Manifest::Visitor& visit);
+  Result<> KeepExistingModes();
   Result<Sha256Digest> HashFile(const Directory& root, const std::string& path);
   Result<> CountSegment(uint64_t offset, const Segment& segment);
   Result<Summary> PlanFiles(MessageStream& messages);

@@ -175,8 +175,27 @@ Result<> StagingArea::ExtractTransactions(const std::set<std::string>& paths) co
              : VisitNearbyTransactions(destination_, transaction_.GetId(), extract);
 }
 
-Result<> StagingArea::RetireTransactions() const {
-  const auto retire = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
+// Another member's upload may only be suspended, and may have other files for the same directory.
+Result<bool> StagingArea::IsSuperseded(const TransactionDirectory& other,
+                                       const Manifest& manifest) const {
+  const TransactionOptions& options = destination_.options;
+  ASSIGN_OR_RETURN(const std::string home_path, destination_.home->ResolvePath());
+  ASSIGN_OR_RETURN(const std::string other_path, other.GetParent()->ResolvePath());
+  const std::optional<std::string> path = GetRelativePath(
+      JoinPath(other_path, other.GetRecord().name), JoinPath(home_path, destination_.name));
+  if (!other.HasRecord() || !path) {
+    return false;
+  }
+  ASSIGN_OR_RETURN(const std::optional<Entry> entry, manifest.FindEntry(*path));
+  if (!entry) {
+    return options.deletes_extra_entries && !options.excludes.IsBelowExcludedPath(*path);
+  }
+  return entry->type != EntryType::kDirectory || options.deletes_extra_entries ||
+         other.IsApplying() || other.GetRecord().member == options.member;
+}
+
+Result<> StagingArea::RetireTransactions(const Manifest& manifest) const {
+  const auto retire = [&](TransactionDirectory& other) -> Result<> {
     ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
     if (!has_ended) {
       return {};
@@ -186,7 +205,7 @@ Result<> StagingArea::RetireTransactions() const {
       static_cast<void>(other.GetDirectory().Remove("record.new", /*is_directory=*/false));
       static_cast<void>(RemoveEntry(*other.GetParent(), other.GetName(), /*is_directory=*/true));
     }
-    const bool is_superseded = other.HasRecord() && overlap >= Overlap::kEqual;
+    ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(other, manifest));
     const bool is_abandoned = other.IsStalled(kAbandonedAge);
     if (!is_superseded && !is_abandoned) {
       // This commit may have cleared some of its markers.
@@ -196,8 +215,8 @@ Result<> StagingArea::RetireTransactions() const {
     return other.Retire(options.retention ? options.base.get() : nullptr);
   };
   return VisitNearbyTransactions(destination_, transaction_.GetId(),
-                                 [&](TransactionDirectory& other, Overlap overlap) {
-                                   static_cast<void>(retire(other, overlap));
+                                 [&](TransactionDirectory& other, Overlap /*overlap*/) {
+                                   static_cast<void>(retire(other));
                                    return Result<>();
                                  });
 }
@@ -214,9 +233,8 @@ Result<> StagingArea::ConfirmFiles(const Manifest& manifest) const {
     RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry& entry) {
       const auto path =
           GetRelativePath(JoinPath(home_path, destination_.ToPath(entry.path)), other_path);
-      // No file matches this snapshot.
       return path && entry.type == EntryType::kFile
-                 ? snapshots.PutSnapshot(*path, Snapshot{.type = FileType::kSpecial})
+                 ? snapshots.PutSnapshot(*path, kUnmatchedSnapshot)
                  : Result<>();
     }));
     return other.AddConfirmedFiles(transaction_.GetId(), snapshots);

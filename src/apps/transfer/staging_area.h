@@ -45,8 +45,8 @@ class StagingArea {
   // Before an upload displaces the directories `paths`, takes out what interrupted commits have
   // displaced there, which the history could not find afterwards.
   Result<> ExtractTransactions(const std::set<std::string>& paths) const;
-  // After a commit, removes the interrupted transactions that it has superseded.
-  Result<> RetireTransactions() const;
+  // After a commit of `manifest`, removes the interrupted transactions that it has superseded.
+  Result<> RetireTransactions(const Manifest& manifest) const;
   // After a commit of `manifest`, keeps the earlier transactions that it has passed from replacing
   // its files. Their validation would not notice those that were equal already.
   Result<> ConfirmFiles(const Manifest& manifest) const;
@@ -72,6 +72,7 @@ class StagingArea {
 
  private:
   std::string GetName(const Entry& entry) const;
+  Result<bool> IsSuperseded(const TransactionDirectory& other, const Manifest& manifest) const;
   // The commit syncs the files of a tree together if it can.
   bool IsSyncDeferred() const {
     return destination_.options.is_tree && transaction_.GetDirectory().GetVolumeTraits().is_native;

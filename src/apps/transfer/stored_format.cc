@@ -83,6 +83,9 @@ Snapshot Snapshot::FromStatus(const FileStatus& status, VolumeTraits traits) {
 }
 
 bool Snapshot::HasEqualStamp(const Snapshot& other) const {
+  if (type == FileType::kDirectory) {
+    return other.type == type;
+  }
   return type == other.type && size == other.size && modification_time == other.modification_time &&
          change_time == other.change_time && inode == other.inode;
 }
@@ -107,6 +110,13 @@ Result<std::optional<Snapshot>> SnapshotTable::FindSnapshot(std::string_view pat
     return database_.GetStatus().map([] { return std::optional<Snapshot>(); });
   }
   return DecodeFields<Snapshot>(row.GetBlob(0));
+}
+
+Result<> SnapshotTable::VisitSnapshots(const Visitor& visit) const {
+  for (Database::Cursor row = database_.RunQuery("SELECT * FROM snapshots"); row.ReadRow();) {
+    RETURN_IF_ERROR(visit(row.GetText(0), DecodeFields<Snapshot>(row.GetBlob(1)).value()));
+  }
+  return database_.GetStatus();
 }
 
 Result<> SnapshotTable::Decode(ByteView content) {

@@ -78,8 +78,8 @@ struct TransactionRecord {
 // What one entry of a destination was like.
 struct Snapshot {
   FileType type = FileType::kFile;
-  // These four are the stamp, and are zero for a directory. `inode` is also zero where inode
-  // numbers can change.
+  // These four are the stamp. A directory has none, although an observation notes its change time.
+  // `inode` is zero where inode numbers can change.
   uint64_t size = 0;
   FileTime modification_time;
   FileTime change_time;
@@ -96,10 +96,14 @@ struct Snapshot {
 // Snapshots by path, in constant memory.
 class SnapshotTable {
  public:
+  using Visitor = std::function<Result<>(const std::string& path, const Snapshot& snapshot)>;
+
   SnapshotTable();
 
   Result<> PutSnapshot(std::string_view path, const std::optional<Snapshot>& snapshot);
   Result<std::optional<Snapshot>> FindSnapshot(std::string_view path) const;
+  // `visit` must not change this table.
+  Result<> VisitSnapshots(const Visitor& visit) const;
 
   // Adds the snapshots of a result of Encode().
   Result<> Decode(ByteView content);

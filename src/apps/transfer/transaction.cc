@@ -7,6 +7,7 @@
 #include "transfer/committer.h"
 #include "transfer/file_operations.h"
 #include "transfer/history.h"
+#include "transfer/predecessor.h"
 #include "transfer/result_macros.h"
 #include "transfer/staging_area.h"
 #include "transfer/validator.h"
@@ -14,7 +15,6 @@
 namespace vantage::transfer {
 namespace {
 
-constexpr const char* kObservedName = "observed";
 constexpr Duration kTurnPollInterval = 50ms;
 // After this many collisions with other commits, the caller repeats the transfer.
 constexpr int kMaxCommitAttemptCount = 20;
@@ -89,6 +89,7 @@ class FileTransaction final : public Transaction {
     manifest_ = &manifest;
     const ActivityObserver observer([this] { ReportProgress(); });
     RETURN_IF_ERROR(is_observed_ ? Result<>() : Observe());
+    RETURN_IF_ERROR(directory_ && !is_backdated_ ? ExplainLoss(BackdateObservation()) : Result<>());
     RETURN_IF_ERROR(directory_ ? ExplainLoss(staging_->RecoverTransactions()) : Result<>());
     ASSIGN_OR_RETURN(plan_, Validate(RehashScope::kAll));
     RETURN_IF_ERROR(directory_ ? RetryWithSpace([this] { return SaveObservation(); }) : Result<>());
@@ -248,6 +249,29 @@ class FileTransaction final : public Transaction {
     return destination_.Observe().map([this] { is_observed_ = true; });
   }
 
+  // Makes the observation that of the command's start, with the commits of its predecessors.
+  Result<> BackdateObservation() {
+    if (options_.precondition != Precondition::kUnchanged || IsRecovering()) {
+      return {};
+    }
+    RETURN_IF_ERROR(destination_.DistrustChangesSince(start_time_, MeasureClockLead()));
+    RETURN_IF_ERROR(AdoptAnnouncedCommits(destination_, *directory_, start_time_));
+    is_backdated_ = true;
+    return {};
+  }
+
+  // A file server's clock sets the change times. One that lags or rounds down only hides changes.
+  Duration MeasureClockLead() const {
+    const Directory& directory = directory_->GetDirectory();
+    if (!directory.GetVolumeTraits().is_remote) {
+      return 0s;
+    }
+    const FileSystem::Time time = file_system_.GetTime();
+    static_cast<void>(directory.SetAttributes(0, 0, ToFileTime(time)));
+    const FileTime change_time = directory.GetStatus().value_or(FileStatus{}).change_time;
+    return std::max(FromFileTime(change_time), time) - time;
+  }
+
   Result<> SaveObservation() {
     if (!options_.retention) {
       return {};
@@ -302,17 +326,20 @@ class FileTransaction final : public Transaction {
       // An earlier transaction may have created or deleted the home.
       if (has_waited && (!directory_ || !MakeValidator().CheckIdentity())) {
         Abort();
-        is_observed_ = false;
+        // What is at the path now has appeared since the command's start.
+        destination_.observed = SnapshotTable();
+        is_observed_ = true;
         RETURN_IF_ERROR(destination_.FindHome());
       }
       // A new parent would conflict with an earlier transaction, so that waits too.
       RETURN_IF_ERROR(!directory_ && destination_.home ? CreateDirectory() : Result<>());
+      // The observation finds the transactions below the home.
+      RETURN_IF_ERROR(directory_ && !is_observed_ ? Observe() : Result<>());
       ASSIGN_OR_RETURN(const bool has_predecessor, HasPredecessor());
       if (has_predecessor) {
         RETURN_IF_ERROR(on_wait(MakeBusyError(GetDisplayPath()).value().message));
         file_system_.Sleep(kTurnPollInterval);
         has_waited = true;
-        is_observed_ = false;
         continue;
       }
       if (!directory_) {
@@ -320,16 +347,15 @@ class FileTransaction final : public Transaction {
         RETURN_IF_ERROR(RetryWithSpace([&] { return destination_.CreateHome(tree_mode); }));
         continue;
       }
-      // The observation finds the transactions below the home.
       const size_t home_count = destination_.nested_homes.size();
-      RETURN_IF_ERROR(is_observed_ ? Result<>() : Observe());
+      RETURN_IF_ERROR(has_waited ? destination_.FindNestedHomes() : Result<>());
       if (home_count == destination_.nested_homes.size() &&
           (!has_waited || MakeValidator().CheckIdentity())) {
         break;
       }
     }
     RETURN_IF_ERROR(options_.precondition == Precondition::kAbsent
-                        ? MakeValidator().CheckWholeDestination()
+                        ? MakeValidator().CheckBeforeManifest()
                         : Result<>());
     return RetryWithSpace([this] { return SaveObservation(); });
   }
@@ -413,6 +439,7 @@ class FileTransaction final : public Transaction {
     RETURN_IF_ERROR(plan.changes.empty() ? Result<>()
                                          : directory_->AddExpectedEntries(plan.displaced));
     RETURN_IF_ERROR(SaveObservation());
+    RETURN_IF_ERROR(SaveCondition(destination_, *directory_));
     Result<> result = committer.ActivateMarkers()
                           .and_then([&] { return directory_->WriteRecord(record); })
                           .and_then([&] { return committer.ApplyChanges(plan.displaced); });
@@ -468,7 +495,7 @@ class FileTransaction final : public Transaction {
     RETURN_IF_ERROR(directory_->DeleteStagedFiles());
     // No guarantee depends on these two.
     static_cast<void>(staging_->ConfirmFiles(*manifest_));
-    static_cast<void>(staging_->RetireTransactions());
+    static_cast<void>(staging_->RetireTransactions(*manifest_));
     for (const std::string& path : plan.emptied_directories) {
       const Result<> result =
           destination_.home->OpenDirectory(GetParentPath(path)).and_then([&](const auto& parent) {
@@ -479,6 +506,7 @@ class FileTransaction final : public Transaction {
       }
     }
     RETURN_IF_ERROR(ApplyAttributes(destination_, *manifest_, plan));
+    static_cast<void>(AnnounceCommit(destination_, *directory_, *manifest_, plan));
     record.state = TransactionState::kCommitted;
     record.summary = plan.summary;
     RETURN_IF_ERROR(options_.retention ? FinishUpload(record) : FinishDownload(record));
@@ -534,6 +562,9 @@ class FileTransaction final : public Transaction {
   std::string id_;
   bool is_resumed_ = false;
   bool is_observed_ = false;
+  // The command started no later.
+  FileSystem::Time start_time_ = file_system_.GetTime();
+  bool is_backdated_ = false;
   // The digest of kObservedName in `directory_`, if it is known.
   std::optional<Sha256Digest> saved_observation_;
   bool is_disk_full_ = false;

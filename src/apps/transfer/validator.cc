@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "transfer/field_codec.h"
 #include "transfer/result_macros.h"
 #include "transfer/staging_area.h"
 
@@ -10,6 +11,12 @@ namespace vantage::transfer {
 namespace {
 
 constexpr Duration kMaxLockPollInterval = 20ms;
+constexpr const char* kConditionName = "condition";
+
+Bytes EncodeCondition(const TransactionOptions& options) {
+  return EncodeFields(options.precondition, options.expected_version,
+                      options.deletes_extra_entries);
+}
 
 Result<bool> LeadsTo(const Directory& parent, const std::string& path, const Directory& expected) {
   ASSIGN_OR_RETURN(const auto found, AllowMissing(parent.OpenDirectory(path)));
@@ -22,18 +29,27 @@ Result<bool> LeadsTo(const Directory& parent, const std::string& path, const Dir
 
 // An interrupted commit may change only the directories that it has marked, and only while all of
 // its markers stand. Otherwise a second application could undo another commit.
-bool MayComplete(const TransactionRecord& record, const CommitPlan& plan, bool is_conditional) {
-  // Equal content can be another's, and only one of two conditional commits may succeed.
-  if (plan.changes.empty()) {
-    return !is_conditional || record.marked_directories.empty();
-  }
+bool IsWithinMarkers(const TransactionRecord& record, const CommitPlan& plan) {
   return std::ranges::includes(plan.marked_directories, record.marked_directories) &&
          std::ranges::all_of(plan.changes, [&](const auto& item) {
            return record.marked_directories.contains(item.first);
          });
 }
 
+bool MayComplete(const TransactionRecord& record, const CommitPlan& plan, bool is_conditional) {
+  // Equal content can be another's, and only one of two conditional commits may succeed.
+  return plan.changes.empty() ? !is_conditional || record.marked_directories.empty()
+                              : IsWithinMarkers(record, plan);
+}
+
 }  // namespace
+
+Result<> SaveCondition(const Destination& destination, TransactionDirectory& transaction) {
+  return destination.IsConditional()
+             ? transaction.SaveFile(transaction.GetDirectory(), kConditionName,
+                                    EncodeCondition(destination.options))
+             : Result<>();
+}
 
 void SleepRandomly(FileSystem& file_system, int attempt_count) {
   file_system.Sleep(Duration(file_system.DrawRandom() % kMaxLockPollInterval.count()) *
@@ -70,8 +86,68 @@ Result<CommitPlan> Validator::Validate(const Manifest& manifest, RehashScope reh
                      "written there since; check the destination before repeating it",
                      QuoteText(destination_.GetDisplayPath()));
   }
-  RETURN_IF_ERROR(plan && !is_recovering ? CheckWholeDestination() : Result<>());
-  return plan;
+  const Result<> status = plan && !is_recovering ? CheckWholeDestination() : Result<>();
+  if (status) {
+    return plan;
+  }
+  ASSIGN_OR_RETURN(std::optional<CommitPlan> repetition,
+                   status.error().code == ErrorCode::kConflict
+                       ? PlanRepetition(manifest, plan_options)
+                       : std::nullopt);
+  return repetition ? Result<CommitPlan>(std::move(*repetition)) : tl::unexpected(status.error());
+}
+
+Result<> Validator::VisitInterruptedCommits(
+    const std::function<Result<>(const TransactionDirectory&)>& visit) const {
+  const auto test = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
+    if (overlap != Overlap::kEqual || !other.IsApplying() ||
+        other.GetRecord().member != options_.member ||
+        other.LoadFile(other.GetDirectory(), kConditionName) != EncodeCondition(options_)) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
+    return has_ended ? visit(other) : Result<>();
+  };
+  return transaction_ != nullptr
+             ? VisitNearbyTransactions(destination_, transaction_->GetId(), test)
+             : Result<>();
+}
+
+// The condition held when that commit took effect, and its markers show that no other has followed.
+Result<std::optional<CommitPlan>> Validator::PlanRepetition(const Manifest& manifest,
+                                                            PlanOptions plan_options) const {
+  plan_options.precondition = Precondition::kUnchanged;
+  plan_options.accepts_missing_entries = true;
+  ASSIGN_OR_RETURN(const Version version, manifest.ComputeVersion());
+  std::optional<CommitPlan> result;
+  RETURN_IF_ERROR(VisitInterruptedCommits([&](const TransactionDirectory& other) -> Result<> {
+    if (result || other.GetRecord().version != version) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const Bytes content, other.LoadFile(other.GetDirectory(), kObservedName));
+    destination_.observed = SnapshotTable();
+    RETURN_IF_ERROR(content.empty() ? Result<>() : destination_.observed.Decode(content));
+    plan_options.transaction_id = other.GetId();
+    Result<CommitPlan> plan = ComputePlan(destination_, manifest, plan_options);
+    if (!plan) {
+      return plan.error().code == ErrorCode::kConflict ? Result<>() : tl::unexpected(plan.error());
+    }
+    if (!plan->marked_directories.empty() && IsWithinMarkers(other.GetRecord(), *plan)) {
+      plan->marked_directories.clear();
+      result = std::move(*plan);
+    }
+    return {};
+  }));
+  return result;
+}
+
+Result<> Validator::CheckBeforeManifest() const {
+  bool may_repeat = false;
+  RETURN_IF_ERROR(VisitInterruptedCommits([&](const TransactionDirectory&) {
+    may_repeat = true;
+    return Result<>();
+  }));
+  return may_repeat ? Result<>() : CheckWholeDestination();
 }
 
 Result<> Validator::CheckIdentity() const {

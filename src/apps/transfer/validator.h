@@ -26,6 +26,8 @@ class Validator {
   Result<> CheckIdentity() const;
   // Checks Precondition::kAbsent and kVersion.
   Result<> CheckWholeDestination() const;
+  // The same, unless the manifest may show that this transfer repeats an interrupted commit.
+  Result<> CheckBeforeManifest() const;
   // Succeeds once `directory`, at `path` in the home, has no other transaction's lock. With
   // `child_name`, a lock counts only if its owner changes that child.
   Result<> CheckLock(const Directory& directory, const std::string& path, bool may_wait,
@@ -33,12 +35,21 @@ class Validator {
 
  private:
   Result<> CheckAncestorLocks() const;
+  // Visits, locked, this member's interrupted commits that had the same destination and condition.
+  Result<> VisitInterruptedCommits(
+      const std::function<Result<>(const TransactionDirectory&)>& visit) const;
+  // Returns a plan that completes one of those, if that had the version of `manifest`.
+  Result<std::optional<CommitPlan>> PlanRepetition(const Manifest& manifest,
+                                                   PlanOptions plan_options) const;
 
   Destination& destination_;
   const TransactionOptions& options_;
   const TransactionDirectory* const transaction_;
   const Committer* const committer_;
 };
+
+// Before a conditional commit, stores what lets a repetition of its command complete it.
+Result<> SaveCondition(const Destination& destination, TransactionDirectory& transaction);
 
 // Lets colliding transactions retry at different times.
 void SleepRandomly(FileSystem& file_system, int attempt_count = 1);

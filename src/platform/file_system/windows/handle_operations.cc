@@ -165,7 +165,8 @@ VolumeTraits ReadVolumeTraits(const Descriptor& handle) {
   NtQueryVolumeInformationFile(ToHandle(handle), &outcome, &device, sizeof(device),
                                FileFsDeviceInformation);
   return {.is_remote = std::wstring_view(name.data()) != L"NTFS" ||
-                       (device.Characteristics & kRemoteDeviceFlag) != 0};
+                       (device.Characteristics & kRemoteDeviceFlag) != 0,
+          .has_modes = false};
 }
 
 std::optional<std::wstring> ReadFinalPath(const Descriptor& handle) {
