@@ -122,4 +122,7 @@ def create_thin_volume(parent_directory):
 
 
 def mount_after_power_loss(disk):
-    return mount_image(shutil.copy(disk.with_suffix(".image"), disk.with_name("recovered.image")))
+    # Another mount namespace can keep an earlier copy mounted, whose loop device mount would reuse.
+    image = disk.with_name("recovered.image")
+    image.unlink(missing_ok=True)
+    return mount_image(shutil.copy(disk.with_suffix(".image"), image))
