@@ -8,6 +8,7 @@
 #include "mirror/publication_record.h"
 #include "transfer/delta.h"
 #include "transfer/exclude_list.h"
+#include "transfer/fill_record.h"
 #include "transfer/manifest_reader.h"
 #include "transfer/message_codec.h"
 #include "wire/byte_io.h"
@@ -114,6 +115,7 @@ std::vector<Bytes> ListSeedInputs() {
       transfer::Header{}.Encode(),
       transfer::SourceState{transfer::Publication{}}.Encode(),
       transfer::PublicationRecord{"any:builds", "london"}.Encode(),
+      transfer::FillRecord{.storage = {"london:builds", 1}}.Encode(),
       segment.Encode(),
       EncodeManifest(entries, segment),
       transfer::EncodeHistoryEntry({.id = "1f", .member = "home"}),
@@ -133,6 +135,7 @@ void RunInput(ByteView input) {
   CheckCodec<transfer::Summary>(input);
   CheckCodec<transfer::SourceState>(input);
   CheckCodec<transfer::PublicationRecord>(input);
+  CheckCodec<transfer::FillRecord>(input);
   std::ignore = transfer::DecodeHistoryEntry(input);
   CheckManifest(input);
   CheckDelta(input);

@@ -18,6 +18,7 @@ from pathlib import Path
 import pytest
 from cluster import TIMEOUT, VANTAGE, wait_until
 from disks import mount_directory, mount_tmpfs
+from known_bugs import check_promise, mark_known_bug
 from members import revoke
 from shares import (add_share, allow_group_access, describe_tree, is_reserved, list_files,
                     make_user_wrapper, requires_root, update_share, write_random_file)
@@ -90,9 +91,9 @@ def list_open_files(node, text="-copy"):
     return [path for path in paths if text in path]
 
 
-def has_staged_data(directory):
+def has_staged_data(directory, min_size=30_000):
     with contextlib.suppress(FileNotFoundError):
-        return any(is_reserved(path) and path.stat().st_size > 30_000
+        return any(is_reserved(path) and path.stat().st_size > min_size
                    for path in list_files(directory))
 
 
@@ -207,6 +208,19 @@ def test_download_survives_its_origin(cluster, office, home, reader, build):
     assert fetch_without_origin(office, home, reader, build)["peer_bytes"] > BUILD_SIZE / 4
 
 
+def test_update_survives_an_origin_that_stops_gracefully(cluster, office, home, reader, build):
+    shutil.copytree(build, get_copy(reader))
+    for root in (build, get_copy(reader)):
+        write_random_file(root / "large", 4 * BUILD_SIZE)
+    cluster.start()
+    run_get(home, build)
+    # An update uses only the origin, which drains that stream for 5 s after it has left the swarm.
+    with start_get(reader, "--max-rate-mbit", "16") as process:
+        wait_until(lambda: has_staged_data(get_copy(reader), BUILD_SIZE), "the update is running")
+        office.stop()
+        assert finish_get(process, reader, build)["peer_bytes"] > 0
+
+
 def test_updated_tree_serves_the_new_version_and_frees_the_old_files(cluster, office, home, reader,
                                                                      build):
     cluster.start()
@@ -267,7 +281,10 @@ def test_restarted_daemon_opens_only_the_files_that_it_was_given(cluster, home, 
 
 
 @requires_root
-def test_daemon_of_another_user_serves_private_files(cluster, office, home, reader, build):
+@pytest.mark.parametrize("is_restarted", [
+    False, pytest.param(True, marks=mark_known_bug("T1: a restart ends that"))])
+def test_daemon_of_another_user_serves_private_files(cluster, office, home, reader, build,
+                                                     is_restarted):
     allow_group_access(cluster.directory)
     subprocess.run(["chown", "-R", "1001", home.state_directory], check=True)
     home.state_directory.chmod(0o750)
@@ -283,6 +300,13 @@ def test_daemon_of_another_user_serves_private_files(cluster, office, home, read
         assert process.wait(TIMEOUT) == 0, process.stderr.read()
     assert subprocess.run([*daemon_user, "cat", private_directory / "game/level-1"],
                           capture_output=True).returncode != 0
+    if is_restarted:
+        wait_until(lambda: list_records(home), "the daemon has recorded the version")
+        home.stop()
+        home.start(daemon_user)
+        wait_until(lambda: get_version_count(home) or not list_records(home),
+                   "the daemon has read its record")
+        check_promise(list_open_files(home, "artist/game"), "the daemon serves no file")
     fetch_without_origin(office, home, reader, build)
 
 

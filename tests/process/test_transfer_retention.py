@@ -92,7 +92,7 @@ def test_transfers_of_a_whole_share_leave_its_retained_data_alone(share, upload,
     assert list_files(download.destination) == [download.destination / "game/asset"]
     (upload.source_directory / "empty").mkdir()
     (share / "root").symlink_to(".")
-    upload.run("empty", "root", options=["--delete"])
+    upload.run("empty", "root", options=["--delete", "--allow-empty-source"])
     assert list_paths(upload.destination_directory) == []
     assert read_texts(upload.get_before(commit_id)) == {"asset": SECRET}
 

@@ -67,11 +67,14 @@ def test_failed_entries_are_listed_and_the_rest_arrives(unprivileged_transfer):
     (transfer.source / "absolute").symlink_to(transfer.source / "asset")
     write_files(transfer.destination, "lost+found/old", "unreadable", "extra")
     message = transfer.run_failing(options=["--delete"])
-    assert "3 entries failed" in message
-    assert all(name in message for name in ("lost+found", "unreadable", "absolute"))
-    # What the source could not read is not deleted.
-    assert list_paths(transfer.destination) == [
-        "asset", "data", "data/asset", "lost+found", "lost+found/old", "unreadable"]
+    assert "4 entries failed" in message
+    assert all(name in message for name in ("lost+found", "unreadable", "absolute", "extra"))
+    # What the source could not read is not deleted, nor what that may have replaced.
+    expected_paths = ["asset", "data", "data/asset", "lost+found", "lost+found/old", "unreadable"]
+    assert list_paths(transfer.destination) == sorted([*expected_paths, "extra"])
+    assert "1 entry failed" in transfer.run_failing(
+        options=["--delete", "--exclude", "lost+found", "--exclude", "unreadable"])
+    assert list_paths(transfer.destination) == expected_paths
 
 
 def test_entry_of_another_type_is_replaced_only_with_delete(transfer):
@@ -350,7 +353,7 @@ def test_read_only_tree_is_created_updated_and_deleted(unprivileged_transfer):
         transfer.run()
         transfer.assert_copied()
     (transfer.source_directory / "empty").mkdir(0o555)
-    transfer.run("empty", options=["--delete"])
+    transfer.run("empty", options=["--delete", "--allow-empty-source"])
     assert os.listdir(transfer.destination) == []
 
 

@@ -6,16 +6,42 @@
 #include "base/text.h"
 #include "file_system/native_file_system.h"
 #include "io/durable_file.h"
-#include "mirror/publication_record.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/file_operations.h"
-#include "transfer/marker.h"
 #include "transfer/mount_record.h"
 #include "transfer/result_macros.h"
 #include "transfer/transfer_client.h"
 
 namespace vantage::transfer {
 namespace {
+
+constexpr std::string_view kMountRecordSuffix = ".mounts";
+
+tl::unexpected<Error> MakeUnmountedError(const std::string& mount_point,
+                                         const std::filesystem::path& record_path) {
+  return MakeError(ErrorCode::kConflict, "{} is not mounted; if that is permanent, delete {}",
+                   QuoteText(mount_point, kMaxPathSize), record_path.string());
+}
+
+// A mirror can get a new path on a disk that only the record of its old path names.
+Result<> CheckOtherMountRecords(const std::filesystem::path& state_directory,
+                                const std::string& path) {
+  ASSIGN_OR_RETURN(
+      const std::vector<DirectoryEntry> children,
+      GetNativeFileSystem()
+          .OpenRoot(state_directory.generic_string(), state_directory.string(), Confinement::kNone)
+          .and_then(&Directory::ListChildren));
+  for (const DirectoryEntry& child : children) {
+    if (child.name.ends_with(kMountRecordSuffix)) {
+      ASSIGN_OR_RETURN(const std::optional<std::string> mount_point,
+                       FindUnmountedAncestor(state_directory / child.name, path));
+      if (mount_point) {
+        return MakeUnmountedError(*mount_point, state_directory / child.name);
+      }
+    }
+  }
+  return {};
+}
 
 // True if `actual`, at `path` in `base`, has the attributes that a transfer of `expected` leaves.
 // Only setting them again tells an edit from a file system that rounds or omits them.
@@ -45,8 +71,9 @@ Result<bool> HasTransferredAttributes(const Directory& base, const std::string& 
 LocalCopy::LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory,
                      std::stop_token stop)
     : mirror_(std::move(mirror)),
+      state_directory_(state_directory),
       record_path_(GetMirrorRecordPath(mirror_, state_directory, "")),
-      mount_record_path_(GetMirrorRecordPath(mirror_, state_directory, ".mounts")),
+      mount_record_path_(GetMirrorRecordPath(mirror_, state_directory, kMountRecordSuffix)),
       stop_(std::move(stop)),
       cache_(state_directory) {}
 
@@ -71,14 +98,17 @@ Result<DirectoryPointer> LocalCopy::PinVolume() const {
                                 : resolved_ancestor / mirror_.path.lexically_relative(ancestor))
           .generic_string();
   ASSIGN_OR_RETURN(const std::vector<std::string> unmounted_paths,
-                   FindUnmountedPaths(mount_record_path_, mirror_.path.string(), path));
+                   FindUnmountedPaths(mount_record_path_, mirror_.path.string(), path,
+                                      [](const std::string&) { return true; }));
   for (const std::string& mount_point : unmounted_paths) {
     if (const std::string inner_path = GetRelativePath(mount_point, path).value_or("");
         inner_path.empty() || !excludes_.IsBelowExcludedPath(inner_path)) {
-      return MakeError(ErrorCode::kConflict, "{} is not mounted; if that is permanent, delete {}",
-                       QuoteText(mount_point, kMaxPathSize), mount_record_path_.string());
+      return MakeUnmountedError(mount_point, mount_record_path_);
     }
   }
+  RETURN_IF_ERROR(CheckCopyIsFilled(mirror_, state_directory_, "")
+                      ? Result<>()
+                      : CheckOtherMountRecords(state_directory_, path));
   return directory;
 }
 
@@ -124,18 +154,25 @@ Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& 
   return is_edited ? Result<>() : StoreRecord(record);
 }
 
-Result<> LocalCopy::MarkIfUnfilled() const {
-  ASSIGN_OR_RETURN(const DirectoryPointer volume, PinVolume());
-  ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
-  const Result<DirectoryPointer> directory = base->OpenDirectory(GetTransferPath());
-  if (!directory) {
-    return {};
+Result<DeletionGuard> LocalCopy::SelectDeletionGuard(const SourceStorage& storage) const {
+  ASSIGN_OR_RETURN(const std::optional<FillRecord> record,
+                   FillRecord::Load(mirror_, state_directory_));
+  if (mirror_.allows_empty_source) {
+    return DeletionGuard::kNone;
   }
-  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, (*directory)->ListChildren());
-  // The root of a disk has lost+found.
-  const bool is_empty = std::ranges::all_of(
-      children, [](const DirectoryEntry& child) { return child.name == "lost+found"; });
-  return is_empty ? MarkFailures(GetNativeFileSystem(), **directory, {}) : Result<>();
+  return record && storage.id != 0 && record->storage.name == storage.name &&
+                 record->storage.id != storage.id
+             ? DeletionGuard::kNewStorage
+             : DeletionGuard::kEmptySource;
+}
+
+Result<> LocalCopy::RecordFill(const SourceStorage& storage) const {
+  ASSIGN_OR_RETURN(const std::optional<FillRecord> stored,
+                   FillRecord::Load(mirror_, state_directory_));
+  FillRecord record = stored.value_or(FillRecord());
+  ASSIGN_OR_RETURN(record.is_empty, IsCopyEmpty(mirror_));
+  record.storage = storage.id != 0 ? storage : record.storage;
+  return record == stored ? Result<>() : record.Store(mirror_, state_directory_);
 }
 
 Result<DirectoryPointer> LocalCopy::OpenBase() const {

@@ -4,6 +4,7 @@
 
 #include "config/config.h"
 #include "mirror/source_state.h"
+#include "transfer/fill_record.h"
 #include "transfer/source.h"
 
 namespace vantage::transfer {
@@ -30,9 +31,11 @@ class LocalCopy {
   // Call it after a transfer has committed `manifest` without failures. Records nothing if another
   // program has changed the copy since that commit.
   Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest);
-  // Marks an empty directory as incomplete until the next transfer. Otherwise a share would
-  // offer it as a version, and a reader's --delete would remove everything.
-  Result<> MarkIfUnfilled() const;
+  // Returns what protects the copy's files in an update from `storage`.
+  Result<DeletionGuard> SelectDeletionGuard(const SourceStorage& storage) const;
+  // Call it after an update has committed, so that a share offers the copy. Pass the `storage` of
+  // the source only if the copy matches that.
+  Result<> RecordFill(const SourceStorage& storage = {}) const;
 
  private:
   struct Record {
@@ -57,6 +60,7 @@ class LocalCopy {
 
   const MirrorConfig mirror_;
   const ExcludeList excludes_{mirror_.exclude_patterns};
+  const std::filesystem::path state_directory_;
   const std::filesystem::path record_path_;
   const std::filesystem::path mount_record_path_;
   const std::stop_token stop_;

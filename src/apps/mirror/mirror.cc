@@ -68,8 +68,8 @@ Mirror::Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<Transf
     : mirror_(std::move(mirror)), config_(config), log_(std::move(log)) {}
 
 void Mirror::Run() {
-  // The transfer reports the same problem, such as a directory that cannot be written.
-  static_cast<void>(CheckPath().and_then([&] { return copy_.MarkIfUnfilled(); }));
+  // Records the mounts even if the source never answers. An update reports any problem.
+  static_cast<void>(copy_.PinVolume());
   do {
     const Result<> status =
         CatchThreadFailure([this]() -> Result<> { return tl::unexpected(FollowAnyNode()); });
@@ -141,6 +141,7 @@ Result<> Mirror::FollowNode(MessageStream& messages, const std::string& node, bo
       RecordFailure(error.message, /*is_certain=*/true);
       checked_identity_.reset();
     } else if (next && (next->identity != checked_identity_ || now >= check_time_)) {
+      storage_ = {fmt::format("{}:{}", node, mirror_.from.share), state.publication->storage_id};
       const Result<> status = CheckCopy(node, *next);
       if (!status && has_other_node && IsSourceError(status.error()) &&
           (update_failure_count_ <= kMaxFailoverCount || !IsPermanentError(status.error()))) {
@@ -181,6 +182,7 @@ Result<> Mirror::CheckCopy(const std::string& node, const PublicationRecord& nex
 Result<> Mirror::AcceptPublication(const std::string& node, const PublicationRecord& next) {
   ASSIGN_OR_RETURN(const DirectoryPointer volume, copy_.PinVolume());
   if (copy_.Matches(next.identity)) {
+    RETURN_IF_ERROR(copy_.RecordFill(storage_));
     return StorePublication(next).map([&] { RecordSuccess(node, next.identity.version); });
   }
   if (!IsWithinHours()) {
@@ -204,6 +206,7 @@ Result<> Mirror::StorePublication(const PublicationRecord& record) {
 
 Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& identity) {
   RETURN_IF_ERROR(CheckPath());
+  ASSIGN_OR_RETURN(const DeletionGuard deletion_guard, copy_.SelectDeletionGuard(storage_));
   // A repeated update keeps its problem until it makes progress.
   if (update_failure_count_ == 0) {
     SetState(MirrorState::kUpdating, node);
@@ -232,8 +235,7 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .confinement_directory = mirror_.confinement_directory,
       .exclude_patterns = mirror_.exclude_patterns,
       .deletes_extra_entries = mirror_.deletes_extra_entries,
-      .deletion_guard =
-          mirror_.allows_empty_source ? DeletionGuard::kNone : DeletionGuard::kEmptySource,
+      .deletion_guard = deletion_guard,
       // The order of another version would be unknown.
       .source_version = mirror_.from.IsAnycast() ? std::optional(identity.version) : std::nullopt,
       // With any:, this failure lets another office continue.
@@ -244,8 +246,10 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .may_go_inside = false,
       .retry_callback = [this](const Error& error) { RecordFailure(error.ToString()); }};
   const Result<TransferResult> result = RunTransfer(options, progress);
-  const Result<> status = result.and_then([&](const TransferResult& transferred) {
-    return CheckFailures(transferred.summary).and_then([&] {
+  const Result<> status = result.and_then([&](const TransferResult& transferred) -> Result<> {
+    const Result<> failures = CheckFailures(transferred.summary);
+    RETURN_IF_ERROR(copy_.RecordFill(failures ? storage_ : SourceStorage()));
+    return failures.and_then([&] {
       // The source can have changed since `identity` was sent. Its next state then differs too.
       return copy_.RecordMatch({transferred.version, identity.attribute_digest},
                                transferred.manifest.value());

@@ -68,6 +68,8 @@ class Mirror {
   LocalCopy copy_{mirror_, config_.state_directory, stop_.get_token()};
   // Never older than the copy.
   PublicationRecord publication_;
+  // That of the newest publication of the followed node.
+  SourceStorage storage_;
   // The copy is compared with the source then, or as soon as that has another identity.
   Instant check_time_ = kDistantPast;
   std::optional<SourceIdentity> checked_identity_;

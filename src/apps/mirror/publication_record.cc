@@ -1,11 +1,10 @@
 #include "mirror/publication_record.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "io/durable_file.h"
 #include "transfer/field_codec.h"
+#include "transfer/fill_record.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -17,13 +16,6 @@ constexpr size_t kMaxRecordSize = 4 * kMaxPathSize;
 constexpr std::string_view kSuffix = ".publication";
 
 }  // namespace
-
-std::filesystem::path GetMirrorRecordPath(const MirrorConfig& mirror,
-                                          const std::filesystem::path& state_directory,
-                                          std::string_view suffix) {
-  return state_directory /
-         fmt::format("mirror-{:016x}{}", ComputeFingerprint(AsBytes(mirror.path.string())), suffix);
-}
 
 Result<PublicationRecord> PublicationRecord::Decode(ByteView payload) {
   ByteReader reader(payload);

@@ -5,11 +5,6 @@
 
 namespace vantage::transfer {
 
-// The path in `state_directory` of the record of `mirror` that has `suffix`.
-std::filesystem::path GetMirrorRecordPath(const MirrorConfig& mirror,
-                                          const std::filesystem::path& state_directory,
-                                          std::string_view suffix);
-
 // The latest publication that a mirror has accepted. It orders the states of several offices.
 struct PublicationRecord {
   // The mirror's `from`, and the node that published `identity` there.

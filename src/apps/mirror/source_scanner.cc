@@ -88,8 +88,10 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   if (!is_settled && start_time < *change_time_ + kMaxSettlingTime) {
     return std::nullopt;
   }
+  // After this, a symlink such as `latest` may move while the files are hashed.
+  RETURN_IF_ERROR(source.CheckLocation());
   const Result<SourceSnapshot> snapshot =
-      source.TakeSnapshot(excludes_, context_->cache, check_stop);
+      source.TakeSnapshot(excludes_, context_->cache, check_stop, [&] { return digest; });
   if (is_settled && HasFileError(snapshot, FileError::kNotFound) &&
       source.ComputeStampDigest(excludes_, check_stop) != digest) {
     // Its writer had only paused.
@@ -139,14 +141,22 @@ Result<Publication> SourceScanner::DescribePublication(const Source& source,
   }
   const uint64_t now_ns = GetNativeFileSystem().GetTime().time_since_epoch().count();
   return Publication{identity, time_ns,
-                     identity == publication_.identity ? publication_.scan_time_ns : now_ns,
-                     origin};
+                     identity == publication_.identity ? publication_.scan_time_ns : now_ns, origin,
+                     storage_id_};
 }
 
 Result<Source> SourceScanner::OpenWatchedSource() {
   const ShareConfig& share =
       *std::ranges::find(config_->shares, request_.share, &ShareConfig::name);
-  ASSIGN_OR_RETURN(const ShareRoot root, OpenShareRoot(share, *config_, context_->path_inspector));
+  const auto open_root = [&share, config = config_, context = context_] {
+    return OpenShareRoot(share, *config, context->path_inspector);
+  };
+  ASSIGN_OR_RETURN(const ShareRoot root, open_root());
+  storage_id_ = 0;
+  if (ResolveSharePath(*root.directory, request_.path)
+          .map(std::bind_front(&ShareLayout::IsMirrored, &root.layout)) != true) {
+    ASSIGN_OR_RETURN(storage_id_, LoadStorageId(share, *config_, *root.directory));
+  }
   // This precedes the opening, so that no earlier target gets the time of a later symlink.
   symlink_time_ns_ = 0;
   for (std::string path = request_.path; !path.empty() && path != "/"; path = GetParentPath(path)) {
@@ -155,8 +165,8 @@ Result<Source> SourceScanner::OpenWatchedSource() {
       symlink_time_ns_ = std::max(symlink_time_ns_, GetModificationTimeNs(*status));
     }
   }
-  return OpenCurrentSource(request_, {GetNativeFileSystem(), root.directory, root.unmounted_paths,
-                                      /*retention=*/{}, context_->cache});
+  return OpenCurrentSource(request_, {GetNativeFileSystem(), root.directory, root.layout,
+                                      /*retention=*/{}, context_->cache, open_root});
 }
 
 }  // namespace vantage::transfer

@@ -31,7 +31,7 @@ class SourceScanner {
  private:
   // Returns nothing if the source is unchanged, or is still being written.
   Result<std::optional<Publication>> Poll(const std::stop_token& stop);
-  // Also sets `symlink_time_ns_`.
+  // Also sets `symlink_time_ns_` and `storage_id_`.
   Result<Source> OpenWatchedSource();
   Result<Publication> DescribePublication(const Source& source, const SourceSnapshot& snapshot);
 
@@ -49,6 +49,7 @@ class SourceScanner {
   std::optional<Instant> next_scan_time_;
   // The latest modification of a symlink on the path.
   uint64_t symlink_time_ns_ = 0;
+  uint64_t storage_id_ = 0;
   Publication publication_;
   // Set while a change is not yet published.
   std::optional<Instant> change_time_;

@@ -34,6 +34,8 @@ struct Publication {
   uint64_t scan_time_ns = 0;
   // The node that published it, if this node offers its own mirror. Otherwise empty.
   std::string origin;
+  // See LoadStorageId(). Zero for a part of a mirror, which is offered only once it is filled.
+  uint64_t storage_id = 0;
 
   bool operator==(const Publication&) const = default;
 };

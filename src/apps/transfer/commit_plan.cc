@@ -60,6 +60,7 @@ class Planner {
       ASSIGN_OR_RETURN(const auto status, AllowMissing(home.directory->GetChildStatus(name)));
       RETURN_IF_ERROR(PlanEntry(home, *root, name, status));
     }
+    RETURN_IF_ERROR(CheckDeletionGuard());
     return ClassifyMarkers().map([this] { return std::move(plan_); });
   }
 
@@ -103,6 +104,37 @@ class Planner {
 
   bool IsInScope(const std::string& path) const {
     return GetRelativePath(path, destination_.name).has_value();
+  }
+
+  // What the source could not read may be an extra entry under a new name.
+  bool MayDelete() const {
+    return destination_.options.deletes_extra_entries && !manifest_.GetUnavailablePath();
+  }
+
+  Result<> CheckDeletionGuard() const {
+    const DeletionGuard guard = destination_.options.deletion_guard;
+    const bool is_empty = !manifest_.HasFileOrSymlink();
+    if (!deletes_file_ || guard == DeletionGuard::kNone ||
+        (guard == DeletionGuard::kEmptySource && !is_empty)) {
+      return {};
+    }
+    return MakeError(
+        ErrorCode::kIo,
+        "the source {}, so nothing in {} was deleted or changed; restore the source, or "
+        "confirm the deletion with --allow-empty-source or a mirror's allow_empty_source",
+        is_empty ? "has no file" : "is on new storage", QuoteText(destination_.GetDisplayPath()));
+  }
+
+  std::string DescribeBlockedDeletion(const Parent& parent, const std::string& name) const {
+    return fmt::format("{} was not deleted, because {} of the source could not be read",
+                       QuoteText(parent.directory->GetDisplayPath(name)),
+                       QuoteText(manifest_.GetUnavailablePath().value_or("")));
+  }
+
+  // True for the directory in which fsck stores files, unless this user could delete it.
+  static bool IsRecoveryDirectory(const Parent& parent, const std::string& name) {
+    return name == kRecoveryDirectoryName &&
+           HasFileError(parent.OpenChild(name, name), FileError::kNoPermission);
   }
 
   Result<> EnterDirectory(Parent& parent, bool reads_markers = true) {
@@ -255,6 +287,9 @@ class Planner {
       return fmt::format("{} is a {}, unlike its source; --delete replaces it", quoted_path,
                          kTypeNames[static_cast<size_t>(status->type)]);
     }
+    if (!MayDelete()) {
+      return DescribeBlockedDeletion(parent, old_name);
+    }
     ASSIGN_OR_RETURN(const bool is_removable, IsRemovable(parent, old_name, *status));
     if (!is_removable) {
       return fmt::format("cannot replace {}, which contains an excluded entry", quoted_path);
@@ -305,7 +340,13 @@ class Planner {
   Result<> PlanExtraEntry(const Parent& parent, const std::string& name, bool is_reported) {
     ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.directory->GetChildStatus(name)));
     const bool is_directory = status && status->type == FileType::kDirectory;
-    if (!status || destination_.IsExcluded(JoinPath(parent.old_path, name), is_directory)) {
+    if (!status || destination_.IsExcluded(JoinPath(parent.old_path, name), is_directory) ||
+        (is_reported && IsRecoveryDirectory(parent, name))) {
+      return {};
+    }
+    if (destination_.options.deletes_extra_entries && !MayDelete()) {
+      plan_.summary.failures.AddItem(DescribeBlockedDeletion(parent, name));
+      plan_.failed_names[parent.path].push_back(name);
       return {};
     }
     const bool is_deleting = destination_.options.deletes_extra_entries;
@@ -371,6 +412,11 @@ class Planner {
   // Validates the entries in a displaced directory too.
   Result<> AddDisplacedEntry(const Parent& parent, const std::string& name,
                              const std::string& old_name, const Snapshot& snapshot) {
+    if (snapshot.type != FileType::kDirectory && !deletes_file_) {
+      ASSIGN_OR_RETURN(const std::optional<Entry> successor,
+                       manifest_.FindEntry(destination_.ToEntryPath(JoinPath(parent.path, name))));
+      deletes_file_ = !successor || successor->type == EntryType::kDirectory;
+    }
     RETURN_IF_ERROR(plan_.displaced.PutSnapshot(
         JoinPath(options_.home_path, JoinPath(parent.path, name)), snapshot));
     if (snapshot.type != FileType::kDirectory) {
@@ -513,6 +559,8 @@ class Planner {
   const PlanOptions& options_;
   CommitPlan plan_;
   std::vector<FoundMarker> markers_;
+  // The plan displaces a file or symlink without putting another at its path.
+  bool deletes_file_ = false;
 };
 
 }  // namespace

@@ -124,19 +124,28 @@ Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(So
     return readers.empty() ? MakeError(ErrorCode::kReset, "every reader has left") : Result<>();
   };
   const SourceSnapshot* old = state.snapshot ? &state.snapshot->snapshot : nullptr;
-  if (old != nullptr && old->stamp_digest && start_time < state.scan_time + kMaxSnapshotAge) {
-    ASSIGN_OR_RETURN(const Sha256Digest digest, source.ComputeStampDigest(excludes, check_readers));
-    if (digest == old->stamp_digest) {
-      return state.snapshot;
+  const auto send_early_data = [&] {
+    // Several readers would each get the same data from this node, instead of from each other.
+    if (readers.size() == 1 && !readers.front()->early_sender.joinable()) {
+      AcceptedDownload& download = readers.front()->download;
+      readers.front()->early_sender =
+          SendEarlyData(download.messages, download.source, download.excludes, download.progress);
     }
+  };
+  const bool may_reuse_snapshot =
+      old != nullptr && old->stamp_digest && start_time < state.scan_time + kMaxSnapshotAge;
+  if (!may_reuse_snapshot) {
+    send_early_data();
   }
-  // Several readers would each get the same data from this node, instead of from each other.
-  if (readers.size() == 1) {
-    AcceptedDownload& download = readers.front()->download;
-    readers.front()->early_sender =
-        SendEarlyData(download.messages, download.source, download.excludes, download.progress);
+  ASSIGN_OR_RETURN(const Sha256Digest digest, source.ComputeStampDigest(excludes, check_readers));
+  if (may_reuse_snapshot && digest == old->stamp_digest) {
+    return state.snapshot;
   }
-  ASSIGN_OR_RETURN(SourceSnapshot snapshot, source.TakeSnapshot(excludes, cache_, check_readers));
+  // After this, a symlink such as `latest` may move while the files are hashed.
+  RETURN_IF_ERROR(source.CheckLocation());
+  send_early_data();
+  ASSIGN_OR_RETURN(SourceSnapshot snapshot,
+                   source.TakeSnapshot(excludes, cache_, check_readers, [&] { return digest; }));
   if (old == nullptr || !old->stamp_digest || old->stamp_digest != snapshot.stamp_digest ||
       old->header != snapshot.header) {
     ASSIGN_OR_RETURN(state.snapshot, SharedSnapshot::Create(std::move(snapshot)));

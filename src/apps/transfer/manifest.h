@@ -18,6 +18,8 @@ namespace vantage::transfer {
 
 // Names with this prefix belong to transfers. They are never listed, sent or accepted.
 inline constexpr std::string_view kReservedPrefix = ".vantage-partial-";
+// In the root of a disk. It belongs to the file system, and only root can read it.
+inline constexpr std::string_view kRecoveryDirectoryName = "lost+found";
 inline constexpr size_t kMaxNameSize = 255;
 inline constexpr size_t kMaxDirectoryDepth = 128;
 

@@ -2,11 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "config/transfer_arguments.h"
 #include "crypto/hash.h"
 #include "io/durable_file.h"
-#include "io/mount_table.h"
 #include "transfer/field_codec.h"
 #include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
@@ -15,62 +16,152 @@
 namespace vantage::transfer {
 namespace {
 
-constexpr uint8_t kMountRecordVersion = 1;
+// Version 1 has no identities.
+constexpr uint8_t kMountRecordVersion = 2;
 constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
 
-Bytes EncodeRecord(const std::string& key, const std::set<std::filesystem::path>& mount_points) {
+struct MountRecord {
+  std::string key;
+  // MountedStorage::identity by mount point, parents first.
+  std::map<std::filesystem::path, std::string> identities;
+
+  bool operator==(const MountRecord&) const = default;
+};
+
+Bytes EncodeRecord(const MountRecord& record) {
   Bytes payload;
   ByteWriter writer(payload);
-  writer.WriteText(key);
-  for (const std::filesystem::path& mount_point : mount_points) {
+  writer.WriteText(record.key);
+  for (const auto& [mount_point, identity] : record.identities) {
     writer.WriteText(mount_point.generic_string());
+    writer.WriteText(identity);
   }
-  Bytes record = EncodeFields(kMountRecordVersion, ComputeFingerprint(payload));
-  record.insert(record.end(), payload.begin(), payload.end());
+  Bytes content = EncodeFields(kMountRecordVersion, ComputeFingerprint(payload));
+  content.insert(content.end(), payload.begin(), payload.end());
+  return content;
+}
+
+// Returns an empty record if the file is missing.
+Result<MountRecord> LoadRecord(const std::filesystem::path& record_path, const std::string& path) {
+  if (IsMissingPath(record_path)) {
+    return MountRecord();
+  }
+  ASSIGN_OR_RETURN(const Bytes content, ReadBoundedFile(record_path, kMaxMountRecordSize));
+  ByteReader reader(content);
+  const uint8_t format_version = reader.ReadU8();
+  const uint64_t checksum = reader.ReadU64();
+  bool is_valid = format_version >= 1 && format_version <= kMountRecordVersion &&
+                  checksum == ComputeFingerprint(reader.PeekRemaining());
+  MountRecord record{std::string(reader.ReadText())};
+  while (is_valid && !reader.IsEmpty()) {
+    const std::string mount_point(reader.ReadText());
+    record.identities[mount_point] = format_version == 1 ? "" : reader.ReadText();
+    is_valid = reader.IsValid();
+  }
+  // Any directory at or below `path` could be a mount point that only this record named.
+  if (!is_valid) {
+    return MakeError(ErrorCode::kIo, "{} is damaged: mount every disk of {}, then delete that file",
+                     QuoteText(record_path.generic_string(), kMaxPathSize),
+                     QuoteText(path, kMaxPathSize));
+  }
   return record;
+}
+
+bool HasStorage(const MountPoints& mount_points, const std::filesystem::path& mount_point,
+                const std::string& identity, bool may_be_replaced) {
+  const auto found = mount_points.find(mount_point);
+  if (found == mount_points.end()) {
+    return false;
+  }
+  const MountedStorage& storage = found->second;
+  return identity.empty() || storage.identity.empty() || storage.identity == identity ||
+         (may_be_replaced && storage.is_whole_file_system);
 }
 
 }  // namespace
 
 Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
-                                                    const std::string& key,
-                                                    const std::string& path) {
-  ASSIGN_OR_RETURN(std::set<std::filesystem::path> mount_points, ListMountPoints(path));
-  const bool has_record = !IsMissingPath(record_path);
-  ASSIGN_OR_RETURN(const Bytes old_record,
-                   has_record ? ReadBoundedFile(record_path, kMaxMountRecordSize) : Bytes());
-  ByteReader reader(old_record);
-  const uint8_t format_version = reader.ReadU8();
-  const uint64_t checksum = reader.ReadU64();
-  // Any directory at or below `path` could be a mount point that only this record named.
-  if (has_record && (format_version != kMountRecordVersion ||
-                     checksum != ComputeFingerprint(reader.PeekRemaining()))) {
-    return MakeError(ErrorCode::kIo, "{} is damaged: mount every disk of {}, then delete that file",
-                     QuoteText(record_path.generic_string(), kMaxPathSize),
-                     QuoteText(path, kMaxPathSize));
+                                                    const std::string& key, const std::string& path,
+                                                    const ReplacementPredicate& may_be_replaced) {
+  ASSIGN_OR_RETURN(const MountPoints mount_points, ListMountPoints(path));
+  ASSIGN_OR_RETURN(const MountRecord old_record, LoadRecord(record_path, path));
+  MountRecord record{key};
+  for (const auto& [mount_point, storage] : mount_points) {
+    record.identities[mount_point] = storage.identity;
   }
-  const bool has_same_key = has_record && reader.ReadText() == key;
   std::vector<std::string> unmounted_paths;
-  while (has_same_key && !reader.IsEmpty()) {
-    const std::string mount_point(reader.ReadText());
-    if (mount_points.contains(mount_point) ||
-        (IsMissingPath(mount_point) && !GetRelativePath(mount_point, path).value_or("").empty())) {
+  for (const auto& [mount_point, identity] : old_record.identities) {
+    if (old_record.key != key) {
+      break;
+    }
+    const std::string text = mount_point.generic_string();
+    if (HasStorage(mount_points, mount_point, identity, may_be_replaced(text))) {
+      if (std::string& current = record.identities[mount_point]; current.empty()) {
+        current = identity;
+      }
       continue;
     }
-    // A symlink may have moved `path` away from a disk that is still mounted.
-    ASSIGN_OR_RETURN(const auto related_mount_points, ListMountPoints(mount_point));
-    if (!related_mount_points.contains(mount_point)) {
-      unmounted_paths.push_back(mount_point);
-      mount_points.insert(mount_point);
+    if (!mount_points.contains(mount_point)) {
+      // Only the disk that held its directory can show that it has been removed.
+      const bool is_hidden = std::ranges::any_of(unmounted_paths, [&](const std::string& outer) {
+        return GetRelativePath(text, outer).has_value();
+      });
+      if (!is_hidden && IsMissingPath(mount_point) &&
+          !GetRelativePath(text, path).value_or("").empty()) {
+        continue;
+      }
+      // A symlink may have moved `path` away from a disk that is still mounted.
+      ASSIGN_OR_RETURN(const MountPoints related_mount_points, ListMountPoints(mount_point));
+      if (related_mount_points.contains(mount_point)) {
+        continue;
+      }
     }
+    unmounted_paths.push_back(text);
+    record.identities[mount_point] = identity;
   }
-  const Bytes record = EncodeRecord(key, mount_points);
   // What the record lacks is mounted now, and the next call tries again.
-  if (record != old_record && (has_record || !mount_points.empty())) {
-    static_cast<void>(WriteDurableFile(record_path, record, ExistingFile::kReplace)
+  if (record != old_record && (!old_record.key.empty() || !record.identities.empty())) {
+    static_cast<void>(WriteDurableFile(record_path, EncodeRecord(record), ExistingFile::kReplace)
                           .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
   }
   return unmounted_paths;
+}
+
+Result<std::optional<std::string>> FindUnmountedAncestor(const std::filesystem::path& record_path,
+                                                         const std::string& path) {
+  // The owner of a damaged record reports it.
+  const MountRecord record = LoadRecord(record_path, path).value_or(MountRecord());
+  for (const auto& [mount_point, identity] : record.identities) {
+    if (GetRelativePath(path, mount_point.generic_string())) {
+      ASSIGN_OR_RETURN(const MountPoints mount_points, ListMountPoints(path));
+      if (!HasStorage(mount_points, mount_point, identity, /*may_be_replaced=*/true)) {
+        return mount_point.generic_string();
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+bool OverlapsTree(std::string_view other_path, std::string_view path, const ExcludeList& excludes) {
+  const std::optional<std::string> inner_path = GetRelativePath(other_path, path);
+  return GetRelativePath(path, other_path) ||
+         (inner_path && !excludes.IsBelowExcludedPath(*inner_path));
+}
+
+MountGuard::MountGuard(std::string path)
+    : path_(std::move(path)), mount_points_(ListMountPoints(path_)) {}
+
+Result<> MountGuard::CheckMounts(const std::string& path, const ExcludeList& excludes) const {
+  RETURN_IF_ERROR(mount_points_);
+  ASSIGN_OR_RETURN(const MountPoints current, ListMountPoints(path_));
+  for (const auto& [mount_point, storage] : *mount_points_) {
+    if (OverlapsTree(mount_point.generic_string(), path, excludes) &&
+        !HasStorage(current, mount_point, storage.identity, /*may_be_replaced=*/false)) {
+      return MakeError(ErrorCode::kConflict, "the file system at {} is no longer mounted",
+                       QuoteText(mount_point.generic_string(), kMaxPathSize));
+    }
+  }
+  return {};
 }
 
 }  // namespace vantage::transfer

@@ -1,19 +1,50 @@
 #pragma once
 
+// An unmounted disk leaves an ordinary directory, so only a record tells the two apart. A mount
+// point that shows other storage than the recorded one counts as unmounted too.
+
 #include <filesystem>
+#include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
+#include "io/mount_table.h"
+#include "transfer/exclude_list.h"
 
 namespace vantage::transfer {
 
-// An unmounted disk leaves an ordinary directory, so only a record tells the two apart. Adds the
-// mount points at, above and below the canonical `path` to the file `record_path`, and returns
-// those of earlier calls with the same `key` that are not mounted now. Forgets one below `path`
-// whose directory has been removed. Fails if the record is damaged; errors name local paths.
+// True if another whole file system may replace the recorded one at `mount_point`.
+using ReplacementPredicate = std::function<bool(const std::string& mount_point)>;
+
+// Adds the mount points at, above and below the canonical `path` to the file `record_path`, and
+// returns those of earlier calls with the same `key` that are not mounted now. Forgets one below
+// `path` whose directory has been removed from its disk. Fails if the record is damaged; errors
+// name local paths.
 Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
-                                                    const std::string& key,
-                                                    const std::string& path);
+                                                    const std::string& key, const std::string& path,
+                                                    const ReplacementPredicate& may_be_replaced);
+// Returns a mount point at or above `path` that `record_path` names, and that has no whole file
+// system and not its recorded storage. Writes nothing.
+Result<std::optional<std::string>> FindUnmountedAncestor(const std::filesystem::path& record_path,
+                                                         const std::string& path);
+
+// True if `other_path` is at or above `path`, or below it and not excluded.
+bool OverlapsTree(std::string_view other_path, std::string_view path, const ExcludeList& excludes);
+
+// The record of one command, for a path that no daemon watches.
+class MountGuard {
+ public:
+  // `path` is canonical.
+  explicit MountGuard(std::string path);
+
+  // Fails if a mount that overlapped the tree at the canonical `path` has gone or been replaced.
+  Result<> CheckMounts(const std::string& path, const ExcludeList& excludes) const;
+
+ private:
+  std::string path_;
+  Result<MountPoints> mount_points_;
+};
 
 }  // namespace vantage::transfer

@@ -63,16 +63,19 @@ Result<RemotePath> OfficeRotation::SelectSource(client::Client& client) {
     had_transient_failure_ = had_other_version_ = false;
   }
   Result<std::vector<std::string>> listed = ListSourceNodes(client, remote_);
-  RETURN_IF_ERROR(listed || pinned_ ? Result<>() : tl::unexpected(listed.error()));
+  RETURN_IF_ERROR(listed || !accepting_office_.empty() ? Result<>()
+                                                       : tl::unexpected(listed.error()));
   std::vector<std::string> offices = std::move(listed).value_or(std::vector<std::string>());
   std::vector<std::string> paths = {remote_.path};
   if (pinned_) {
     // Another office has the version under the resolved path if it mirrors the whole share, and
     // under the original one if it mirrors only that.
     paths.insert(paths.begin(), pinned_->source.path);
-    if (std::ranges::count(offices, pinned_->source.node) == 0) {
-      offices.push_back(pinned_->source.node);
-    }
+  }
+  // A daemon that has just restarted may know no office yet.
+  if (const std::string& office = pinned_ ? pinned_->source.node : accepting_office_;
+      !office.empty() && std::ranges::count(offices, office) == 0) {
+    offices.push_back(office);
   }
   office_count_ = offices.size();
   for (const std::string& office : offices) {
@@ -107,9 +110,10 @@ bool OfficeRotation::ReleaseVersion() {
 }
 
 void OfficeRotation::RecordFailure(const Error& error, bool is_transient) {
-  // Until a version is known, an office that is down is no reason to wait.
-  const bool permits_retry = is_transient && (pinned_ || error.code == ErrorCode::kOverloaded ||
-                                              error.code == ErrorCode::kPeerRestarted);
+  // Until one has accepted the request, an office that is down is no reason to wait.
+  const bool permits_retry =
+      is_transient && (!accepting_office_.empty() || error.code == ErrorCode::kOverloaded ||
+                       error.code == ErrorCode::kPeerRestarted);
   if (failed_sources_.empty() || (permits_retry && !had_transient_failure_)) {
     error_ = error;
     error_.message = fmt::format("{}: {}", selected_.node, error.message);

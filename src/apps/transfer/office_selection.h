@@ -40,7 +40,10 @@ class OfficeRotation {
   Result<RemotePath> SelectSource(client::Client& client);
   bool HasOtherOffice() const { return office_count_ > 1; }
 
-  // These two concern the selected source. Returns false if `version` is not the accepted one.
+  // These three concern the selected source. Once an office has accepted the request, a transient
+  // failure permits a retry.
+  void RecordAcceptance() { accepting_office_ = selected_.node; }
+  // Returns false if `version` is not the accepted one.
   bool AcceptVersion(const Version& version, const std::string& resolved_path);
   void RecordFailure(const Error& error, bool is_transient);
 
@@ -61,6 +64,8 @@ class OfficeRotation {
   RemotePath selected_;
   size_t office_count_ = 0;
   int release_count_ = 0;
+  // The last one, or empty.
+  std::string accepting_office_;
   std::optional<PinnedVersion> pinned_;
   // The remaining members belong to one round. These are pairs of an office and a path.
   std::set<std::pair<std::string, std::string>> failed_sources_;

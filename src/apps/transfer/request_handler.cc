@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "file_system/activity.h"
 #include "transfer/file_operations.h"
+#include "transfer/mount_record.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
 
@@ -25,16 +26,40 @@ Result<> CheckNoReservedName(std::string_view path, std::string_view display_pat
 // not exclude, belongs to a file system that is not mounted.
 Result<> CheckIsMounted(const OpenShare& share, const Request& request, std::string_view path,
                         bool is_tree) {
-  for (const std::string& mount_point : share.unmounted_paths) {
-    const std::optional<std::string> inner_path = GetRelativePath(mount_point, path);
-    if (GetRelativePath(path, mount_point) ||
-        (is_tree && inner_path &&
-         !ExcludeList(request.exclude_patterns).IsBelowExcludedPath(*inner_path))) {
+  for (const std::string& mount_point : share.layout.unmounted_paths) {
+    if (is_tree ? OverlapsTree(mount_point, path, ExcludeList(request.exclude_patterns))
+                : GetRelativePath(path, mount_point).has_value()) {
       return MakeError(ErrorCode::kIo, "the file system at {} is not mounted",
                        QuoteText(share.root->GetDisplayPath(mount_point)));
     }
   }
   return {};
+}
+
+// Fails if the tree at `path`, which has no symlink, overlaps a mirror that is not filled.
+Result<> CheckMirrorsAreFilled(const OpenShare& share, const Request& request,
+                               std::string_view path) {
+  for (const OfferedMirror& mirror : share.layout.mirrors) {
+    if (OverlapsTree(mirror.path, path, ExcludeList(request.exclude_patterns))) {
+      RETURN_IF_ERROR(mirror.check_is_filled());
+    }
+  }
+  return {};
+}
+
+// Fails unless `target_path` is in the share as that is now.
+Result<> CheckUploadLocation(const OpenShare& share, const Request& request,
+                             const std::string& target_path) {
+  ASSIGN_OR_RETURN(const OpenShare current, share.Reopen());
+  ASSIGN_OR_RETURN(const FileStatus status, share.root->GetStatus());
+  ASSIGN_OR_RETURN(const FileStatus current_status, current.root->GetStatus());
+  if (!status.IsSameInode(current_status)) {
+    return MakeError(ErrorCode::kConflict,
+                     "the directory of share {} was replaced during the transfer",
+                     QuoteText(request.share));
+  }
+  ASSIGN_OR_RETURN(const std::string path, ResolveSharePath(*current.root, target_path));
+  return CheckIsMounted(current, request, path, request.is_tree);
 }
 
 // Returns the source at `path`, and that path without symlinks.
@@ -66,6 +91,8 @@ Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept
   ASSIGN_OR_RETURN(auto opened, OpenInShare(share, request.path));
   const std::string& resolved_path = opened.second;
   RETURN_IF_ERROR(CheckIsMounted(share, request, resolved_path, opened.first.IsTree()));
+  RETURN_IF_ERROR(opened.first.IsTree() ? CheckMirrorsAreFilled(share, request, resolved_path)
+                                        : Result<>());
   if (resolved_path.size() <= kMaxPathSize) {
     accept.resolved_path = resolved_path.empty() ? "." : resolved_path;
   }
@@ -74,6 +101,20 @@ Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept
     accept.matches_lexical_path = other && other->second == resolved_path;
   }
   return std::move(opened.first);
+}
+
+// As OpenSource(), but the source's location is the whole request. A reader whose source has lost
+// that repeats the request, and so gets the present source or the reason why there is none.
+Result<Source> OpenCheckedSource(const Request& request, const OpenShare& share, Accept& accept) {
+  RETURN_IF_ERROR(CheckNoReservedName(request.path, request.path));
+  ASSIGN_OR_RETURN(Source source, OpenSource(request, share, accept));
+  source.SetLocationCheck([request, share](const Source& opened) -> Result<> {
+    Accept unused;
+    const Result<> status = opened.CheckIsSame(share.Reopen().and_then(
+        [&](const OpenShare& current) { return OpenSource(request, current, unused); }));
+    return status ? status : MakeError(ErrorCode::kOverloaded, "{}", status.error().message);
+  });
+  return source;
 }
 
 Result<Summary> ReceiveUpload(MessageStream& messages, const Request& request, Receiver& receiver) {
@@ -91,8 +132,10 @@ Result<Summary> ReceiveUpload(MessageStream& messages, const Request& request, R
     }
     return messages.CheckStream();
   }));
-  RETURN_IF_ERROR(messages.Send(MessageType::kAccept,
-                                Accept{request.is_dry_run ? "" : transaction.GetId()}.Encode()));
+  RETURN_IF_ERROR(messages.Send(
+      MessageType::kAccept, Accept{.transaction_id = request.is_dry_run ? "" : transaction.GetId(),
+                                   .is_recovering = transaction.IsRecovering()}
+                                .Encode()));
   ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
   if (header.is_late) {
     transaction.DiscardObservation();
@@ -104,24 +147,29 @@ Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& auth
                           const OpenShare& share, Progress& progress) {
   const Request& request = authorized.request;
   const std::string& member = messages.GetStream().GetPeer().name;
-  Receiver receiver({.transaction =
-                         {
-                             .file_system = share.file_system,
-                             .base = share.root,
-                             .path = request.path,
-                             .source_name = request.source_name,
-                             .is_tree = request.is_tree,
-                             .excludes = ExcludeList(request.exclude_patterns),
-                             .deletes_extra_entries = request.deletes_extra_entries,
-                             .precondition = request.precondition,
-                             .expected_version = request.expected_version,
-                             .retention = share.retention,
-                             .member = member,
-                         },
-                     .cache = share.cache,
-                     .progress = progress,
-                     .may_disclose_content = authorized.may_read,
-                     .is_dry_run = request.is_dry_run});
+  Receiver receiver(
+      {.transaction =
+           {
+               .file_system = share.file_system,
+               .base = share.root,
+               .path = request.path,
+               .source_name = request.source_name,
+               .is_tree = request.is_tree,
+               .excludes = ExcludeList(request.exclude_patterns),
+               .deletes_extra_entries = request.deletes_extra_entries,
+               .precondition = request.precondition,
+               .expected_version = request.expected_version,
+               .retention = share.retention,
+               .member = member,
+               .deletion_guard =
+                   request.allows_empty_source ? DeletionGuard::kNone : DeletionGuard::kEmptySource,
+               .check_location =
+                   std::bind_front(CheckUploadLocation, std::cref(share), std::cref(request)),
+           },
+       .cache = share.cache,
+       .progress = progress,
+       .may_disclose_content = authorized.may_read,
+       .is_dry_run = request.is_dry_run});
   RETURN_IF_ERROR(receiver.OpenTransaction(request.is_dry_run ? "" : request.transaction_id));
   // No transfer creates a symlink to a reserved name, so a member cannot change this outcome.
   if (!receiver.GetTransaction().GetResult()) {
@@ -171,24 +219,31 @@ Result<> SendHistory(MessageStream& messages, const Request& request, const Open
 
 }  // namespace
 
+Result<OpenShare> OpenShare::Reopen() const {
+  ASSIGN_OR_RETURN(ShareRoot current, reopen_root());
+  OpenShare share = *this;
+  share.root = std::move(current.directory);
+  share.layout = std::move(current.layout);
+  return share;
+}
+
 Result<Source> OpenCurrentSource(const Request& request, const OpenShare& share) {
   Accept accept;
-  RETURN_IF_ERROR(CheckNoReservedName(request.path, request.path));
-  return OpenSource(request, share, accept);
+  return OpenCheckedSource(request, share, accept);
 }
 
 Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& request,
                                         const OpenShare& share, Progress& progress) {
-  RETURN_IF_ERROR(CheckNoReservedName(request.path, request.path));
   const ActivityObserver observer([&] { messages.ReportWork(); });
   Accept accept;
-  ASSIGN_OR_RETURN(Source source, OpenSource(request, share, accept));
+  ASSIGN_OR_RETURN(Source source, OpenCheckedSource(request, share, accept));
   ASSIGN_OR_RETURN(const FileStatus status, source.GetRoot().GetStatus());
   accept.is_tree = source.IsTree();
   accept.source_mode = status.mode & kPermissionBits;
   RETURN_IF_ERROR(messages.Send(MessageType::kAccept, accept.Encode()));
   RETURN_IF_ERROR(messages.Flush());
-  const Request key{Operation::kGet, request.share, accept.resolved_path, request.exclude_patterns,
+  // A snapshot is valid only for the path whose location has been checked.
+  const Request key{Operation::kGet, request.share, request.path, request.exclude_patterns,
                     request.transaction_id};
   return AcceptedDownload{messages,
                           progress,

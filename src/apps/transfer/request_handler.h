@@ -2,6 +2,7 @@
 
 #include "config/config.h"
 #include "transfer/download_server.h"
+#include "transfer/share_root.h"
 #include "transfer/transfer_cache.h"
 
 namespace vantage::transfer {
@@ -19,10 +20,13 @@ struct AuthorizedRequest {
 struct OpenShare {
   FileSystem& file_system;
   DirectoryPointer root;
-  // See ShareRoot.
-  std::vector<std::string> unmounted_paths;
+  ShareLayout layout;
   Duration retention;
   TransferCache& cache;
+  // Calls OpenShareRoot() again. It owns what it needs, because a Source keeps it.
+  std::function<Result<ShareRoot>()> reopen_root;
+
+  Result<OpenShare> Reopen() const;
 };
 
 // Opens what a `get` of `request` would send.

@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "base/text.h"
+#include "crypto/hash.h"
 #include "file_system/native_file_system.h"
+#include "io/durable_file.h"
 #include "io/mount_table.h"
 #include "transfer/file_operations.h"
+#include "transfer/fill_record.h"
 #include "transfer/mount_record.h"
 #include "transfer/result_macros.h"
 
@@ -17,13 +21,38 @@ namespace {
 // The kernel's limit for one path.
 constexpr int kMaxSymlinkCount = 40;
 
-// `root_path` is that of the share without symlinks. Returns ShareRoot::unmounted_paths.
+// `root_path` is that of the share without symlinks.
+Result<std::vector<OfferedMirror>> ListOfferedMirrors(const Config& config, const Directory& root,
+                                                      const std::string& root_path,
+                                                      PathInspector& inspector) {
+  std::vector<OfferedMirror> mirrors;
+  for (const MirrorConfig& mirror : config.mirrors) {
+    ASSIGN_OR_RETURN(const auto aliases, inspector.ListAliases(mirror.path));
+    std::set<std::string> paths;
+    for (const std::filesystem::path& alias : aliases) {
+      if (OverlapsTree(alias.generic_string(), root_path, {})) {
+        paths.insert(GetRelativePath(alias.generic_string(), root_path).value_or(""));
+      }
+    }
+    for (const std::string& path : paths) {
+      mirrors.push_back({path, std::bind_front(CheckCopyIsFilled, mirror, config.state_directory,
+                                               root.GetDisplayPath(path))});
+    }
+  }
+  return mirrors;
+}
+
+// Returns ShareLayout::unmounted_paths, given the other fields.
 Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                                                       const Config& config,
-                                                      const std::string& root_path) {
+                                                      const std::string& root_path,
+                                                      const ShareLayout& layout) {
   const std::filesystem::path record_path = config.state_directory / "share-mounts" / share.name;
   Result<std::vector<std::string>> unmounted_paths =
-      FindUnmountedPaths(record_path, root_path, root_path);
+      FindUnmountedPaths(record_path, root_path, root_path, [&](const std::string& mount_point) {
+        // A mirror fills a new disk before that is offered.
+        return layout.IsMirrored(GetRelativePath(mount_point, root_path).value_or(""));
+      });
   if (!unmounted_paths) {
     // A member must not learn this node's paths.
     spdlog::warn("share {}: {}", QuoteText(share.name), unmounted_paths.error().message);
@@ -33,8 +62,9 @@ Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                      QuoteText(share.name));
   }
   for (std::string& path : *unmounted_paths) {
-    spdlog::warn("share {}: {} is not mounted; if that is permanent, delete {}",
-                 QuoteText(share.name), QuoteText(path), record_path.string());
+    spdlog::warn(
+        "share {}: {} is not mounted, or has another disk; if that is permanent, delete {}",
+        QuoteText(share.name), QuoteText(path), record_path.string());
     path = GetRelativePath(path, root_path).value_or("");
     if (path.empty()) {
       return MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
@@ -108,6 +138,34 @@ struct RootResolver {
 
 }  // namespace
 
+bool ShareLayout::IsMirrored(std::string_view path) const {
+  return std::ranges::any_of(mirrors, [&](const OfferedMirror& mirror) {
+    return GetRelativePath(path, mirror.path).has_value();
+  });
+}
+
+Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config,
+                               const Directory& root) {
+  const std::filesystem::path path = config.state_directory / "share-storage" / share.name;
+  Result<Bytes> identity;
+  if (IsMissingPath(path)) {
+    ASSIGN_OR_RETURN(const std::string text, root.ResolvePath().map(GetDirectoryIdentity));
+    identity = Bytes(text.begin(), text.end());
+    // Until a write succeeds, only a new root changes the result.
+    static_cast<void>(WriteDurableFile(path, *identity, ExistingFile::kRefuse));
+  } else {
+    identity = ReadBoundedFile(path, kMaxPathSize);
+  }
+  if (!identity) {
+    // A member must not learn this node's paths.
+    spdlog::warn("share {}: {}", QuoteText(share.name), identity.error().message);
+    return MakeError(identity.error().code,
+                     "cannot identify the storage of share {}; the server's log names the cause",
+                     QuoteText(share.name));
+  }
+  return ComputeFingerprint(*identity) | 1;
+}
+
 Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
                                 PathInspector& inspector) {
   FileSystem& file_system = GetNativeFileSystem();
@@ -122,7 +180,10 @@ Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
   }
   ShareRoot root{resolver.current.directory};
   ASSIGN_OR_RETURN(const std::string root_path, root.directory->ResolvePath());
-  ASSIGN_OR_RETURN(root.unmounted_paths, CheckAndRecordMounts(share, config, root_path));
+  ASSIGN_OR_RETURN(root.layout.mirrors,
+                   ListOfferedMirrors(config, *root.directory, root_path, inspector));
+  ASSIGN_OR_RETURN(root.layout.unmounted_paths,
+                   CheckAndRecordMounts(share, config, root_path, root.layout));
   // The check applies to the opened directory only if no mount has come or gone meanwhile.
   if (const auto status = InspectDirectory(file_system, root_path);
       !status || !status->IsSameInode(resolver.current.status)) {

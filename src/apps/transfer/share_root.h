@@ -1,15 +1,34 @@
 #pragma once
 
+#include <functional>
+
 #include "config/config.h"
 #include "file_system/file_system.h"
 #include "transfer/path_inspector.h"
 
 namespace vantage::transfer {
 
-struct ShareRoot {
-  DirectoryPointer directory;
+// A mirror whose copy overlaps a share.
+struct OfferedMirror {
+  // In the share. Empty if the copy contains the share.
+  std::string path;
+  // Runs CheckCopyIsFilled().
+  std::function<Result<>()> check_is_filled;
+};
+
+// The parts of a share whose emptiness may not mean that their entries have been deleted.
+struct ShareLayout {
   // The paths in the share at which a file system was mounted earlier, and is not now.
   std::vector<std::string> unmounted_paths;
+  std::vector<OfferedMirror> mirrors;
+
+  // True if `path` is at or below the copy of a mirror.
+  bool IsMirrored(std::string_view path) const;
+};
+
+struct ShareRoot {
+  DirectoryPointer directory;
+  ShareLayout layout;
 };
 
 // Opens the directory of `share` for one request. Fails with kDenied if its path passes through a
@@ -18,5 +37,10 @@ struct ShareRoot {
 // that last held the share is not mounted.
 Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
                                 PathInspector& inspector);
+
+// Returns a number other than zero that stays equal while this node keeps either its `state_dir` or
+// the directory `root` of `share`. A node that has lost both has lost the share's files too.
+Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config,
+                               const Directory& root);
 
 }  // namespace vantage::transfer

@@ -308,14 +308,14 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   }
   const Config& config = *worker.config;
   const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
-  const auto open_root = [&] {
-    return OpenShareRoot(share, config, shared_state_->path_inspector);
+  const auto open_root = [&share, owner = worker.config, state = shared_state_] {
+    return OpenShareRoot(share, *owner, state->path_inspector);
   };
   ASSIGN_OR_RETURN(const ShareRoot root, request.operation == Operation::kGet
                                              ? download_roots_.OpenRoot(share, open_root)
                                              : open_root());
-  const OpenShare open_share{GetNativeFileSystem(), root.directory, root.unmounted_paths,
-                             GetRetention(share), cache_};
+  const OpenShare open_share{GetNativeFileSystem(), root.directory, root.layout,
+                             GetRetention(share),   cache_,         open_root};
   if (request.operation != Operation::kGet) {
     return HandleRequest(worker.messages, *worker.request, open_share, worker.progress);
   }

@@ -190,7 +190,8 @@ Result<TreeWalk::Digests> WalkSource(FileSystem& file_system, const FileHandle& 
 }  // namespace
 
 // Hashes each file during a first walk. If every entry is unchanged between that and a later check,
-// the manifest describes the source as it was when the first walk ended.
+// the manifest describes the source as it was when the first walk ended. The check of its location
+// lies between the two, so the path led to exactly these entries at that instant.
 class Source::Scanner {
  public:
   Scanner(const Source& source, const ExcludeList& excludes, TransferCache& cache,
@@ -200,7 +201,7 @@ class Source::Scanner {
         cache_(cache),
         check_cancellation_(check_cancellation) {}
 
-  Result<SourceSnapshot> Run() {
+  Result<SourceSnapshot> Run(const VerifiedDigestGetter& get_verified_digest) {
     const auto add_entry = [this](const InspectedEntry& item) {
       return item.entry.type == EntryType::kFile ? hasher_.AddFile(item.entry)
                                                  : snapshot_.manifest.PutEntry(item.entry);
@@ -215,6 +216,8 @@ class Source::Scanner {
     }
     RETURN_IF_ERROR(unreliable_files_.GetStatus());
     RETURN_IF_ERROR(hasher_.Flush());
+    RETURN_IF_ERROR(digests.Combine() == get_verified_digest() ? Result<>()
+                                                               : source_.CheckLocation());
     for (int walk_count = 0; walk_count < kMaxFinalWalkCount; ++walk_count) {
       ASSIGN_OR_RETURN(const TreeWalk::Digests next,
                        Walk([](const InspectedEntry&) { return Result<>(); }));
@@ -306,6 +309,20 @@ Result<Source> Source::Open(FileSystem& file_system, DirectoryPointer base,
   return source;
 }
 
+Result<> Source::CheckPath() const { return CheckIsSame(Open(*file_system_, base_, path_)); }
+
+Result<> Source::CheckIsSame(const Result<Source>& current) const {
+  ASSIGN_OR_RETURN(const FileStatus status, GetRoot().GetStatus());
+  // Unlike a tree, a deleted file keeps its content.
+  if (!IsTree() && status.link_count == 0) {
+    return {};
+  }
+  RETURN_IF_ERROR(current);
+  ASSIGN_OR_RETURN(const FileStatus current_status, current->GetRoot().GetStatus());
+  return status.IsSameInode(current_status) ? Result<>()
+                                            : MakeChangedFileError(GetRoot().GetDisplayPath());
+}
+
 Result<FilePointer> Source::OpenFile(const std::string& path) const {
   return IsTree() ? tree_->OpenFile(path, OpenMode::kRead) : file_;
 }
@@ -318,10 +335,10 @@ Result<FilePointer> Source::ReopenFile(const std::string& path) const {
   return OpenFile(path);
 }
 
-Result<SourceSnapshot> Source::TakeSnapshot(
-    const ExcludeList& excludes, TransferCache& cache,
-    const std::function<Result<>()>& check_cancellation) const {
-  return Scanner(*this, excludes, cache, check_cancellation).Run();
+Result<SourceSnapshot> Source::TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
+                                            const std::function<Result<>()>& check_cancellation,
+                                            const VerifiedDigestGetter& get_verified_digest) const {
+  return Scanner(*this, excludes, cache, check_cancellation).Run(get_verified_digest);
 }
 
 Result<Sha256Digest> Source::ComputeStampDigest(

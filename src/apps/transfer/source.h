@@ -20,9 +20,14 @@ struct SourceSnapshot {
   std::optional<Sha256Digest> stamp_digest;
 };
 
-// The file or tree that a transfer sends. Its path is resolved once, by Open().
+// The file or tree that a transfer sends. It is the one that Open() found at its path. Once that
+// path leads elsewhere, its owner may delete or reuse it, so what it has then is no version.
 class Source {
  public:
+  using LocationCheck = std::function<Result<>(const Source& source)>;
+  // Returns a result of ComputeStampDigest() after which CheckLocation() has succeeded.
+  using VerifiedDigestGetter = std::function<std::optional<Sha256Digest>()>;
+
   static Result<Source> Open(FileSystem& file_system, DirectoryPointer base,
                              const std::string& path);
 
@@ -33,10 +38,22 @@ class Source {
   // Opens the file with this Entry::path for reading.
   Result<FilePointer> OpenFile(const std::string& path) const;
 
-  // Hashes the source as it is at one instant of this call, or fails if it changes. An error of
+  // Fails unless the path still leads to this source, and its disks are still mounted.
+  Result<> CheckLocation() const { return check_location_(*this); }
+  // Replaces the default, which is CheckPath().
+  void SetLocationCheck(LocationCheck check) { check_location_ = std::move(check); }
+  // Fails unless the path of Open() still leads to this source.
+  Result<> CheckPath() const;
+  // Fails unless `current`, the result of opening its path again, is this source.
+  Result<> CheckIsSame(const Result<Source>& current) const;
+
+  // Hashes the source as it is at one instant of this call, or fails if it changes. It also fails
+  // if CheckLocation() does, unless its stamps are still the verified ones. An error of
   // `check_cancellation`, which runs often, ends the call.
-  Result<SourceSnapshot> TakeSnapshot(const ExcludeList& excludes, TransferCache& cache,
-                                      const std::function<Result<>()>& check_cancellation) const;
+  Result<SourceSnapshot> TakeSnapshot(
+      const ExcludeList& excludes, TransferCache& cache,
+      const std::function<Result<>()>& check_cancellation,
+      const VerifiedDigestGetter& get_verified_digest = [] { return std::nullopt; }) const;
   // Walks the metadata once, and opens no file.
   Result<Sha256Digest> ComputeStampDigest(
       const ExcludeList& excludes, const std::function<Result<>()>& check_cancellation) const;
@@ -60,6 +77,7 @@ class Source {
   // One of these two is set.
   DirectoryPointer tree_;
   FilePointer file_;
+  LocationCheck check_location_ = &Source::CheckPath;
 };
 
 }  // namespace vantage::transfer

@@ -10,6 +10,7 @@
 #include "transfer/early_data.h"
 #include "transfer/file_operations.h"
 #include "transfer/interruptible_sleep.h"
+#include "transfer/mount_record.h"
 #include "transfer/office_selection.h"
 #include "transfer/receiver.h"
 #include "transfer/result_macros.h"
@@ -94,11 +95,20 @@ struct Command {
   // Present with any:.
   std::optional<OfficeRotation> rotation;
   DirectoryPointer reuse_root;
+  MountGuard mount_guard{ResolveLocalPath(options.local_path)};
   TransferResult result;
   ObservationDeadline observation_deadline;
   std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
 
   Duration GetIdleTime() const { return std::chrono::steady_clock::now() - progress_time; }
+
+  // Any mount could concern a path that cannot be resolved.
+  std::string ResolveLocalPath(const std::string& path) const {
+    return ResolvePath(*working_directory, path).value_or("/");
+  }
+  Result<> CheckLocalMounts(const std::string& path) const {
+    return mount_guard.CheckMounts(ResolveLocalPath(path), ExcludeList(options.exclude_patterns));
+  }
 
   // Fails with `error` if the retry timeout has expired, or after a stop.
   Result<> AnnounceRetry(const Error& error) const {
@@ -271,8 +281,9 @@ class Download {
       return MakeChangedFileError(DescribeSourcePath(command_.options));
     }
     is_tree_ = accept.is_tree;
-    // A retry continues this version even if a symlink such as `latest` has moved.
-    command_.request.path = accept.resolved_path;
+    if (command_.rotation) {
+      command_.rotation->RecordAcceptance();
+    }
     receivers_[accept.is_tree ? 0 : 1].reset();
     RETURN_IF_ERROR(ObserveDestination(accept.is_tree));
     Receiver& receiver = *receivers_[accept.is_tree ? 1 : 0];
@@ -283,6 +294,9 @@ class Download {
                           : header.version != version_.value_or(header.version)) {
       return MakeChangedFileError(DescribeSourcePath(command_.options));
     }
+    // A retry continues this version even if a symlink such as `latest` has moved. Without the
+    // version, it would take whatever the old target has by then.
+    command_.request.path = accept.resolved_path;
     version_ = command_.result.version = header.version;
     peers_.origin = command_.node;
     ASSIGN_OR_RETURN(command_.result.summary, receiver.Receive(messages, header));
@@ -324,24 +338,25 @@ class Download {
       return {};
     }
     const TransferOptions& options = command_.options;
-    receiver = std::make_unique<Receiver>(
-        Receiver::Options{.transaction =
-                              {
-                                  .file_system = command_.file_system,
-                                  .base = command_.working_directory,
-                                  .path = options.local_path,
-                                  .source_name = command_.source_name,
-                                  .is_tree = is_tree,
-                                  .excludes = ExcludeList(options.exclude_patterns),
-                                  .deletes_extra_entries = options.deletes_extra_entries,
-                                  .precondition = options.precondition,
-                                  .deletion_guard = options.deletion_guard,
-                              },
-                          .cache = command_.cache,
-                          .progress = command_.progress,
-                          .is_dry_run = options.is_dry_run,
-                          .reuse_root = command_.reuse_root,
-                          .peers = &peers_});
+    receiver = std::make_unique<Receiver>(Receiver::Options{
+        .transaction =
+            {
+                .file_system = command_.file_system,
+                .base = command_.working_directory,
+                .path = options.local_path,
+                .source_name = command_.source_name,
+                .is_tree = is_tree,
+                .excludes = ExcludeList(options.exclude_patterns),
+                .deletes_extra_entries = options.deletes_extra_entries,
+                .precondition = options.precondition,
+                .deletion_guard = options.deletion_guard,
+                .check_location = std::bind_front(&Command::CheckLocalMounts, &command_),
+            },
+        .cache = command_.cache,
+        .progress = command_.progress,
+        .is_dry_run = options.is_dry_run,
+        .reuse_root = command_.reuse_root,
+        .peers = &peers_});
     const ActivityObserver observer([this] { command_.observation_deadline.Postpone(); });
     return receiver->OpenTransaction()
         .map([this] { is_late_ |= command_.observation_deadline.HasExpired(); })
@@ -399,6 +414,21 @@ class Upload {
     request.is_dry_run = options.is_dry_run;
     request.precondition = options.precondition;
     request.expected_version = options.expected_version;
+    source_.SetLocationCheck([&command](const Source& opened) {
+      return opened.CheckPath().and_then(
+          [&] { return command.CheckLocalMounts(command.options.local_path); });
+    });
+    // After this walk, a symlink such as `latest` may move while the upload waits or hashes.
+    verifier_ = TryStartThread([this, &options](const std::stop_token& stop) {
+      const Result<Sha256Digest> digest =
+          source_.ComputeStampDigest(ExcludeList(options.exclude_patterns), [&]() -> Result<> {
+            return stop.stop_requested() ? MakeError(ErrorCode::kReset, "the walk was cancelled")
+                                         : Result<>();
+          });
+      if (digest && source_.CheckLocation()) {
+        verified_digest_ = *digest;
+      }
+    });
   }
 
   Result<> Run() {
@@ -410,8 +440,7 @@ class Upload {
                           }
                         });
                       }).Run();
-    if (!status && may_have_committed_ && !IsPermanentError(status.error()) &&
-        status.error().code != ErrorCode::kOutcomeUnknown) {
+    if (!status && may_have_committed_ && status.error().code != ErrorCode::kOutcomeUnknown) {
       return MakeError(ErrorCode::kOutcomeUnknown, "the upload may have taken effect: {}",
                        status.error().ToString());
     }
@@ -429,6 +458,8 @@ class Upload {
       return MakeProtocolError("unexpected answer to the request");
     }
     ASSIGN_OR_RETURN(const Accept accept, Accept::Decode(reply.payload));
+    // Only the server's record tells the outcome of the earlier attempts.
+    may_have_committed_ = accept.is_recovering;
     command_.request.transaction_id = accept.transaction_id;
     command_.result.commit_id = accept.transaction_id;
     if (!snapshot_) {
@@ -440,8 +471,16 @@ class Upload {
         messages.ReportWork();
         return Result<>();
       };
-      ASSIGN_OR_RETURN(snapshot_, source_.TakeSnapshot(excludes, command_.cache, report_work)
-                                      .and_then(SharedSnapshot::Create));
+      const auto get_verified_digest = [this] {
+        if (verifier_.joinable()) {
+          verifier_.join();
+        }
+        return verified_digest_;
+      };
+      ASSIGN_OR_RETURN(
+          snapshot_,
+          source_.TakeSnapshot(excludes, command_.cache, report_work, get_verified_digest)
+              .and_then(SharedSnapshot::Create));
       command_.result.version = snapshot_->snapshot.header.version;
       command_.progress_time = std::chrono::steady_clock::now();
     }
@@ -450,7 +489,9 @@ class Upload {
     messages.QueueMessage(MessageType::kHeader, header.Encode());
     Sender sender(messages, source_, *snapshot_, command_.progress);
     const Result<> status = sender.Run();
-    may_have_committed_ |= sender.HasEndedManifest() && !command_.options.is_dry_run;
+    // A permanent error of this attempt has prevented its commit.
+    may_have_committed_ |= sender.HasEndedManifest() && !command_.options.is_dry_run && !status &&
+                           !IsPermanentError(status.error());
     return status.map([&] { command_.result.summary = sender.GetSummary(); });
   }
 
@@ -475,7 +516,10 @@ class Upload {
   }
 
   Command& command_;
-  const Source source_;
+  Source source_;
+  std::optional<Sha256Digest> verified_digest_;
+  // Sets `verified_digest_`.
+  std::jthread verifier_;
   std::shared_ptr<const SharedSnapshot> snapshot_;
   bool is_late_ = false;
   bool may_have_committed_ = false;

@@ -144,7 +144,8 @@ void Participant::HandleReply(const std::optional<TrackerReply>& reply) {
   }
   if (download_) {
     download_->HandleTrackerReply(reply);
-  } else if (reply) {
+  } else if (reply && reply->status != TrackerReply::Status::kUnknownSwarm) {
+    // A stopping origin knows no swarm, and a download then needs the last grant and candidates.
     last_reply_ = reply;
   }
   if (reply && reply->status == TrackerReply::Status::kDenied) {

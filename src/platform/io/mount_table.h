@@ -1,7 +1,8 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "base/error.h"
@@ -12,9 +13,22 @@ namespace vantage {
 // Bind mounts give it several, each with other ancestors. The order is the same for all of them.
 std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& path);
 
+// What a mount point shows.
+struct MountedStorage {
+  // Survives a reboot, and differs for another disk or directory. Empty if it is unknown.
+  std::string identity;
+  // False for a bind mount of a subdirectory, which can be the mount point of a missing disk.
+  bool is_whole_file_system = false;
+};
+using MountPoints = std::map<std::filesystem::path, MountedStorage>;
+
 // Returns the mount points at, above or below the canonical `path` that show something other than
 // the directory beneath them. A bind mount of a directory onto itself, as in a sandbox of systemd,
-// does not count. Accesses no mount.
-Result<std::set<std::filesystem::path>> ListMountPoints(const std::filesystem::path& path);
+// does not count. Accesses only mounts of local disks.
+Result<MountPoints> ListMountPoints(const std::filesystem::path& path);
+
+// Returns a text that survives a reboot and a rename, and that a new directory or a copy lacks if
+// the file system records creation times. It is empty unless `path` is a directory.
+std::string GetDirectoryIdentity(const std::filesystem::path& path);
 
 }  // namespace vantage

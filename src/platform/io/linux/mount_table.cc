@@ -1,5 +1,11 @@
 #include "io/mount_table.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
 #include <algorithm>
 #include <charconv>
 #include <fstream>
@@ -18,6 +24,7 @@ struct Mount {
   std::string device;
   fs::path root;
   fs::path mount_point;
+  std::string type;
 };
 
 // The kernel writes a backslash and white space as a backslash and three octal digits.
@@ -34,9 +41,12 @@ fs::path DecodePath(std::string text) {
 std::vector<Mount> ReadMounts() {
   std::vector<Mount> mounts;
   std::ifstream file("/proc/self/mountinfo");
-  for (std::string ignored, device, root, mount_point;
-       std::getline(file >> ignored >> ignored >> device >> root >> mount_point, ignored);) {
-    mounts.push_back({device, DecodePath(root), DecodePath(mount_point)});
+  for (std::string ignored, device, root, mount_point, rest;
+       std::getline(file >> ignored >> ignored >> device >> root >> mount_point, rest);) {
+    constexpr std::string_view kTypePrefix = " - ";
+    rest.erase(0, rest.find(kTypePrefix) + kTypePrefix.size());
+    mounts.push_back(
+        {device, DecodePath(root), DecodePath(mount_point), rest.substr(0, rest.find(' '))});
   }
   return mounts;
 }
@@ -63,7 +73,31 @@ const Mount* FindNearestMount(const std::vector<Mount>& mounts, const fs::path& 
   return nearest;
 }
 
+// A file server can stall, and a tmpfs is new at each boot, so only their paths identify them.
+std::string GetStorageIdentity(const Mount& mount) {
+  static const std::set<std::string> disk_types = {"btrfs", "ext2", "ext3", "ext4", "f2fs", "xfs"};
+  if (disk_types.contains(mount.type)) {
+    return GetDirectoryIdentity(mount.mount_point);
+  }
+  // An access replaces it by the real mount.
+  return mount.type == "autofs" ? "" : mount.root.string();
+}
+
 }  // namespace
+
+std::string GetDirectoryIdentity(const fs::path& path) {
+  struct statx status{};
+  struct statfs volume{};
+  if (statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT, STATX_TYPE | STATX_INO | STATX_BTIME,
+            &status) != 0 ||
+      !S_ISDIR(status.stx_mode) || statfs(path.c_str(), &volume) != 0) {
+    return "";
+  }
+  // mke2fs records whole seconds, but f_fsid has its UUID. Other types derive that from the device.
+  const fsid_t id = volume.f_type == EXT4_SUPER_MAGIC ? volume.f_fsid : fsid_t{};
+  return fmt::format("{} {}.{} {} {}", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec, id.__val[0], id.__val[1]);
+}
 
 std::vector<fs::path> ListPathAliases(const fs::path& path) {
   std::error_code error;
@@ -96,13 +130,14 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
   return {aliases.begin(), aliases.end()};
 }
 
-Result<std::set<fs::path>> ListMountPoints(const fs::path& path) {
+Result<MountPoints> ListMountPoints(const fs::path& path) {
   const std::vector<Mount> mounts = ReadMounts();
   if (mounts.empty()) {
     return MakeSystemError("cannot read /proc/self/mountinfo", errno);
   }
-  std::set<fs::path> mount_points;
-  for (const auto& [device, root, mount_point] : mounts) {
+  MountPoints mount_points;
+  for (const Mount& mount : mounts) {
+    const auto& [device, root, mount_point, type] = mount;
     if (!mount_point.has_relative_path() ||
         (!HasPrefix(path, mount_point) && !HasPrefix(mount_point, path))) {
       continue;
@@ -110,7 +145,7 @@ Result<std::set<fs::path>> ListMountPoints(const fs::path& path) {
     const Mount* parent = FindNearestMount(mounts, mount_point.parent_path());
     if (parent == nullptr || parent->device != device ||
         ReplacePrefix(mount_point, parent->mount_point, parent->root) != root) {
-      mount_points.insert(mount_point);
+      mount_points[mount_point] = {GetStorageIdentity(mount), !root.has_relative_path()};
     }
   }
   return mount_points;

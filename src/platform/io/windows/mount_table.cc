@@ -9,8 +9,9 @@ std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& 
 
 // A missing disk leaves no drive, or a mount point that cannot be opened, and never an ordinary
 // directory.
-Result<std::set<std::filesystem::path>> ListMountPoints(const std::filesystem::path& /*path*/) {
-  return std::set<std::filesystem::path>();
-}
+Result<MountPoints> ListMountPoints(const std::filesystem::path& /*path*/) { return MountPoints(); }
+
+// Only shares need it, and Windows has none.
+std::string GetDirectoryIdentity(const std::filesystem::path& /*path*/) { return ""; }
 
 }  // namespace vantage

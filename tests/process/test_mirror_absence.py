@@ -1,0 +1,127 @@
+"""A mirror neither offers a copy that it lacks, nor deletes one for a source that has lost it."""
+
+import os
+import shutil
+
+import pytest
+from cluster import wait_until
+from disks import mount_tmpfs
+from shares import WITHOUT_CAPABILITIES, add_share, read_texts, requires_root, write_texts
+from sources import move_symlink
+from test_mirrors import format_hours, get_mirror, set_mirror, wait_for_state, wait_for_texts
+
+
+def wait_for_problem(node, text):
+    wait_until(lambda: text in get_mirror(node)["problem"], f"the mirror reports {text!r}")
+
+
+@pytest.mark.parametrize("copy_state", ["missing", "empty", "foreign", "behind_symlink"])
+def test_share_offers_a_mirror_only_while_it_is_filled(cluster, office, home, tmp_path, copy_state):
+    write_texts(add_share(office, tmp_path / "share"), {"latest/a": "1"})
+    offered = write_texts(add_share(home, tmp_path / "offered", allow=["*"], allow_write=[]),
+                          {"other/b": "2"})
+    copy = offered / "game"
+    if copy_state == "behind_symlink":
+        (tmp_path / "link").symlink_to(offered)
+        copy = tmp_path / "link/game"
+    elif copy_state != "missing":
+        copy.mkdir()
+        write_texts(copy, {"README": "0"} if copy_state == "foreign" else {})
+    set_mirror(home, copy, delete=True, hours=format_hours(2, 3))
+    cluster.start()
+
+    def run_get(path, *options, expected_code=0):
+        return office.run("get", *options, f"{home.name}:builds/{path}", tmp_path / "read",
+                          "--dry-run", expected_code=expected_code).stderr
+
+    assert "is incomplete" in run_get(".", expected_code=1)
+    run_get("game", expected_code=1)
+    run_get("other")
+    run_get(".", "--exclude", "/game")
+    set_mirror(home, copy, delete=True)
+    wait_for_state(home, "current")
+    run_get(".")
+
+    set_mirror(home, copy, delete=True, hours=format_hours(2, 3))
+    (copy / "a").unlink()
+    assert "is incomplete" in run_get("game", expected_code=1)
+
+
+def test_mirror_follows_an_emptied_source_only_with_consent(home, share, tmp_path):
+    write_texts(share, {"latest/a": "1"})
+    copy = set_mirror(home, tmp_path / "copy", delete=True)
+    wait_for_state(home, "current")
+    (share / "latest/a").unlink()
+    wait_for_problem(home, "allow_empty_source")
+    assert read_texts(copy) == {"a": "1"}
+    set_mirror(home, copy, delete=True, allow_empty_source=True)
+    wait_for_texts(copy, {})
+
+
+def reinstall_share_state(office):
+    office.stop()
+    shutil.rmtree(office.state_directory / "share-storage", ignore_errors=True)
+
+
+def test_mirror_deletes_nothing_for_a_reinstalled_source_until_that_is_restored(office, home, share,
+                                                                                tmp_path):
+    texts = {"old": "confirmed", "obsolete": "1"}
+    write_texts(share / "latest", texts)
+    copy = set_mirror(home, tmp_path / "copy", delete=True)
+    wait_for_state(home, "current")
+    reinstall_share_state(office)
+    share.rename(tmp_path / "lost")
+    write_texts(share / "latest", {"new": "1"})
+    office.start()
+    wait_for_problem(home, "new storage")
+    assert read_texts(copy) == texts
+
+    write_texts(share / "latest", texts)
+    wait_for_texts(copy, texts | {"new": "1"})
+    wait_for_state(home, "current")
+    (share / "latest/obsolete").unlink()
+    wait_for_texts(copy, {"old": "confirmed", "new": "1"})
+
+
+@pytest.mark.parametrize("lost_part", ["state", "directory"])
+def test_source_that_keeps_its_state_or_its_directory_may_delete(office, home, share, tmp_path,
+                                                                 lost_part):
+    write_texts(share / "latest", {"a": "1", "b": "1"})
+    copy = set_mirror(home, tmp_path / "copy", delete=True)
+    wait_for_state(home, "current")
+    if lost_part == "state":
+        reinstall_share_state(office)
+        (share / "latest/b").unlink()
+    else:
+        office.stop()
+        share.rename(tmp_path / "previous")
+        move_symlink(share, write_texts(tmp_path / "new/latest", {"a": "1"}).parent)
+    office.start()
+    wait_for_texts(copy, {"a": "1"})
+
+
+@requires_root
+def test_mirror_with_a_new_path_writes_nothing_beneath_its_unmounted_disk(home, share, tmp_path):
+    write_texts(share / "latest", {"a": "1"})
+    with mount_tmpfs(tmp_path / "disk", "1M") as disk:
+        set_mirror(home, disk / "game-1")
+        wait_for_state(home, "current")
+        home.stop()
+    home.start()
+    set_mirror(home, disk / "game-2")
+    wait_for_problem(home, "is not mounted")
+    assert not list(disk.iterdir())
+    with mount_tmpfs(disk, "1M"):
+        wait_for_texts(disk / "game-2", {"a": "1"})
+
+
+@requires_root
+def test_mirror_at_the_root_of_a_disk_ignores_lost_and_found(cluster, office, home, tmp_path):
+    write_texts(add_share(office, tmp_path / "share"), {"latest/a": "1"})
+    copy = set_mirror(home, write_texts(tmp_path / "disk", {"extra": "0"}), delete=True)
+    (copy / "lost+found").mkdir(mode=0o700)
+    os.chown(copy / "lost+found", 1234, 1234)
+    office.start()
+    home.start(WITHOUT_CAPABILITIES)
+    wait_for_state(home, "current")
+    assert sorted(os.listdir(copy)) == ["a", "lost+found"]

@@ -1,0 +1,225 @@
+"""Entries that a source only seems to lack are not deleted, and no commit goes to a lost location."""
+
+import contextlib
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from cluster import TIMEOUT, wait_until
+from disks import create_disk, mount_directory, mount_tmpfs, requires_loop_devices
+from shares import (LARGE_SIZE, Transfer, add_share, read_texts, requires_root, write_random_file,
+                    write_texts)
+from sources import move_symlink, start_accepted_get, unmount_temporarily, write_sparse_file
+
+FIRST_BUILD = {"a": "1", "b": "1"}
+SECOND_BUILD = {"a": "2", "b": "2"}
+
+
+def run_queued_download(download, office, home, source, change_source):
+    """Runs `change_source` between the acceptance and the scan of a `get --delete`.
+
+    Returns the exit code and stderr.
+    """
+    blocker = write_sparse_file(download.source_directory / source / "0.pak").resolve()
+    other_copy = write_texts(download.destination_directory / "other", {"a": "0"})
+    with start_accepted_get(home, f"london:builds/{source}", other_copy) as scanning:
+        wait_until(lambda: str(blocker) in list_open_paths(office), "the first scan hashes")
+        with start_accepted_get(home, f"london:builds/{source}", download.destination,
+                                "--delete") as queued:
+            change_source()
+            blocker.unlink(missing_ok=True)
+            scanning.kill()
+            stderr = queued.communicate(timeout=TIMEOUT)[1]
+            return queued.returncode, stderr
+
+
+def list_open_paths(node):
+    paths = []
+    for link in Path(f"/proc/{node.process.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            paths.append(os.readlink(link))
+    return paths
+
+
+def wait_until_idle(process):
+    """Waits until no thread of `process` is walking its source."""
+    def is_idle():
+        with contextlib.suppress(OSError):
+            return all(path.read_text().rpartition(")")[2].split()[0] == "S"
+                       for path in Path(f"/proc/{process.pid}/task").glob("*/stat"))
+    wait_until(is_idle, "every thread of the command sleeps")
+
+
+@pytest.mark.parametrize("delete_build", [shutil.rmtree, lambda build: (build / "b").unlink()],
+                         ids=["wholly", "partly"])
+def test_queued_get_does_not_copy_a_build_that_was_deleted(download, office, home, share,
+                                                           delete_build):
+    write_texts(download.destination, FIRST_BUILD)
+    write_texts(share / "2", SECOND_BUILD)
+    move_symlink(share / "latest", write_texts(share / "1", FIRST_BUILD).name)
+
+    def replace_build():
+        move_symlink(share / "latest", "2")
+        delete_build(share / "1")
+    exit_code, stderr = run_queued_download(download, office, home, "latest", replace_build)
+    assert exit_code == 0, stderr
+    assert read_texts(download.destination) == SECOND_BUILD
+
+
+@pytest.mark.parametrize("deleted_names", [[], ["b"], ["a", "b"]], ids=["kept", "partly", "wholly"])
+def test_waiting_put_sends_a_replaced_build_only_if_it_is_whole(upload, deleted_names):
+    sources = upload.source_directory
+    write_random_file(upload.source / "a", LARGE_SIZE)
+    write_texts(sources / "2", SECOND_BUILD)
+    move_symlink(sources / "latest", write_texts(sources / "1", FIRST_BUILD).name)
+    with upload.start_staging() as first, \
+            upload.start_waiting("latest", options=["--delete"]) as second:
+        wait_until_idle(second)
+        move_symlink(sources / "latest", "2")
+        for name in deleted_names:
+            (sources / "1" / name).unlink()
+        first.finish()
+        stderr = second.communicate(timeout=TIMEOUT)[1]
+    assert ("changed during the transfer" in stderr) == bool(deleted_names), stderr
+    assert read_texts(upload.destination) == (read_texts(upload.source) if deleted_names
+                                              else FIRST_BUILD)
+
+
+@pytest.mark.parametrize("directories", [[], ["a", "empty/inner"]], ids=["empty", "directories"])
+def test_source_without_files_deletes_only_with_consent(transfer, directories):
+    write_texts(transfer.destination, {"a": "1"})
+    for path in ["", *directories]:
+        (transfer.source / path).mkdir(parents=True)
+    for options in (["--delete"], ["--delete", "--force"], ["--delete", "--dry-run"]):
+        assert "--allow-empty-source" in transfer.run_failing(options=options)
+        assert read_texts(transfer.destination) == {"a": "1"}
+    transfer.run(options=["--delete", "--allow-empty-source"])
+    assert read_texts(transfer.destination) == {}
+    transfer.run(options=["--delete"])
+
+
+@requires_root
+def test_unreadable_source_entry_blocks_every_deletion(unprivileged_transfer):
+    transfer = unprivileged_transfer
+    old_texts = {"shots/take": "only copy", "directory/inner": "1"}
+    write_texts(transfer.destination, old_texts)
+    write_texts(transfer.source, {"scenes/take": "only copy", "directory": "file", "new": "2"})
+    os.chown(transfer.source / "scenes/take", 1234, 1234)
+    (transfer.source / "scenes/take").chmod(0o600)
+    assert "was not deleted" in transfer.run_failing(options=["--delete"])
+    assert read_texts(transfer.destination) == old_texts | {"new": "2"}
+    (transfer.source / "scenes/take").chmod(0o644)
+    transfer.run(options=["--delete"])
+    assert read_texts(transfer.destination) == read_texts(transfer.source)
+
+
+@requires_root
+def test_get_fails_if_an_inner_disk_is_unmounted_before_its_scan(download, office, home, tmp_path):
+    write_texts(download.source, {"a": "1"})
+    with mount_tmpfs(download.source / "shots", "1M") as disk, contextlib.ExitStack() as stack:
+        write_texts(disk, {"take": "1"})
+        download.run()
+        stderr = run_queued_download(
+            download, office, home, "game",
+            lambda: stack.enter_context(unmount_temporarily(disk, tmp_path)))[1]
+    assert "is not mounted" in stderr
+    assert read_texts(download.destination) == {"a": "1", "shots/take": "1"}
+
+
+@requires_root
+def test_waiting_put_fails_if_a_disk_of_its_source_is_unmounted(upload, tmp_path):
+    write_random_file(upload.source / "large", LARGE_SIZE)
+    write_texts(upload.destination, {"shots/take": "1"})
+    source = write_texts(upload.source_directory / "project", {"a": "1"})
+    with mount_tmpfs(source / "shots", "1M") as disk:
+        write_texts(disk, {"take": "1"})
+        with upload.start_staging() as first, \
+                upload.start_waiting("project", options=["--delete"]) as second:
+            wait_until_idle(second)
+            with unmount_temporarily(disk, tmp_path):
+                first.finish()
+                assert "no longer mounted" in second.communicate(timeout=TIMEOUT)[1]
+    assert (upload.destination / "shots/take").exists()
+
+
+@requires_root
+def test_no_commit_goes_beneath_a_disk_that_was_unmounted_meanwhile(transfer, tmp_path):
+    write_random_file(transfer.source / "shots/large", LARGE_SIZE)
+    transfer.destination.mkdir()
+    with mount_tmpfs(transfer.destination / "shots", "64M") as disk, \
+            transfer.start_staging() as command, unmount_temporarily(disk, tmp_path):
+        assert "mounted" in command.finish(expected_code=1)[1]
+        assert not list(disk.iterdir())
+
+
+def test_put_conflicts_if_the_directory_of_its_share_is_replaced(upload, share, tmp_path):
+    write_random_file(upload.source / "large", LARGE_SIZE)
+    with upload.start_staging() as command:
+        share.rename(tmp_path / "archive")
+        share.mkdir()
+        command.assert_conflict(tmp_path / "archive")
+
+
+@pytest.fixture
+def start_download(cluster, office, home, tmp_path):
+    """Starts the cluster, copies the share's tree `game`, and returns the Transfer."""
+    def start(share):
+        add_share(office, share)
+        cluster.start()
+        download = Transfer("get", home, share, tmp_path / "download")
+        download.run()
+        return download
+    return start
+
+
+@requires_root
+def test_inner_disk_is_remembered_while_the_disk_around_it_is_missing(start_download, tmp_path):
+    with mount_tmpfs(tmp_path / "share", "1M") as share:
+        write_texts(share, {"game/a": "1"})
+        with mount_tmpfs(share / "game/shots", "1M") as disk:
+            write_texts(disk, {"take": "1"})
+            download = start_download(share)
+            with unmount_temporarily(disk, tmp_path):
+                with unmount_temporarily(share, tmp_path):
+                    assert "is not mounted" in download.run_failing()
+                assert "is not mounted" in download.run_failing(options=["--delete"])
+    assert read_texts(download.destination) == {"a": "1", "shots/take": "1"}
+
+
+@requires_root
+def test_volume_that_shows_the_bare_mount_point_of_its_disk_is_not_mounted(start_download, office,
+                                                                           tmp_path):
+    write_texts(tmp_path / "disk", {"game/stray": "beneath the mount point"})
+    with mount_tmpfs(tmp_path / "disk", "1M") as disk:
+        write_texts(disk, {"game/a": "1"})
+        with mount_directory(["mount", "--bind", disk], tmp_path / "volume") as volume:
+            download = start_download(volume)
+            office.stop()
+    with mount_directory(["mount", "--bind", disk], volume):
+        office.start()
+        assert "is not mounted" in download.run_failing(options=["--delete"])
+    assert read_texts(download.destination) == {"a": "1"}
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("file_system", ["ext4", "xfs", "btrfs"])
+def test_share_accepts_its_own_disk_again_but_another_only_with_consent(start_download, office,
+                                                                        tmp_path, file_system):
+    with create_disk(tmp_path, file_system, "320M") as disk:
+        download = start_download(write_texts(disk, {"game/a": "1"}))
+        office.stop()
+    office.start()
+    with mount_directory(["mount", "-o", "loop", disk.with_suffix(".image")], disk):
+        download.run(options=["--delete"])
+        office.stop()
+    disk.with_suffix(".image").unlink()
+    with create_disk(tmp_path, file_system, "320M"):
+        write_texts(disk, {"game/b": "partly restored"})
+        office.start()
+        assert "is not mounted" in download.run_failing(options=["--delete"])
+        assert read_texts(download.destination) == {"a": "1"}
+        (office.state_directory / "share-mounts/builds").unlink()
+        download.run(options=["--delete"])
+    disk.with_suffix(".image").unlink()
+    assert read_texts(download.destination) == {"b": "partly restored"}

@@ -1,0 +1,102 @@
+"""What a transfer continues and reports after an interruption."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from cluster import TIMEOUT, wait_until
+from disks import mount_directory, requires_loop_devices
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, read_texts, update_share,
+                    write_random_file, write_texts)
+from sources import move_symlink, start_accepted_get, write_sparse_file
+
+
+def test_retry_before_the_version_is_known_follows_the_symlink_again(home, share, tmp_path):
+    write_sparse_file(write_texts(share / "slot-a", {"version": "1"}) / "game.pak")
+    write_texts(share / "slot-b", {"version": "2"})
+    move_symlink(share / "latest", "slot-a")
+    copy = write_texts(tmp_path / "copy", {"version": "0"})
+    with start_accepted_get(home, "london:builds/latest", copy, "--delete") as process:
+        home.stop(signal.SIGKILL)
+        move_symlink(share / "latest", "slot-b")
+        shutil.rmtree(share / "slot-a")
+        write_texts(share / "slot-a", {"version": "unpublished"})
+        home.start()
+        assert process.wait(TIMEOUT) == 0, process.stderr.read()
+    assert read_texts(copy) == {"version": "2"}
+
+
+def test_get_from_any_office_resumes_while_that_is_still_hashing(home, share, tmp_path):
+    blocker = write_sparse_file(write_texts(share / "game", {"a": "1"}) / "game.pak")
+    copy = write_texts(tmp_path / "copy", {"a": "0"})
+    with start_accepted_get(home, "any:builds/game", copy) as process:
+        home.stop(signal.SIGKILL)
+        blocker.unlink()
+        home.start()
+        assert process.wait(TIMEOUT) == 0, process.stderr.read()
+    assert read_texts(copy) == {"a": "1"}
+
+
+def test_put_whose_retry_cannot_read_its_record_has_an_unknown_outcome(office, upload):
+    write_random_file(upload.source / "asset", 100_000)
+    with upload.start_paused(20_000, "--quiet") as command:
+        command.drop_replies()
+        office.wait_for_log("result=ok")
+        update_share(office, allow_write=[])
+        command.disconnect()
+        stderr = command.finish(expected_code=1)[1]
+    assert "outcome_unknown" in stderr and "denied" in stderr
+    assert read_texts(upload.destination) == read_texts(upload.source)
+
+
+def test_put_that_resumes_before_its_commit_reports_a_plain_error(upload):
+    source_file = write_random_file(upload.source / "large", LARGE_SIZE)
+    with upload.start_staging() as command:
+        write_random_file(source_file, LARGE_SIZE)
+        command.disconnect()
+        stderr = command.finish(expected_code=1)[1]
+    assert "changed during the transfer" in stderr and "outcome_unknown" not in stderr
+
+
+def open_unused_device(device):
+    with contextlib.suppress(OSError):
+        return open(os.open(device, os.O_RDWR | os.O_EXCL), "r+b")
+
+
+@requires_loop_devices
+def test_hashes_are_not_trusted_after_a_disk_has_lost_a_write(home, share, tmp_path):
+    """The disk returns with the same device number, inode and times, but with the old data."""
+    image = tmp_path / "disk.image"
+    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b4096", "-I256", image, "32M"], check=True)
+    device = subprocess.check_output(["/sbin/losetup", "--find", "--show", image], text=True).strip()
+    try:
+        with mount_directory(["mount", device], tmp_path / "disk") as disk:
+            upload, download = (Transfer(name, home, share, disk) for name in ("put", "get"))
+            paths = [write_random_file(disk / name / "texture", 1 << 20) for name in ("game", "art")]
+            time.sleep(CACHEABLE_AGE_S)
+            for name in ("game", "art"):
+                upload.run(name, name)
+            saved = [(path.read_bytes(), path.stat()) for path in paths]
+        # This also ends the copies of the mount in other namespaces.
+        disk.rmdir()
+        with wait_until(lambda: open_unused_device(device), "the disk is unmounted") as file:
+            blocks = file.read()
+            for content, _ in saved:
+                file.seek(blocks.index(content[:4096]))
+                file.write(bytes(4096))
+            file.flush()
+            os.fsync(file.fileno())
+        with mount_directory(["mount", device], disk):
+            for path, (content, status) in zip(paths, saved):
+                assert path.read_bytes() != content
+                assert all(getattr(path.stat(), name) == getattr(status, name)
+                           for name in ("st_dev", "st_ino", "st_size", "st_mtime_ns", "st_ctime_ns"))
+            download.run()
+            assert paths[0].read_bytes() == saved[0][0]
+            upload.run("art", "art")
+            assert (share / "art/texture").read_bytes() == paths[1].read_bytes()
+    finally:
+        subprocess.run(["/sbin/losetup", "--detach", device], check=True)
