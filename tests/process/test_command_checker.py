@@ -71,10 +71,10 @@ def test_correct_history_passes():
     assert check_history(list(CORRECT_HISTORY.values())) == []
 
 
-def test_full_disk_excuses_the_loss_of_retained_data():
+def test_full_disk_excuses_no_loss_of_retained_data():
     history = CORRECT_HISTORY | {"full disk": Operation(Kind.FILL_DISK, 10, 11)}
     del history["before slow put"]
-    assert check_history(list(history.values())) == []
+    assert len(check_history(list(history.values()))) == 1
 
 
 @pytest.mark.parametrize("name, changes, expected_property", [

@@ -69,7 +69,7 @@ def test_rerun_deletes_the_partial_data_that_fills_the_disk(transfer):
     transfer.assert_copied()
 
 
-def test_deletion_needs_no_free_space(transfer, disk):
+def test_deletion_needs_free_space_only_to_retain(office, transfer, disk):
     write_texts(transfer.destination, {f"frames/{index:0200}": "" for index in range(2000)})
     write_texts(transfer.destination, {"saves": "excluded"})
     transfer.source.mkdir()
@@ -77,7 +77,12 @@ def test_deletion_needs_no_free_space(transfer, disk):
     fill_disk(disk / "filler")
     (disk / "reserve").unlink()
     subprocess.run(["sync", "--file-system", disk], check=True)
-    transfer.run(options=["--delete", "--exclude", "saves"])
+    options = ["--delete", "--allow-empty-source", "--exclude", "saves"]
+    if transfer.operation == "put":
+        assert "retention_days" in transfer.run_failing(options=options)
+        assert len(read_texts(transfer.destination)) == 2001
+        update_share(office, retention_days=0)
+    transfer.run(options=options)
     assert [path.name for path in transfer.destination.iterdir()] == ["saves"]
 
 

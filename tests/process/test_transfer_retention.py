@@ -1,12 +1,13 @@
 """A share retains what a `put` replaces or deletes: `history`, `get --before` and their limits."""
 
 import datetime
+import itertools
 import os
 import shutil
 
 import pytest
 from cluster import wait_until
-from disks import create_ext4_disk, mount_tmpfs, requires_loop_devices
+from disks import create_ext4_disk, fill_disk, mount_tmpfs, requires_loop_devices
 from shares import (RESERVED_PREFIX, Transfer, add_share, back_up_state, describe_tree, is_public,
                     list_files, list_paths, read_texts, restart_node, update_share,
                     write_random_file, write_texts)
@@ -174,22 +175,46 @@ def test_get_keeps_nothing_of_what_it_has_replaced(download):
 
 
 @requires_loop_devices
-def test_full_disk_deletes_the_oldest_retained_data_first(cluster, office, home, tmp_path):
+def test_full_disk_fails_a_put_until_the_retention_is_lowered(cluster, office, home, tmp_path):
     with create_ext4_disk(tmp_path, "64M") as disk:
         upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
         cluster.start()
         contents, commit_ids = [], []
-        for _ in range(12):
+        while shutil.disk_usage(disk).free > 8_500_000:
             contents.append(write_random_file(upload.source, 8_000_000).read_bytes())
             commit_ids.append(upload.run()["commit_id"])
-        listed_ids = [commit["id"] for commit in upload.list_commits()]
-        assert 3 <= len(listed_ids) < 12 and listed_ids == commit_ids[::-1][:len(listed_ids)]
-        for commit_id in listed_ids:
-            content = upload.get_before(commit_id).read_bytes()
-            assert contents.index(content) == commit_ids.index(commit_id) - 1
-        write_random_file(upload.source, 80_000_000)
-        assert "No space left on device" in upload.run_failing()
-        assert os.path.getsize(upload.destination) == 8_000_000
+        write_random_file(upload.source, 12_000_000)
+        error = upload.run_failing()
+        assert "No space left on device" in error and "retention_days" in error
+        assert len(commit_ids) >= 3 and upload.destination.read_bytes() == contents[-1]
+        assert all(upload.get_before(commit_id).read_bytes() == content
+                   for commit_id, content in zip(commit_ids[1:], contents))
+        update_share(office, retention_days=0)
+        upload.run()
+        assert upload.destination.read_bytes() == upload.source.read_bytes()
+
+
+@requires_loop_devices
+def test_put_on_an_almost_full_disk_retains_everything_or_changes_nothing(cluster, office, home,
+                                                                          tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
+        cluster.start()
+        old_texts = {f"a/b/c/d/{index}/asset": "old" for index in range(3)}
+        write_texts(upload.destination, old_texts)
+        write_texts(upload.source, dict.fromkeys(old_texts, "new"))
+        fill_disk(filler := disk / "filler")
+        for attempt_count in itertools.count(1):
+            result = home.run(*upload.get_arguments(), expected_code=None)
+            if result.returncode == 0:
+                break
+            assert "No space left" in result.stderr and "outcome_unknown" not in result.stderr
+            assert read_texts(upload.destination) == old_texts
+            for partial_data in upload.destination.glob(f"{RESERVED_PREFIX}*"):
+                shutil.rmtree(partial_data)
+            os.truncate(filler, filler.stat().st_size - 8192)
+        assert attempt_count > 1
+        assert read_texts(upload.get_before(upload.list_commits()[0]["id"])) == old_texts
 
 
 @requires_loop_devices

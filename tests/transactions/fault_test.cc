@@ -153,9 +153,8 @@ std::optional<std::string> RunWithFault(const Scenario& scenario, const RunOptio
         GetSubtree(simulation.DumpTree(), scenario.first.path) == scenario.first.source)) {
     return "not resumed\n" + simulation.DescribeHistory();
   }
-  // A download does not retain what it has observed, and a full disk ends the retention.
-  const std::string violation =
-      simulation.CheckGuarantees(!scenario.first.is_download && options.fault != Fault::kFullDisk);
+  // A download does not retain what it has observed.
+  const std::string violation = simulation.CheckGuarantees(!scenario.first.is_download);
   return violation.empty() ? simulation.CheckRepair({"tree",
                                                      scenario.initial,
                                                      true,

@@ -80,6 +80,9 @@ class MemoryDisk {
   const NodePointer root;
   SeededRandom random;
   FileSystem::Time time{std::chrono::hours(500'000)};
+  FileSystem::Time boot_time = time;
+  // Of the processes' wall clock.
+  std::chrono::nanoseconds clock_offset{};
   uint64_t capacity = UINT64_MAX;
   PlantedFault planted_fault = PlantedFault::kNone;
   int boot_count = 0;
@@ -111,7 +114,8 @@ class MemoryFileSystem final : public FileSystem {
                                     Confinement confinement) override;
   uint32_t GetUserId() const override { return 0; }
   std::string GetBootId() const override { return std::to_string(disk_.boot_count); }
-  Time GetTime() override { return disk_.time; }
+  Time GetTime() override { return disk_.time + disk_.clock_offset; }
+  std::chrono::nanoseconds GetUptime() override { return disk_.time - disk_.boot_time; }
   void Sleep(std::chrono::nanoseconds duration) override;
   uint64_t DrawRandom() override { return disk_.random(); }
 

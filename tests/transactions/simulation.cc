@@ -125,7 +125,7 @@ Result<TransactionOptions> MakeOptions(const Request& request, FileSystem& file_
       .is_tree = request.source.at(request.path) == kDirectoryContent,
       .deletes_extra_entries = request.deletes_extra_entries,
       .precondition = request.precondition,
-      .retention = request.is_download ? std::nullopt : std::optional(kRetention),
+      .retention = request.is_download ? std::nullopt : std::optional(kShareRetention),
       .member = "home",
       .hash_file = HashFile};
   if (request.precondition == Precondition::kVersion) {
@@ -369,10 +369,10 @@ Tree Simulation::DumpTree(bool includes_reserved) const {
 Result<std::vector<Tree>> Simulation::ReadHistory() {
   MemoryFileSystem& process = StartProcess();
   ASSIGN_OR_RETURN(const auto share, process.OpenRoot("", "", Confinement::kBeneath));
-  ASSIGN_OR_RETURN(const auto commits, ListHistory(process, *share, "", kRetention));
+  ASSIGN_OR_RETURN(const auto commits, ListHistory(process, *share, "", kShareRetention));
   std::vector<Tree> trees;
   for (const HistoryEntry& commit : commits) {
-    const auto entry = OpenRetainedEntry(process, *share, commit.path, kRetention, commit.id);
+    const auto entry = OpenRetainedEntry(process, *share, commit.path, kShareRetention, commit.id);
     ASSIGN_OR_RETURN(trees.emplace_back(),
                      entry ? ReadTree(process, *entry->root, entry->path) : Tree());
   }

@@ -14,6 +14,7 @@
 namespace vantage::transfer {
 
 inline constexpr Duration kRetention = 7 * 24h;
+inline const Retention kShareRetention{"share", kRetention};
 // The distance between the calls that get a fault. The sanitizers make a run seven times as slow.
 inline constexpr int kCallStride = VANTAGE_CALL_STRIDE;
 

@@ -26,7 +26,8 @@ Request MakePut(const Tree& files, bool deletes_extra_entries = false) {
 
 Result<> Sweep(Simulation& simulation) {
   FileSystem& process = simulation.StartProcess();
-  return SweepShare(process, *process.OpenRoot("", "", Confinement::kBeneath).value(), kRetention);
+  return SweepShare(process, *process.OpenRoot("", "", Confinement::kBeneath).value(),
+                    kShareRetention);
 }
 
 // Runs `request`, and calls `inject` before its call `call_index`. Returns null if it has fewer.
@@ -153,18 +154,20 @@ TEST(TransactionTest, RetainedDataExpires) {
   EXPECT_EQ(simulation.DumpTree(true).size(), 3);
 }
 
-TEST(TransactionTest, FullDiskEvictsOldestFirstAndOnlyIfThatHelps) {
-  constexpr size_t kSize = 10'000;
+TEST(TransactionTest, FullDiskFailsUploadUntilRetainedDataHasExpired) {
+  constexpr size_t kSize = 100'000;
   Simulation simulation(0, {}, AddDirectories({{"tree/a", std::string(kSize, '0')}}));
-  const auto put = [&](char version, size_t size) {
-    return simulation.Run(MakePut({{"tree/a", std::string(size, version)}})).outcome;
+  const auto put = [&](char version) {
+    return simulation.Run(MakePut({{"tree/a", std::string(kSize, version)}})).outcome;
   };
-  put('1', kSize);
-  put('2', kSize);
+  put('1');
+  simulation.GetDisk().time += 1h;
+  put('2');
   simulation.GetDisk().capacity = simulation.GetDisk().ComputeUsedSize() + kSize / 2;
-  EXPECT_EQ(put('3', 5 * kSize), Outcome::kFailed);
+  EXPECT_EQ(put('3'), Outcome::kFailed);
   EXPECT_EQ(simulation.ReadHistory().value().size(), 2);
-  EXPECT_EQ(put('3', kSize), Outcome::kSucceeded);
+  simulation.GetDisk().time += kRetention - 1min;
+  EXPECT_EQ(put('3'), Outcome::kSucceeded);
   EXPECT_THAT(simulation.ReadHistory().value(),
               ElementsAre(Contains(Pair("tree/a", std::string(kSize, '2'))),
                           Contains(Pair("tree/a", std::string(kSize, '1')))));

@@ -4,11 +4,15 @@
 
 #include "base/text.h"
 #include "transfer/file_operations.h"
+#include "transfer/record_age.h"
 #include "transfer/result_macros.h"
 #include "transfer/transaction_directory.h"
 
 namespace vantage::transfer {
 namespace {
+
+// A displaced tree starts one level below its transaction's home.
+constexpr size_t kMaxSearchDepth = 4 * kMaxDirectoryDepth;
 
 using TransactionVisitor = std::function<Result<>(TransactionDirectory& transaction)>;
 
@@ -20,58 +24,137 @@ Result<std::optional<DirectoryPointer>> FindDirectory(const Directory& parent,
                                                            : AllowMissing(std::move(directory));
 }
 
-// Visits the transactions for which `directory` is the home, and then those in its history.
-Result<> VisitTransactions(FileSystem& file_system, const DirectoryPointer& directory,
-                           const TransactionVisitor& visit) {
-  RETURN_IF_ERROR(TransactionDirectory::VisitAll(file_system, directory, visit));
-  ASSIGN_OR_RETURN(const auto history, FindDirectory(*directory, kHistoryName));
-  return history ? TransactionDirectory::VisitAll(file_system, *history, visit, /*is_history=*/true)
-                 : Result<>();
+// Finds every transaction that may have changed something at or below `path`. A commit can displace
+// a directory with transactions in it, such as a Btrfs subvolume with its history, so the search
+// continues in the displaced trees. Such a transaction is visited before the one that displaced it.
+struct TransactionSearch {
+  // `root` is the share or a displaced tree.
+  Result<> VisitTree(const Directory& root, size_t depth = 0) const {
+    // No path from the opened directory follows a symlink. A share need not be readable.
+    ASSIGN_OR_RETURN(const auto opened, FindDirectory(root, ""));
+    const Directory& tree = opened ? **opened : root;
+    ASSIGN_OR_RETURN(const auto directory, FindDirectory(tree, path));
+    RETURN_IF_ERROR(directory ? VisitDescendants(*directory, depth) : Result<>());
+    const Result<DirectoryPointer> start = OpenNearestDirectory(tree, path);
+    if (HasFileError(start, FileError::kNoPermission) && depth != 0) {
+      return {};
+    }
+    RETURN_IF_ERROR(start);
+    ASSIGN_OR_RETURN(const auto ancestors, ListAncestors(**start, &tree));
+    for (size_t index = directory ? 1 : 0; index < ancestors.size(); ++index) {
+      RETURN_IF_ERROR(VisitHome(ancestors[index], depth));
+    }
+    return {};
+  }
+
+  Result<> VisitDescendants(const DirectoryPointer& directory, size_t depth) const {
+    ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
+    bool has_reserved_name = false;
+    for (const DirectoryEntry& child : children) {
+      has_reserved_name |= IsReservedName(child.name);
+      if (child.is_directory && !IsReservedName(child.name) && depth < kMaxSearchDepth) {
+        ASSIGN_OR_RETURN(const auto found, FindDirectory(*directory, child.name));
+        RETURN_IF_ERROR(found ? VisitDescendants(*found, depth + 1) : Result<>());
+      }
+    }
+    return has_reserved_name ? VisitHome(directory, depth) : Result<>();
+  }
+
+  // Visits the transactions for which `directory` is the home, and then those in its history.
+  Result<> VisitHome(const DirectoryPointer& directory, size_t depth) const {
+    const auto visit_with_displaced = [&](TransactionDirectory& transaction) -> Result<> {
+      ASSIGN_OR_RETURN(const auto tree,
+                       transaction.GetRecord().is_upload&& depth < kMaxSearchDepth
+                           ? FindDirectory(transaction.GetDirectory(), kDisplacedName)
+                           : std::nullopt);
+      const Result<> result = tree ? VisitTree(**tree, depth + 1) : Result<>();
+      // It can expire meanwhile.
+      RETURN_IF_ERROR(HasFileError(result, FileError::kNotFound) ? Result<>() : result);
+      return visit(transaction);
+    };
+    RETURN_IF_ERROR(TransactionDirectory::VisitAll(file_system, directory, visit_with_displaced));
+    ASSIGN_OR_RETURN(const auto history, FindDirectory(*directory, kHistoryName));
+    return history ? TransactionDirectory::VisitAll(file_system, *history, visit_with_displaced,
+                                                    /*is_history=*/true)
+                   : Result<>();
+  }
+
+  FileSystem& file_system;
+  std::string path;
+  TransactionVisitor visit;
+};
+
+std::string GetCommitPath(const TransactionRecord& record) {
+  return JoinPath(record.home_path, record.name);
 }
 
-Result<> VisitDescendants(FileSystem& file_system, const DirectoryPointer& directory,
-                          const TransactionVisitor& visit, size_t depth = 0) {
-  ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
-  for (const DirectoryEntry& child : children) {
-    if (child.is_directory && !IsReservedName(child.name) && depth < 2 * kMaxDirectoryDepth) {
-      ASSIGN_OR_RETURN(const auto found, FindDirectory(*directory, child.name));
-      RETURN_IF_ERROR(found ? VisitDescendants(file_system, *found, visit, depth + 1) : Result<>());
+Duration GetPeriod(const TransactionDirectory& transaction, const Retention& retention) {
+  return retention.GetPeriod(transaction.GetRecord(), *transaction.GetParent());
+}
+
+// Returns false if `transaction` is running, so that its stages may hold displaced entries.
+Result<bool> CollectInterruptedCommit(TransactionDirectory& transaction) {
+  if (!transaction.GetRecord().is_upload || !transaction.IsApplying() ||
+      transaction.IsInHistory()) {
+    return true;
+  }
+  ASSIGN_OR_RETURN(const bool has_ended, transaction.Lock());
+  RETURN_IF_ERROR(has_ended ? transaction.CollectStages(*transaction.GetParent(), true) : false);
+  return has_ended;
+}
+
+// Returns the paths that `path` may mean in a commit, starting with the one that follows no
+// symlink. Each further one follows the symlinks in a longer prefix of `path`.
+Result<std::vector<std::string>> ListPathMeanings(const Directory& share, const std::string& path) {
+  const std::vector<std::string_view> names = SplitPath(path);
+  std::vector<std::string> meanings;
+  std::string prefix;
+  for (auto rest = names.begin();; prefix = JoinPath(prefix, *rest++)) {
+    Result<std::string> meaning = ResolveSharePath(share, prefix);
+    if (!meaning) {
+      // A symlink that has replaced a retained directory can lead anywhere.
+      return meanings.empty() || meaning.error().code == ErrorCode::kOverloaded
+                 ? Result<std::vector<std::string>>(tl::unexpected(meaning.error()))
+                 : meanings;
+    }
+    if (std::find(rest, names.end(), "..") == names.end()) {
+      for (auto name = rest; name != names.end(); ++name) {
+        meaning = JoinPath(*meaning, *name);
+      }
+      if (std::ranges::count(meanings, *meaning) == 0) {
+        meanings.push_back(*meaning);
+      }
+    }
+    if (rest == names.end()) {
+      return meanings;
     }
   }
-  return VisitTransactions(file_system, directory, visit);
 }
 
-// Visits every transaction that may have changed something at or below the resolved `path`.
-Result<> VisitRelatedTransactions(FileSystem& file_system, const Directory& share,
-                                  const std::string& path, const TransactionVisitor& visit) {
-  ASSIGN_OR_RETURN(const auto root, FindDirectory(share, path));
-  RETURN_IF_ERROR(root ? VisitDescendants(file_system, *root, visit) : Result<>());
-  ASSIGN_OR_RETURN(const auto start, OpenNearestDirectory(share, path));
-  ASSIGN_OR_RETURN(const auto ancestors, ListAncestors(*start, &share));
-  for (size_t index = root ? 1 : 0; index < ancestors.size(); ++index) {
-    RETURN_IF_ERROR(VisitTransactions(file_system, ancestors[index], visit));
+using CommitVisitor =
+    std::function<Result<>(TransactionDirectory& commit, const std::string& path)>;
+
+// Visits the unexpired commits at, above or below `path`, each with the meaning of `path` in it.
+// One that has just moved to a history can be visited twice.
+Result<> VisitCommits(FileSystem& file_system, const Directory& share, const std::string& path,
+                      const Retention& retention, const CommitVisitor& visit) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> meanings, ListPathMeanings(share, path));
+  for (const std::string& meaning : meanings) {
+    const auto visit_commit = [&](TransactionDirectory& transaction) {
+      const TransactionRecord& record = transaction.GetRecord();
+      const std::string commit_path = GetCommitPath(record);
+      const auto first_related = std::ranges::find_if(meanings, [&](const std::string& other) {
+        return GetRelativePath(other, commit_path) || GetRelativePath(commit_path, other);
+      });
+      const bool is_visited = record.is_upload && record.state != TransactionState::kOpen &&
+                              first_related != meanings.end() && *first_related == meaning &&
+                              retention.IsVisible(record, *transaction.GetParent()) &&
+                              !transaction.IsOlderThan(GetPeriod(transaction, retention));
+      return is_visited ? visit(transaction, meaning) : Result<>();
+    };
+    RETURN_IF_ERROR((TransactionSearch{file_system, meaning, visit_commit}.VisitTree(share)));
   }
   return {};
-}
-
-bool IsExpired(FileSystem& file_system, const TransactionRecord& record, Duration retention) {
-  return file_system.GetTime() - record.time >= retention;
-}
-
-// Returns the tree of the entries that `transaction` displaced, if its share retains them.
-Result<std::optional<DirectoryPointer>> OpenDisplacedTree(FileSystem& file_system,
-                                                          TransactionDirectory& transaction,
-                                                          Duration retention) {
-  const TransactionRecord& record = transaction.GetRecord();
-  if (!record.is_upload || record.state == TransactionState::kOpen ||
-      IsExpired(file_system, record, retention)) {
-    return std::nullopt;
-  }
-  if (record.state == TransactionState::kApplying && !transaction.IsInHistory()) {
-    ASSIGN_OR_RETURN(const bool has_ended, transaction.Lock());
-    RETURN_IF_ERROR(has_ended ? transaction.CollectStages(*transaction.GetParent(), true) : false);
-  }
-  return FindDirectory(transaction.GetDirectory(), kDisplacedName);
 }
 
 Result<bool> HasEntry(const Directory& root, const std::string& path) {
@@ -82,36 +165,49 @@ Result<bool> HasEntry(const Directory& root, const std::string& path) {
   return status.has_value();
 }
 
-Result<> DeleteIfExpired(FileSystem& file_system, TransactionDirectory& transaction,
-                         Duration retention) {
-  const TransactionRecord& record = transaction.GetRecord();
-  const bool is_abandoned = transaction.IsStalled(std::max(retention, kAbandonedAge));
-  const bool is_expired =
-      record.state != TransactionState::kOpen && IsExpired(file_system, record, retention);
-  ASSIGN_OR_RETURN(const bool has_ended, is_abandoned || is_expired ? transaction.Lock() : false);
-  if (!has_ended) {
-    return {};
+// For a transaction in a history. Returns true if it has deleted displaced entries.
+Result<bool> DeleteIfExpired(TransactionDirectory& transaction, const Retention& retention) {
+  const Duration period = GetPeriod(transaction, retention);
+  const auto is_expired = [&] {
+    return (transaction.GetRecord().state != TransactionState::kOpen &&
+            transaction.IsOlderThan(period)) ||
+           transaction.IsOlderThan(std::max(period, kAbandonedAge));
+  };
+  ASSIGN_OR_RETURN(const bool has_ended, is_expired() ? transaction.Lock() : false);
+  // Lock() reads the record again, which a resumed upload may have written.
+  if (!has_ended || !is_expired()) {
+    return false;
   }
+  const bool has_entries = transaction.GetDirectory().GetChildStatus(kDisplacedName).has_value();
   // The record outlasts a short retention, so that a late retry learns its result.
-  ASSIGN_OR_RETURN(const bool is_deleted,
-                   is_abandoned ? transaction.Remove() : transaction.DeleteDisplacedEntries());
-  return is_deleted ? Result<>()
-                    : MakeError(ErrorCode::kIo,
-                                "{} keeps entries that another program wrote during a commit; "
-                                "delete it once they are not needed",
-                                QuoteText(transaction.GetDirectory().GetDisplayPath()));
+  ASSIGN_OR_RETURN(const bool is_deleted, transaction.IsOlderThan(kAbandonedAge)
+                                              ? transaction.Remove()
+                                              : transaction.DeleteDisplacedEntries());
+  if (!is_deleted) {
+    return MakeError(ErrorCode::kIo,
+                     "{} keeps entries that another program wrote during a commit, or that another "
+                     "commit still retains; delete it once they are not needed",
+                     QuoteText(transaction.GetDirectory().GetDisplayPath()));
+  }
+  return has_entries;
 }
 
-uint64_t ComputeSize(const Directory& parent, const std::string& name) {
-  const Result<DirectoryPointer> directory = parent.OpenDirectory(name);
-  if (!directory) {
-    return parent.GetChildStatus(name).value_or(FileStatus{}).size;
+Result<> SweepTransaction(FileSystem& file_system, const Directory& share,
+                          TransactionDirectory& transaction, const Retention& retention) {
+  const TransactionRecord& record = transaction.GetRecord();
+  // Without a checkpoint it only expires later. A running upload may be deleting its directory.
+  if (transaction.IsInHistory() || (record.is_upload && transaction.IsStalled(kProgressTimeout))) {
+    static_cast<void>(SaveRecordAge(file_system, transaction.GetDirectory(), record));
   }
-  uint64_t size = 0;
-  for (const auto& child : (*directory)->ListChildren().value_or(std::vector<DirectoryEntry>())) {
-    size += ComputeSize(**directory, child.name);
+  if (transaction.IsInHistory()) {
+    return DeleteIfExpired(transaction, retention).map([](bool) {});
   }
-  return size;
+  // Retiring another share's upload would move it to a history in which that share cannot find it.
+  if (!retention.IsVisible(record, *transaction.GetParent()) || !transaction.IsAbandoned()) {
+    return CollectInterruptedCommit(transaction).map([](bool) {});
+  }
+  ASSIGN_OR_RETURN(const bool has_ended, transaction.Lock());
+  return has_ended ? transaction.Retire(&share) : Result<>();
 }
 
 }  // namespace
@@ -133,139 +229,112 @@ Result<std::string> ResolveSharePath(const Directory& share, const std::string& 
 }
 
 Result<std::vector<HistoryEntry>> ListHistory(FileSystem& file_system, const Directory& share,
-                                              const std::string& path, Duration retention) {
-  ASSIGN_OR_RETURN(const std::string resolved_path, ResolveSharePath(share, path));
+                                              const std::string& path, const Retention& retention) {
   std::vector<HistoryEntry> entries;
-  const auto add_entry = [&](TransactionDirectory& transaction) -> Result<> {
-    ASSIGN_OR_RETURN(const auto tree, OpenDisplacedTree(file_system, transaction, retention));
-    ASSIGN_OR_RETURN(const bool has_entry, tree ? HasEntry(**tree, resolved_path) : false);
-    const TransactionRecord& record = transaction.GetRecord();
-    const std::string commit_path = JoinPath(record.home_path, record.name);
-    // One that has just moved to a history can be visited twice.
-    if ((has_entry || (tree && GetRelativePath(commit_path, resolved_path))) &&
-        std::ranges::count(entries, transaction.GetId(), &HistoryEntry::id) == 0) {
-      entries.push_back({transaction.GetId(), record.member, record.time, record.version,
-                         commit_path, record.state == TransactionState::kCommitted});
+  const auto add_entry = [&](TransactionDirectory& commit, const std::string& meaning) -> Result<> {
+    // One commit must not hide the others. OpenRetainedEntry() reports the error.
+    const bool is_collected = CollectInterruptedCommit(commit) == true;
+    ASSIGN_OR_RETURN(const auto tree, FindDirectory(commit.GetDirectory(), kDisplacedName));
+    ASSIGN_OR_RETURN(const bool has_entry, tree ? HasEntry(**tree, meaning) : false);
+    const TransactionRecord& record = commit.GetRecord();
+    const std::string commit_path = GetCommitPath(record);
+    // An interrupted commit that has displaced nothing has no tree.
+    const bool is_inside = (tree || commit.IsApplying()) && GetRelativePath(commit_path, meaning);
+    if ((has_entry || is_inside || !is_collected) &&
+        std::ranges::count(entries, commit.GetId(), &HistoryEntry::id) == 0) {
+      entries.push_back({commit.GetId(), record.member, record.time, record.version, commit_path,
+                         record.state == TransactionState::kCommitted});
     }
     return {};
   };
-  RETURN_IF_ERROR(VisitRelatedTransactions(file_system, share, resolved_path, add_entry));
+  RETURN_IF_ERROR(VisitCommits(file_system, share, path, retention, add_entry));
   std::ranges::sort(entries, std::greater(), &HistoryEntry::time);
   return entries;
 }
 
 Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory& share,
-                                        const std::string& path, Duration retention,
+                                        const std::string& path, const Retention& retention,
                                         const std::string& id) {
-  ASSIGN_OR_RETURN(const std::string resolved_path, ResolveSharePath(share, path));
-  std::optional<DirectoryPointer> tree;
-  const auto open_tree = [&](TransactionDirectory& transaction) -> Result<> {
-    if (transaction.GetId() == id) {
-      ASSIGN_OR_RETURN(tree, OpenDisplacedTree(file_system, transaction, retention));
+  bool is_known = false;
+  std::optional<RetainedEntry> entry;
+  const auto open_entry = [&](TransactionDirectory& commit,
+                              const std::string& meaning) -> Result<> {
+    if (commit.GetId() != id) {
+      return {};
     }
+    ASSIGN_OR_RETURN(const bool is_collected, CollectInterruptedCommit(commit));
+    if (!is_collected) {
+      return MakeBusyError(share.GetDisplayPath(path));
+    }
+    ASSIGN_OR_RETURN(const auto tree, FindDirectory(commit.GetDirectory(), kDisplacedName));
+    ASSIGN_OR_RETURN(const bool has_entry, tree ? HasEntry(**tree, meaning) : false);
+    is_known |= tree || commit.IsApplying();
+    entry = has_entry ? RetainedEntry{*tree, meaning} : entry;
     return {};
   };
-  RETURN_IF_ERROR(VisitRelatedTransactions(file_system, share, resolved_path, open_tree));
-  ASSIGN_OR_RETURN(const bool has_entry, tree ? HasEntry(**tree, resolved_path) : false);
-  if (!has_entry) {
+  RETURN_IF_ERROR(VisitCommits(file_system, share, path, retention, open_entry));
+  if (!entry) {
     return MakeError(ErrorCode::kIo, "commit {} {} {}", QuoteText(id),
-                     tree ? "replaced and deleted nothing at" : "is unknown or has expired for",
+                     is_known ? "replaced and deleted nothing at" : "is unknown or has expired for",
                      QuoteText(share.GetDisplayPath(path)));
   }
-  return RetainedEntry{*tree, resolved_path};
+  return *entry;
 }
 
-Result<> SweepShare(FileSystem& file_system, const Directory& share, Duration retention) {
+Result<> SweepShare(FileSystem& file_system, const Directory& share, const Retention& retention) {
   Result<> first_error;
-  const auto sweep = [&](TransactionDirectory& transaction) -> Result<> {
-    if (transaction.IsInHistory()) {
-      return DeleteIfExpired(file_system, transaction, retention);
-    }
-    ASSIGN_OR_RETURN(const bool has_ended,
-                     transaction.IsStalled(kAbandonedAge) ? transaction.Lock() : false);
-    return has_ended ? transaction.Retire(&share) : Result<>();
-  };
-  RETURN_IF_ERROR(VisitRelatedTransactions(file_system, share, "", [&](auto& transaction) {
-    const Result<> result = sweep(transaction);
+  const auto sweep = [&](TransactionDirectory& transaction) {
+    const Result<> result = SweepTransaction(file_system, share, transaction, retention);
     first_error = first_error ? result : first_error;
     return Result<>();
-  }));
+  };
+  RETURN_IF_ERROR((TransactionSearch{file_system, "", sweep}.VisitTree(share)));
   return first_error;
 }
 
 Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& history,
-                              Duration retention) {
+                              const Retention& retention) {
   ASSIGN_OR_RETURN(const auto children, history->ListChildren());
-  // A commit is later than the generation of its ID.
-  const std::string end_id = GenerateTransactionId(file_system, file_system.GetTime() - retention);
+  // The times in the IDs only select the candidates. The sweep finds any others.
+  const std::string end_id =
+      GenerateTransactionId(file_system, file_system.GetTime() - retention.period);
   for (auto child = children.begin(); child != children.end() && child->name < end_id; ++child) {
     // The sweep removes the records.
     ASSIGN_OR_RETURN(auto transaction,
                      history->GetChildStatus(JoinPath(child->name, kDisplacedName))
                          ? TransactionDirectory::Open(file_system, history, child->name)
                          : std::nullopt);
-    if (transaction && transaction->IsInHistory()) {
-      // The sweep reports the error.
-      static_cast<void>(DeleteIfExpired(file_system, *transaction, retention));
+    // The sweep reports an error. The commits after an unexpired one are younger.
+    if (transaction && transaction->IsInHistory() &&
+        DeleteIfExpired(*transaction, retention) == false) {
+      break;
     }
   }
   return {};
 }
 
-Result<bool> EvictPartialData(FileSystem& file_system, const Directory& share,
-                              const Directory& home, const std::string& spared_path) {
+Result<bool> FreeShareSpace(FileSystem& file_system, const Directory& share,
+                            const Retention& retention, const Directory& home,
+                            const std::string& spared_path) {
   ASSIGN_OR_RETURN(const FileStatus home_status, home.GetStatus());
   ASSIGN_OR_RETURN(const std::string resolved_path, ResolvePath(share, spared_path));
   bool has_deleted = false;
-  RETURN_IF_ERROR(VisitRelatedTransactions(file_system, share, "", [&](auto& other) -> Result<> {
+  const auto free_space = [&](TransactionDirectory& other) -> Result<> {
+    if (other.IsInHistory()) {
+      // After an error, only some of its entries remain.
+      has_deleted |= DeleteIfExpired(other, retention).value_or(true);
+      return {};
+    }
     ASSIGN_OR_RETURN(const FileStatus status, other.GetDirectory().GetStatus());
     ASSIGN_OR_RETURN(const std::string home_path, other.GetParent()->ResolvePath());
-    if (!other.IsInHistory() && status.device == home_status.device &&
+    if (status.device == home_status.device &&
         JoinPath(home_path, other.GetRecord().name) != resolved_path && other.Lock() == true) {
       has_deleted |= other.DeleteStagedFiles() == true;
     }
     return {};
-  }));
-  return has_deleted;
-}
-
-Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,
-                               const Directory& home, uint64_t needed_size) {
-  ASSIGN_OR_RETURN(const FileStatus home_status, home.GetStatus());
-  constexpr uint64_t kMaxAvailableSizeDrift = uint64_t{64} << 20;
-  ASSIGN_OR_RETURN(const uint64_t available_size, home.GetAvailableSize());
-  uint64_t attainable_size = available_size;
-  ASSIGN_OR_RETURN(const auto ancestors, ListAncestors(home, &share));
-  std::multimap<FileSystem::Time, std::pair<DirectoryPointer, std::string>> commits;
-  const auto add_commit = [&](TransactionDirectory& transaction) -> Result<> {
-    const Directory& directory = transaction.GetDirectory();
-    const Result<FileStatus> status = directory.GetChildStatus(kDisplacedName);
-    // Much more space there means that another quota applies.
-    if (transaction.IsInHistory() && status && status->device == home_status.device &&
-        directory.GetAvailableSize().value_or(0) <= available_size + kMaxAvailableSizeDrift) {
-      commits.insert(
-          {transaction.GetRecord().time, {transaction.GetParent(), transaction.GetId()}});
-      attainable_size += attainable_size < needed_size ? ComputeSize(directory, kDisplacedName) : 0;
-    }
-    return {};
   };
-  for (const DirectoryPointer& ancestor : ancestors) {
-    RETURN_IF_ERROR(VisitTransactions(file_system, ancestor, add_commit));
-  }
-  for (auto commit = commits.begin(); attainable_size >= needed_size && commit != commits.end();
-       ++commit) {
-    const auto& [history, id] = commit->second;
-    ASSIGN_OR_RETURN(auto transaction, TransactionDirectory::Open(file_system, history, id));
-    // What remains of a commit is unobserved.
-    if (transaction && transaction->Lock().value_or(false)) {
-      const uint64_t size = ComputeSize(transaction->GetDirectory(), kDisplacedName);
-      if (transaction->DeleteDisplacedEntries().value_or(false) ||
-          ComputeSize(transaction->GetDirectory(), kDisplacedName) < size) {
-        return true;
-      }
-    }
-  }
-  return false;
+  RETURN_IF_ERROR((TransactionSearch{file_system, "", free_space}.VisitTree(share)));
+  return has_deleted;
 }
 
 }  // namespace vantage::transfer

@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "file_system/file_system.h"
 #include "transfer/manifest.h"
+#include "transfer/retention.h"
 
 namespace vantage::transfer {
 
@@ -25,7 +26,7 @@ struct HistoryEntry {
 // Returns the retained commits at or below `path`, and those above it that displaced something
 // there, newest first.
 Result<std::vector<HistoryEntry>> ListHistory(FileSystem& file_system, const Directory& share,
-                                              const std::string& path, Duration retention);
+                                              const std::string& path, const Retention& retention);
 
 // An ordinary file or tree. `path` in `root` has no symlink and no reserved name.
 struct RetainedEntry {
@@ -33,27 +34,26 @@ struct RetainedEntry {
   std::string path;
 };
 
-// Returns what the commit `id` replaced or deleted at or below `path`.
+// Returns what the commit `id` replaced or deleted at or below `path`. A symlink of the present
+// tree is followed only as far as the commit's destination, in which the commit has followed none.
 Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory& share,
-                                        const std::string& path, Duration retention,
+                                        const std::string& path, const Retention& retention,
                                         const std::string& id);
 
-// Deletes the expired commits and abandoned transactions. Lists every directory of the share, so
-// call it rarely: each commit also deletes the expired commits of its file system.
-Result<> SweepShare(FileSystem& file_system, const Directory& share, Duration retention);
+// Deletes the expired commits and abandoned transactions, saves the ages of the others, and
+// collects what interrupted commits have displaced. Lists every directory of the share, so call it
+// rarely: each commit also deletes the expired commits of its file system.
+Result<> SweepShare(FileSystem& file_system, const Directory& share, const Retention& retention);
 
 // `history` is a directory named kHistoryName.
 Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& history,
-                              Duration retention);
+                              const Retention& retention);
 
-// Deletes the staged files of the share's interrupted transactions on the file system of `home`,
-// unless their destination is `spared_path`. Returns true if there were any.
-Result<bool> EvictPartialData(FileSystem& file_system, const Directory& share,
-                              const Directory& home, const std::string& spared_path);
-// Deletes what the oldest commit on the file system of `home` displaced. Returns false if there is
-// none, or if deleting all would not make `needed_size` bytes available.
-Result<bool> EvictOldestCommit(FileSystem& file_system, const Directory& share,
-                               const Directory& home, uint64_t needed_size);
+// Deletes the expired commits, and the staged files of the interrupted transactions on the file
+// system of `home` unless their destination is `spared_path`. Returns true if there were any.
+Result<bool> FreeShareSpace(FileSystem& file_system, const Directory& share,
+                            const Retention& retention, const Directory& home,
+                            const std::string& spared_path);
 
 // Returns the path in `share` of `absolute_path`, to which `requested_path` has led. Fails if that
 // is outside, or is staged or retained data.

@@ -14,12 +14,25 @@ constexpr uint16_t kStickyBit = 01000;
 // By ContainerKind, after kReservedPrefix.
 constexpr std::array<std::string_view, 3> kKindLabels = {"stage-", "commit", "revoked-"};
 
-tl::unexpected<Error> MakeIncompleteError(const Directory& directory,
-                                          const std::string& marker_name) {
+bool IsNamesFile(const std::string& name) { return name.starts_with(kNamesFile); }
+
+// Until its transaction has collected it, a stage holds the only copy of the displaced entries. As
+// an idle container it marks nothing, and is still collected.
+tl::unexpected<Error> MakeIncompleteError(const Directory& directory, const Marker& marker) {
+  const auto entries = directory.OpenDirectory(JoinPath(marker.name, marker.stage_name))
+                           .and_then(&Directory::ListChildren);
+  const bool is_deletable =
+      marker.kind == ContainerKind::kIdle || marker.kind == ContainerKind::kOld ||
+      (entries && std::ranges::all_of(*entries, IsNamesFile, &DirectoryEntry::name));
+  const std::string idle_name = fmt::format("{}{}{}", kReservedPrefix, kKindLabels.front(),
+                                            marker.name.substr(kReservedPrefix.size()));
   return MakeError(ErrorCode::kIo,
                    "{} is incomplete, because a transfer to it failed or was interrupted; repeat "
-                   "that transfer, or delete {} in it to accept the directory as it is",
-                   QuoteText(directory.GetDisplayPath()), QuoteText(marker_name));
+                   "that transfer, or {} to accept the directory as it is",
+                   QuoteText(directory.GetDisplayPath()),
+                   is_deletable ? fmt::format("delete {} in it", QuoteText(marker.name))
+                                : fmt::format("rename {} in it to {}", QuoteText(marker.name),
+                                              QuoteText(idle_name)));
 }
 
 }  // namespace
@@ -141,8 +154,7 @@ Result<> DeleteContainer(const Directory& directory, const Marker& marker, bool 
   if (container && !marker.stage_name.empty()) {
     ASSIGN_OR_RETURN(const DirectoryPointer stage, (*container)->OpenDirectory(marker.stage_name));
     ASSIGN_OR_RETURN(const auto entries, stage->ListChildren());
-    if (!std::ranges::all_of(
-            entries, [](const auto& entry) { return entry.name.starts_with(kNamesFile); })) {
+    if (!std::ranges::all_of(entries, IsNamesFile, &DirectoryEntry::name)) {
       return {};
     }
     RETURN_IF_ERROR(needs_sync ? stage->Sync().and_then([&] { return (*container)->Sync(); })
@@ -229,7 +241,7 @@ Result<> RemovePlaceholder(FileSystem& file_system, const Directory& directory,
 tl::unexpected<Error> MakePlaceholderError(FileSystem& file_system, const Directory& directory) {
   const Result<FileStatus> status = directory.GetChildStatus(kUncommittedName);
   return status && IsStalled(file_system, *status, kProgressTimeout)
-             ? MakeIncompleteError(directory, kUncommittedName)
+             ? MakeIncompleteError(directory, Marker{kUncommittedName})
              : MakeBusyError(directory.GetDisplayPath());
 }
 
@@ -256,7 +268,7 @@ Result<std::optional<std::vector<DirectoryEntry>>> ListSourceDirectory(FileSyste
     // A retained directory keeps the markers that it had when it was displaced.
     if (marker && marker->IsIncomplete() &&
         directory.ResolvePath().value_or("").find(kReservedPrefix) == std::string::npos) {
-      return MakeIncompleteError(directory, marker->name);
+      return MakeIncompleteError(directory, *marker);
     }
   }
   if (IsPlaceholder(children)) {
@@ -287,7 +299,7 @@ Result<> CheckEnclosingTrees(FileSystem& file_system, const Directory& root) {
     if (!paths || std::ranges::any_of(*paths, [&](const std::string& path) {
           return GetRelativePath(JoinPath(tree_path, path), root_path).has_value();
         })) {
-      return MakeIncompleteError(*tree, marker->name);
+      return MakeIncompleteError(*tree, *marker);
     }
   }
   return {};

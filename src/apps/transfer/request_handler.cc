@@ -195,6 +195,11 @@ Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& auth
     summary.error().message = fmt::format("the precondition does not hold for {}; nothing changed",
                                           QuoteText(authorized.request.path));
   }
+  if (HasFileError(summary, FileError::kNoSpace) && share.retention.period > 0s) {
+    summary.error().message +=
+        "; a share keeps replaced and deleted files until they expire, so free other space on its "
+        "disk, or lower its retention_days and reload its node";
+  }
   RETURN_IF_ERROR(summary);
   RETURN_IF_ERROR(messages.Send(MessageType::kDone, summary->Encode()));
   return messages.Flush().and_then([&] { return summary; });

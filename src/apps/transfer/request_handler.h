@@ -21,7 +21,7 @@ struct OpenShare {
   FileSystem& file_system;
   DirectoryPointer root;
   ShareLayout layout;
-  Duration retention;
+  Retention retention;
   TransferCache& cache;
   // Calls OpenShareRoot() again. It owns what it needs, because a Source keeps it.
   std::function<Result<ShareRoot>()> reopen_root;

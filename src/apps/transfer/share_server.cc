@@ -20,15 +20,16 @@ constexpr size_t kMaxPeerTransferCount = 64;
 // Per share. These count towards no other limit, so that a stalled share does not block the others.
 constexpr size_t kMaxAbandonedTransferCount = 64;
 constexpr Duration kRequestTimeout = 30s;
-constexpr Duration kMaintenanceInterval = 6h;
+// The interval doubles, so that a machine that is never up for long still counts at least half of
+// its uptime towards the age of retained data.
+constexpr Duration kMinMaintenanceInterval = 10min;
+constexpr Duration kMaxMaintenanceInterval = 6h;
 constexpr Duration kSweepInterval = 5s;
 constexpr const char* kUnknownRequest = "operation=unknown";
 
 bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
   return IsAllowed(rules, {.name = peer.name, .groups = peer.groups});
 }
-
-Duration GetRetention(const ShareConfig& share) { return Scale(24h, share.retention_days); }
 
 std::string DescribeRequest(const Request& request) {
   constexpr std::array kOperationNames = {"get", "put", "ls", "history"};
@@ -115,7 +116,7 @@ bool ShareServer::Stop(Duration timeout) {
 void ShareServer::StartMaintenance() {
   const std::lock_guard lock(shared_state_->mutex);
   for (const ShareConfig& share : config_->shares) {
-    if (shared_state_->maintained_paths.contains(share.path)) {
+    if (shared_state_->maintained_shares.contains({share.name, share.path})) {
       continue;
     }
     std::jthread thread =
@@ -123,17 +124,18 @@ void ShareServer::StartMaintenance() {
           LowerThreadPriority();
           const Result<ShareRoot> root = OpenShareRoot(share, *config, state->path_inspector);
           if (root && !share.allow_write.empty()) {
-            if (const Result<> status =
-                    SweepShare(GetNativeFileSystem(), *root->directory, GetRetention(share));
+            if (const Result<> status = SweepShare(
+                    GetNativeFileSystem(), *root->directory,
+                    MakeRetention(share, root->directory, config, {state, &state->path_inspector}));
                 !status) {
               spdlog::warn("share {}: {}", QuoteText(share.name), status.error().message);
             }
           }
           const std::lock_guard end_lock(state->mutex);
-          state->maintained_paths.erase(share.path);
+          state->maintained_shares.erase({share.name, share.path});
         });
     if (thread.joinable()) {
-      shared_state_->maintained_paths.insert(share.path);
+      shared_state_->maintained_shares.insert({share.name, share.path});
       thread.detach();
     }
   }
@@ -152,7 +154,8 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
   Instant sweep_time = ReadMonotonicClock();
   // AdmitPeer() limits them.
   std::optional<ThreadPool> threads(SIZE_MAX);
-  for (Instant maintenance_time = ReadMonotonicClock() + kMaintenanceInterval;;) {
+  const Instant start_time = ReadMonotonicClock();
+  for (Instant maintenance_time = start_time + kMinMaintenanceInterval;;) {
     Result<client::Stream> stream = listener->Accept(kSweepInterval);
     if (!stream && stream.error().code != ErrorCode::kTimeout) {
       break;
@@ -166,7 +169,7 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
       }
     }
     if (now >= maintenance_time) {
-      maintenance_time = now + kMaintenanceInterval;
+      maintenance_time = now + std::min(now - start_time, kMaxMaintenanceInterval);
       const std::lock_guard lock(mutex_);
       StartMaintenance();
     }
@@ -314,8 +317,13 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   ASSIGN_OR_RETURN(const ShareRoot root, request.operation == Operation::kGet
                                              ? download_roots_.OpenRoot(share, open_root)
                                              : open_root());
-  const OpenShare open_share{GetNativeFileSystem(), root.directory, root.layout,
-                             GetRetention(share),   cache_,         open_root};
+  const OpenShare open_share{GetNativeFileSystem(),
+                             root.directory,
+                             root.layout,
+                             MakeRetention(share, root.directory, worker.config,
+                                           {shared_state_, &shared_state_->path_inspector}),
+                             cache_,
+                             open_root};
   if (request.operation != Operation::kGet) {
     return HandleRequest(worker.messages, *worker.request, open_share, worker.progress);
   }

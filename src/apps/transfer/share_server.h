@@ -77,8 +77,8 @@ class ShareServer {
   struct SharedState {
     PathInspector path_inspector;
     std::mutex mutex;
-    // Those that have a thread.
-    std::set<std::filesystem::path> maintained_paths;
+    // The names and paths of those that have a thread.
+    std::set<std::pair<std::string, std::filesystem::path>> maintained_shares;
   };
 
   void AcceptTransfers(const std::stop_token& stop);

@@ -206,7 +206,7 @@ Result<> StagingArea::RetireTransactions(const Manifest& manifest) const {
       static_cast<void>(RemoveEntry(*other.GetParent(), other.GetName(), /*is_directory=*/true));
     }
     ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(other, manifest));
-    const bool is_abandoned = other.IsStalled(kAbandonedAge);
+    const bool is_abandoned = other.IsAbandoned();
     if (!is_superseded && !is_abandoned) {
       // This commit may have cleared some of its markers.
       return other.CollectStages(*other.GetParent(), other.NeedsMarkers()).map([](bool) {});

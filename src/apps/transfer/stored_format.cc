@@ -61,9 +61,13 @@ Result<Summary> Summary::Decode(ByteView payload) {
 Bytes Summary::Encode() const { return EncodeFields(*this); }
 
 Result<TransactionRecord> TransactionRecord::Decode(ByteView content) {
-  ByteReader reader = OpenPayload(content);
+  ByteReader stored = OpenPayload(content);
+  Bytes payload = CopyBytes(stored.ReadRemaining());
+  // The fields that an earlier release lacks read as zeros.
+  payload.resize(payload.size() + EncodeFields(TransactionRecord{}).size());
+  ByteReader reader(payload);
   auto record = ReadFields<TransactionRecord>(reader);
-  if (!reader.IsValid() || record.state > TransactionState::kCommitted ||
+  if (!stored.IsValid() || !reader.IsValid() || record.state > TransactionState::kCommitted ||
       !IsValid(record.summary)) {
     return MakeFormatError("transaction record");
   }

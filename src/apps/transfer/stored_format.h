@@ -48,6 +48,14 @@ enum class TransactionState : uint8_t {
   kCommitted,
 };
 
+// A reading of FileSystem::GetUptime(). Two are comparable if they have one `boot_key`.
+struct UptimeReading {
+  uint64_t boot_key = 0;
+  uint64_t milliseconds = 0;
+
+  bool operator==(const UptimeReading&) const = default;
+};
+
 // A transaction's "home" is the root of its tree, or the parent of its lone file. Paths are
 // relative to it.
 struct TransactionRecord {
@@ -68,6 +76,11 @@ struct TransactionRecord {
   std::set<std::string> staged_directories;
   std::set<std::string> marked_directories;
   Summary summary;
+  // Release 0.3.0 wrote none of the remaining fields, which are then empty or zero.
+  UptimeReading write_uptime;
+  // For an upload: its share, and that share's retention at its start.
+  std::string share_name;
+  int64_t retention_ns = 0;
 
   static Result<TransactionRecord> Decode(ByteView content);
   Bytes Encode() const;

@@ -154,11 +154,8 @@ class FileTransaction final : public Transaction {
 
   bool FreeSpace() override {
     std::set<std::string> needed_names;
-    uint64_t needed_size = 0;
     const auto add_file = [&](const Entry& entry) {
       const std::string name = GetStagedName(destination_.ToPath(entry.path));
-      const auto status = directory_->GetDirectory().GetChildStatus(name);
-      needed_size += entry.size - std::min(entry.size, status ? status->size : 0);
       needed_names.insert(entry.type == EntryType::kFile ? name : "");
       return Result<>();
     };
@@ -173,10 +170,10 @@ class FileTransaction final : public Transaction {
     if (!options_.retention || !home) {
       return false;
     }
-    // Partial data can be sent again, and retained data cannot. Finding it lists the whole share.
-    return (!std::exchange(has_evicted_partial_data_, true) &&
-            EvictPartialData(file_system_, *options_.base, **home, GetTargetPath()) == true) ||
-           EvictOldestCommit(file_system_, *options_.base, **home, needed_size) == true;
+    // Finding it lists the whole share.
+    return !std::exchange(has_swept_share_, true) &&
+           FreeShareSpace(file_system_, *options_.base, *options_.retention, **home,
+                          GetTargetPath()) == true;
   }
 
   Result<std::optional<Summary>> Commit() override {
@@ -218,6 +215,7 @@ class FileTransaction final : public Transaction {
 
  private:
   std::string GetDisplayPath() const { return destination_.GetDisplayPath(); }
+  bool RetainsEntries() const { return options_.retention && options_.retention->period > 0s; }
   Validator MakeValidator() {
     return {destination_, directory_ ? &*directory_ : nullptr, committer_};
   }
@@ -229,7 +227,7 @@ class FileTransaction final : public Transaction {
   std::invoke_result_t<Call> RetryWithSpace(const Call& call) {
     auto result = call();
     while (HasFileError(result, FileError::kNoSpace) &&
-           (FreeSpace() || !std::exchange(is_disk_full_, true))) {
+           (FreeSpace() || (!RetainsEntries() && !std::exchange(is_disk_full_, true)))) {
       if (is_disk_full_ && directory_) {
         directory_->AllowUnsavedFiles();
       }
@@ -290,6 +288,10 @@ class FileTransaction final : public Transaction {
                              .name = destination_.name,
                              .member = options_.member,
                              .staged_directories = {""}};
+    if (options_.retention) {
+      record.share_name = options_.retention->share_name;
+      record.retention_ns = options_.retention->period.count();
+    }
     const std::string home_path = destination_.GetHomePath();
     ASSIGN_OR_RETURN(record.home_path,
                      record.is_upload ? ResolveSharePath(*options_.base, home_path) : "");
@@ -440,6 +442,7 @@ class FileTransaction final : public Transaction {
                                          : directory_->AddExpectedEntries(plan.displaced));
     RETURN_IF_ERROR(SaveObservation());
     RETURN_IF_ERROR(SaveCondition(destination_, *directory_));
+    RETURN_IF_ERROR(RetainsEntries() ? directory_->CheckSpaceToRetain() : Result<>());
     Result<> result = committer.ActivateMarkers()
                           .and_then([&] { return directory_->WriteRecord(record); })
                           .and_then([&] { return committer.ApplyChanges(plan.displaced); });
@@ -490,7 +493,7 @@ class FileTransaction final : public Transaction {
     RETURN_IF_ERROR(committer.DeactivateMarkers());
     RETURN_IF_ERROR(RetryWithSpace([&] {
       return directory_->CollectStages(*destination_.home, /*keeps_markers=*/false,
-                                       options_.retention ? nullptr : &plan.displaced);
+                                       RetainsEntries() ? nullptr : &plan.displaced);
     }));
     RETURN_IF_ERROR(directory_->DeleteStagedFiles());
     // No guarantee depends on these two.
@@ -525,12 +528,11 @@ class FileTransaction final : public Transaction {
       return directory_->WriteRecord(record);
     };
     Result<> result = RetryWithSpace(finish);
-    // On a full disk, this commit's data is the oldest that is left.
-    if (HasFileError(result, FileError::kNoSpace) || !directory_->CanRetain() ||
-        *options_.retention == 0s) {
+    if (!RetainsEntries()) {
       static_cast<void>(directory_->DeleteDisplacedEntries());
+      result = HasFileError(result, FileError::kNoSpace) ? finish() : result;
     }
-    RETURN_IF_ERROR(HasFileError(result, FileError::kNoSpace) ? finish() : result);
+    RETURN_IF_ERROR(result);
     static_cast<void>(
         RemoveEntry(directory_->GetDirectory(), kObservedName, /*is_directory=*/false));
     if (directory_->IsInHistory()) {
@@ -568,7 +570,7 @@ class FileTransaction final : public Transaction {
   // The digest of kObservedName in `directory_`, if it is known.
   std::optional<Sha256Digest> saved_observation_;
   bool is_disk_full_ = false;
-  bool has_evicted_partial_data_ = false;
+  bool has_swept_share_ = false;
   // These two are set once it is registered.
   std::optional<TransactionDirectory> directory_;
   std::optional<StagingArea> staging_;

@@ -13,6 +13,7 @@
 #include "file_system/file_system.h"
 #include "transfer/exclude_list.h"
 #include "transfer/manifest.h"
+#include "transfer/retention.h"
 #include "transfer/stored_format.h"
 
 namespace vantage::transfer {
@@ -54,7 +55,7 @@ struct TransactionOptions {
   Precondition precondition = Precondition::kUnchanged;
   Version expected_version{};
   // Set for an upload, which can be resumed and whose share retains what it displaces.
-  std::optional<Duration> retention;
+  std::optional<Retention> retention;
   std::string member;
   FileHasher hash_file;
   // Returns the digest of the file with `status`, if any change since it was hashed would show
@@ -130,8 +131,8 @@ class Transaction {
   virtual Result<> FinishStagedFile(const Entry& entry, const File& file) = 0;
   // Call it while data arrives, so that later transactions keep waiting. It is cheap.
   virtual void ReportProgress() = 0;
-  // Call it after FileError::kNoSpace. Deletes unneeded partial data, or else the oldest retained
-  // data. Returns false if that cannot help.
+  // Call it after FileError::kNoSpace. Deletes unneeded partial data and expired commits. Returns
+  // false if there are none.
   virtual bool FreeSpace() = 0;
 
   // Returns nothing, and changes nothing, if the destination has changed in a way that the

@@ -7,7 +7,9 @@
 #include "base/text.h"
 #include "transfer/file_operations.h"
 #include "transfer/marker.h"
+#include "transfer/record_age.h"
 #include "transfer/result_macros.h"
+#include "transfer/snapshot_match.h"
 #include "transfer/task_queue.h"
 
 namespace vantage::transfer {
@@ -26,70 +28,94 @@ bool IsHexadecimal(std::string_view text, size_t size) {
   return text.size() == size && text.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
-// A rename changes the change time, and a copy of the whole disk the inode number.
-Result<bool> MatchSnapshot(const Directory& parent, const std::string& name,
-                           const FileStatus& status, const std::optional<Snapshot>& expected,
-                           bool compares_inode) {
-  if (!expected || expected->type != status.type || status.type == FileType::kDirectory) {
-    return expected && expected->type == status.type;
-  }
-  if (status.type == FileType::kSymlink) {
-    return parent.ReadSymlink(name).map([&](const std::string& target) {
-      return ComputeSha256(AsBytes(target)) == expected->digest;
-    });
-  }
-  return expected->size == status.size && expected->modification_time == status.modification_time &&
-         (!compares_inode || expected->inode == 0 || expected->inode == status.inode);
-}
-
-// Another transaction's data in a displaced directory is deleted by that transaction's rules.
-Result<> RemoveReserved(FileSystem& file_system, const DirectoryPointer& parent,
-                        const std::string& name) {
-  if (name == kHistoryName) {
-    ASSIGN_OR_RETURN(const DirectoryPointer history, parent->OpenDirectory(name));
-    RETURN_IF_ERROR(TransactionDirectory::VisitAll(
-        file_system, history, [](auto& other) { return other.Remove().map([](bool) {}); }, true));
-    const Result<> result = RemoveEntry(*parent, name, /*is_directory=*/true);
-    return HasFileError(result, FileError::kExists) ? Result<>() : result;
-  }
-  ASSIGN_OR_RETURN(auto other, TransactionDirectory::Open(file_system, parent, name));
-  if (other) {
-    RETURN_IF_ERROR(other->CollectStages(*parent, /*keeps_markers=*/false));
-    return other->Remove().map([](bool) {});
-  }
-  ASSIGN_OR_RETURN(const auto marker, ReadMarker(*parent, name));
-  return marker && marker->kind != ContainerKind::kOld ? DeleteContainer(*parent, *marker, false)
-                                                       : RemoveTree(*parent, name);
-}
-
-// Returns true if the entry is gone.
-Result<bool> RemoveExpected(FileSystem& file_system, const DirectoryPointer& parent_pointer,
-                            const std::string& name, const std::string& path,
-                            const SnapshotTable& expected, bool compares_inodes) {
-  const Directory& parent = *parent_pointer;
-  RETURN_IF_ERROR(IsReservedName(name) ? RemoveReserved(file_system, parent_pointer, name)
-                                       : Result<>());
-  ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.GetChildStatus(name)));
-  if (!status || IsReservedName(name)) {
-    return !status;
-  }
-  bool is_removable = true;
-  if (status->type == FileType::kDirectory) {
-    ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(name));
-    ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
-    for (const DirectoryEntry& child : children) {
-      ASSIGN_OR_RETURN(const bool is_removed,
-                       RemoveExpected(file_system, directory, child.name,
-                                      JoinPath(path, child.name), expected, compares_inodes));
-      is_removable &= is_removed;
+// Deletes the entries that `owner` has displaced, as far as they match `expected`.
+struct DisplacedEntryRemover {
+  // Returns true if the entry is gone.
+  Result<bool> RemoveExpected(const DirectoryPointer& parent_pointer, const std::string& name,
+                              const std::string& path) const {
+    const Directory& parent = *parent_pointer;
+    RETURN_IF_ERROR(IsReservedName(name) ? RemoveReserved(parent_pointer, name) : Result<>());
+    ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.GetChildStatus(name)));
+    if (!status || IsReservedName(name)) {
+      return !status;
     }
-  } else {
-    ASSIGN_OR_RETURN(const auto snapshot, expected.FindSnapshot(path));
-    ASSIGN_OR_RETURN(is_removable, MatchSnapshot(parent, name, *status, snapshot, compares_inodes));
+    bool is_removable = true;
+    if (status->type == FileType::kDirectory) {
+      ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(name));
+      ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
+      for (const DirectoryEntry& child : children) {
+        ASSIGN_OR_RETURN(const bool is_removed,
+                         RemoveExpected(directory, child.name, JoinPath(path, child.name)));
+        is_removable &= is_removed;
+      }
+    } else {
+      ASSIGN_OR_RETURN(const auto snapshot, expected.FindSnapshot(path));
+      ASSIGN_OR_RETURN(is_removable, MatchStamp(parent, name, *status, snapshot, compares_inodes));
+      if (!is_removable && snapshot && snapshot->digest) {
+        ASSIGN_OR_RETURN(is_removable, MatchContent(file_system, parent, name, *status, snapshot));
+      }
+    }
+    RETURN_IF_ERROR(is_removable ? RemoveEntry(parent, name, status->type == FileType::kDirectory)
+                                 : Result<>());
+    return is_removable;
   }
-  RETURN_IF_ERROR(is_removable ? RemoveEntry(parent, name, status->type == FileType::kDirectory)
-                               : Result<>());
-  return is_removable;
+
+  // Another transaction's data in a displaced directory is deleted by that transaction's rules.
+  Result<> RemoveReserved(const DirectoryPointer& parent, const std::string& name) const {
+    if (name == kHistoryName) {
+      ASSIGN_OR_RETURN(const DirectoryPointer history, parent->OpenDirectory(name));
+      RETURN_IF_ERROR(TransactionDirectory::VisitAll(
+          file_system, history, [this](auto& other) { return RemoveTransaction(other); }, true));
+      const Result<> result = RemoveEntry(*parent, name, /*is_directory=*/true);
+      return HasFileError(result, FileError::kExists) ? Result<>() : result;
+    }
+    ASSIGN_OR_RETURN(auto other, TransactionDirectory::Open(file_system, parent, name));
+    if (other) {
+      RETURN_IF_ERROR(other->CollectStages(*parent, /*keeps_markers=*/false));
+      return RemoveTransaction(*other);
+    }
+    ASSIGN_OR_RETURN(const auto marker, ReadMarker(*parent, name));
+    return marker && marker->kind != ContainerKind::kOld ? DeleteContainer(*parent, *marker, false)
+                                                         : RemoveTree(*parent, name);
+  }
+
+  // The sweep of a share reaches it there, and applies its own retention.
+  Result<> RemoveTransaction(TransactionDirectory& other) const {
+    ASSIGN_OR_RETURN(const auto displaced,
+                     AllowMissing(other.GetDirectory().GetChildStatus(kDisplacedName)));
+    return owner.is_upload && other.GetRecord().is_upload && displaced
+               ? Result<>()
+               : other.Remove().map([](bool) {});
+  }
+
+  FileSystem& file_system;
+  const TransactionRecord& owner;
+  const SnapshotTable& expected;
+  bool compares_inodes = false;
+};
+
+enum class EntryOrigin : uint8_t { kNew, kOld, kUnknown };
+
+// Tells whether an exchange has replaced the new entry `stage_name` by the old entry `name` of
+// `parent`. The stage may be a copy, in which `has_new_inode` is false, or true by chance.
+Result<EntryOrigin> FindEntryOrigin(FileSystem& file_system, const Directory& stage,
+                                    const std::string& stage_name, const Directory& parent,
+                                    const std::string& name, const Snapshot& expected,
+                                    bool has_new_inode) {
+  ASSIGN_OR_RETURN(const FileStatus status, stage.GetChildStatus(stage_name));
+  // Without a digest, only the inode number tells apart two files of one size and time.
+  const bool is_comparable =
+      expected.digest || status.type == FileType::kDirectory || !has_new_inode;
+  ASSIGN_OR_RETURN(
+      const bool is_old,
+      is_comparable ? MatchContent(file_system, stage, stage_name, status, expected) : false);
+  if (is_old || has_new_inode) {
+    return is_old ? EntryOrigin::kOld : EntryOrigin::kNew;
+  }
+  ASSIGN_OR_RETURN(const auto current, AllowMissing(parent.GetChildStatus(name)));
+  ASSIGN_OR_RETURN(const bool is_unchanged,
+                   current ? MatchContent(file_system, parent, name, *current, expected) : false);
+  return is_unchanged ? EntryOrigin::kNew : EntryOrigin::kUnknown;
 }
 
 }  // namespace
@@ -106,7 +132,7 @@ Result<bool> IsExpected(const Directory& parent, const std::string& name, const 
                         const SnapshotFinder& find_expected) {
   ASSIGN_OR_RETURN(const FileStatus status, parent.GetChildStatus(name));
   ASSIGN_OR_RETURN(const auto snapshot, find_expected(path));
-  ASSIGN_OR_RETURN(bool is_expected, MatchSnapshot(parent, name, status, snapshot, true));
+  ASSIGN_OR_RETURN(bool is_expected, MatchStamp(parent, name, status, snapshot, true));
   if (!is_expected || status.type != FileType::kDirectory) {
     return is_expected;
   }
@@ -197,6 +223,7 @@ Result<> TransactionDirectory::SaveFile(const Directory& parent, const std::stri
   // Only stages are saved by several threads, and nothing is loaded meanwhile.
   static std::mutex mutex;
   std::unique_lock lock(mutex);
+  has_built_stages_ |= name == kNamesFile;
   if (!allows_unsaved_files_ || !HasFileError(result, FileError::kNoSpace)) {
     return result.map([&] { unsaved_files_.erase(JoinPath(path, name)); });
   }
@@ -215,7 +242,29 @@ Result<Bytes> TransactionDirectory::LoadFile(const Directory& parent, const std:
   return unsaved != unsaved_files_.end() ? unsaved->second : Bytes();
 }
 
-bool TransactionDirectory::CanRetain() const { return !unsaved_files_.contains(kExpectedName); }
+// The available size is only a hint, because it omits reserved blocks and some FUSE file systems
+// report none.
+Result<> TransactionDirectory::CheckSpaceToRetain() const {
+  constexpr uint64_t kBlockSize = 4096;
+  // For the record, the history and the directories that grow.
+  constexpr uint64_t kFixedBlockCount = 8;
+  constexpr const char* kProbeName = "space-probe";
+  std::set<std::string> directories;
+  for (const std::string& path : record_.staged_directories) {
+    for (std::string ancestor = GetDisplacedPath(path); directories.insert(ancestor).second;) {
+      ancestor = GetParentPath(ancestor);
+    }
+  }
+  const uint64_t size = kBlockSize * (kFixedBlockCount + directories.size());
+  if (directory_->GetAvailableSize().value_or(0) >= size) {
+    return {};
+  }
+  const auto remove = [&] { return RemoveEntry(*directory_, kProbeName, /*is_directory=*/false); };
+  return remove()
+      .and_then(
+          [&] { return CreateFile(*directory_, kProbeName, Bytes(size), /*is_synced=*/true); })
+      .and_then(remove);
+}
 
 Result<> TransactionDirectory::ReadRecord() {
   ASSIGN_OR_RETURN(const Bytes content, LoadFile(*directory_, kRecordName));
@@ -225,6 +274,7 @@ Result<> TransactionDirectory::ReadRecord() {
 
 Result<> TransactionDirectory::WriteRecord(TransactionRecord record) {
   ASSIGN_OR_RETURN(record.lock_scope, GetLockScope());
+  record.write_uptime = ReadUptime(*file_system_);
   RETURN_IF_ERROR(record.is_upload ? WriteFile(*directory_, kRecordName, record.Encode())
                                    : SaveFile(*directory_, kRecordName, record.Encode()));
   record_ = std::move(record);
@@ -263,6 +313,20 @@ void TransactionDirectory::ReportProgress() const {
 bool TransactionDirectory::IsStalled(Duration timeout) const {
   const Result<FileStatus> status = directory_->GetChildStatus(HasRecord() ? kRecordName : "");
   return status && transfer::IsStalled(*file_system_, *status, timeout);
+}
+
+bool TransactionDirectory::IsOlderThan(Duration age) const {
+  return ComputeRecordAge(*file_system_, *directory_, record_).value_or(0s) >= age;
+}
+
+// Only a share's sweep counts an age across boots. For a download of an earlier boot, whose files
+// can be fetched again, a time in the past must suffice.
+bool TransactionDirectory::IsAbandoned() const {
+  if (record_.is_upload || record_.write_uptime.boot_key == ReadUptime(*file_system_).boot_key) {
+    return IsStalled(kAbandonedAge) && IsOlderThan(kAbandonedAge);
+  }
+  const Result<FileStatus> status = directory_->GetChildStatus(HasRecord() ? kRecordName : "");
+  return status && status->modification_time < ToFileTime(file_system_->GetTime() - kAbandonedAge);
 }
 
 Result<> TransactionDirectory::AddConfirmedFiles(const std::string& commit_id,
@@ -340,6 +404,16 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home, bool 
                             directory_->GetVolumeTraits().is_native;
   std::mutex mutex;
   std::vector<std::pair<std::string, Marker>> collected;
+  std::optional<SnapshotTable> expected;
+  const auto find_expected = [&](const std::string& path) -> Result<std::optional<Snapshot>> {
+    const std::lock_guard lock(mutex);
+    if (!expected) {
+      ASSIGN_OR_RETURN(const Bytes content, LoadFile(*directory_, kExpectedName));
+      // A damaged list identifies no entry.
+      static_cast<void>(expected.emplace().Decode(content));
+    }
+    return expected->FindSnapshot(path);
+  };
   const auto collect = [&](const std::string& path) -> Result<> {
     ASSIGN_OR_RETURN(const auto parent, AllowMissing(home.OpenDirectory(path)));
     ASSIGN_OR_RETURN(const auto markers, parent ? RevokeMarkers(**parent) : std::vector<Marker>());
@@ -347,7 +421,8 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home, bool 
       ASSIGN_OR_RETURN(const auto container, (*parent)->OpenDirectory(marker.name));
       ASSIGN_OR_RETURN(const auto stage, container->OpenDirectory(marker.stage_name));
       ASSIGN_OR_RETURN(const FileStatus stage_status, stage->GetStatus());
-      RETURN_IF_ERROR(CollectStage(**parent, path, stage, deletable));
+      RETURN_IF_ERROR(CollectStage(**parent, path, stage, deletable,
+                                   has_built_stages_ ? SnapshotFinder() : find_expected));
       if (!syncs_volume || stage_status.device != status.device) {
         RETURN_IF_ERROR(stage->Sync().and_then([&] { return container->Sync(); }));
       }
@@ -375,7 +450,8 @@ Result<bool> TransactionDirectory::TryCollectStages(const Directory& home, bool 
 
 Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::string& path,
                                             const DirectoryPointer& stage_pointer,
-                                            const SnapshotTable* deletable) const {
+                                            const SnapshotTable* deletable,
+                                            const SnapshotFinder& find_expected) const {
   const Directory& stage = *stage_pointer;
   ASSIGN_OR_RETURN(const auto entries, stage.ListChildren());
   ASSIGN_OR_RETURN(const Bytes content, LoadFile(stage, kNamesFile, path));
@@ -391,17 +467,33 @@ Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::
     const bool has_name = index < names.size();
     const std::string name = has_name ? names[index] : entry.name;
     ASSIGN_OR_RETURN(const FileStatus status, stage.GetChildStatus(entry.name));
+    const std::string old_path = JoinPath(path, name);
+    const bool has_new_inode = suffix == fmt::format("{}{}", kNewSuffix, status.inode);
+    EntryOrigin origin =
+        suffix == kNewSuffix || has_new_inode ? EntryOrigin::kNew : EntryOrigin::kOld;
+    if (find_expected && suffix != kNewSuffix && suffix.starts_with(kNewSuffix)) {
+      ASSIGN_OR_RETURN(const auto expected, find_expected(GetDisplacedPath(old_path)));
+      // The record is kApplying before the first exchange.
+      const bool is_new =
+          has_new_inode || (HasRecord() && record_.state == TransactionState::kOpen);
+      origin = is_new ? EntryOrigin::kNew : EntryOrigin::kUnknown;
+      if (expected) {
+        ASSIGN_OR_RETURN(origin, FindEntryOrigin(*file_system_, stage, entry.name, parent, name,
+                                                 *expected, is_new));
+      }
+    }
     if (name == kUncommittedName) {
       RETURN_IF_ERROR(RemoveEntry(stage, entry.name, /*is_directory=*/true));
-    } else if (suffix == kNewSuffix || suffix == fmt::format("{}{}", kNewSuffix, status.inode)) {
-      RETURN_IF_ERROR(CollectNewEntry(stage, entry.name, JoinPath(path, name)));
+    } else if (origin == EntryOrigin::kNew) {
+      RETURN_IF_ERROR(CollectNewEntry(stage, entry.name, old_path));
     } else if (suffix != kMovedSuffix || !has_name ||
                !RenameEntry(stage, entry.name, parent, name)) {
-      const std::string old_path = JoinPath(path, name);
-      const bool is_expected = has_name && suffix != kMovedSuffix && suffix != kRevertedSuffix;
-      const bool is_deleted = is_expected && deletable != nullptr &&
-                              RemoveExpected(*file_system_, stage_pointer, entry.name,
-                                             GetDisplacedPath(old_path), *deletable, false) == true;
+      const bool is_expected = has_name && origin == EntryOrigin::kOld && suffix != kMovedSuffix &&
+                               suffix != kRevertedSuffix;
+      const bool is_deleted =
+          is_expected && deletable != nullptr &&
+          DisplacedEntryRemover{*file_system_, record_, *deletable}.RemoveExpected(
+              stage_pointer, entry.name, GetDisplacedPath(old_path)) == true;
       RETURN_IF_ERROR(is_deleted ? Result<>()
                                  : CollectOldEntry(stage, entry.name, old_path, is_expected));
     }
@@ -473,9 +565,9 @@ Result<bool> TransactionDirectory::DeleteDisplacedEntries() const {
   SnapshotTable expected;
   RETURN_IF_ERROR(content.empty() ? Result<>() : expected.Decode(content));
   // A commit has compared the inode numbers, unless it was interrupted.
-  const bool compares_inodes = IsApplying();
-  ASSIGN_OR_RETURN(const bool is_removed, RemoveExpected(*file_system_, directory_, kDisplacedName,
-                                                         "", expected, compares_inodes));
+  const DisplacedEntryRemover remover{*file_system_, record_, expected,
+                                      /*compares_inodes=*/IsApplying()};
+  ASSIGN_OR_RETURN(const bool is_removed, remover.RemoveExpected(directory_, kDisplacedName, ""));
   ASSIGN_OR_RETURN(const auto children, directory_->ListChildren());
   return is_removed && std::ranges::none_of(children, [](const DirectoryEntry& child) {
            return child.name.starts_with(kKeptPrefix);
@@ -492,11 +584,14 @@ Result<bool> TransactionDirectory::Remove() {
 Result<> TransactionDirectory::Retire(const Directory* share) {
   ASSIGN_OR_RETURN(const bool has_markers, CollectStages(*parent_, NeedsMarkers()));
   RETURN_IF_ERROR(DeleteStagedFiles());
-  if (has_markers || (record_.is_upload && share == nullptr)) {
+  // One whose record is damaged may be an upload.
+  const bool is_retained =
+      record_.is_upload || (!HasRecord() && directory_->GetChildStatus(kDisplacedName));
+  if (has_markers || (is_retained && share == nullptr)) {
     return {};
   }
   const DirectoryPointer home = parent_;
-  RETURN_IF_ERROR(record_.is_upload ? MoveToHistory(*share) : Remove().map([](bool) {}));
+  RETURN_IF_ERROR(is_retained ? MoveToHistory(*share) : Remove().map([](bool) {}));
   return RemovePlaceholder(*file_system_, *home, id_);
 }
 

@@ -17,7 +17,7 @@ namespace vantage::transfer {
 inline constexpr const char* kHistoryName = ".vantage-partial-history";
 // In a transaction's directory: the tree of the displaced entries, by their paths in the share.
 inline constexpr const char* kDisplacedName = "old";
-// Partial data, and the result of an upload, are kept for this long after the last progress.
+// Partial data, and the result of an upload, are kept for at least this long.
 inline constexpr Duration kAbandonedAge = 7 * 24h;
 
 // Up to this many stages are synced one by one, which does not wait for other programs' writes.
@@ -79,7 +79,12 @@ class TransactionDirectory {
   // Returns false while the transaction may be running. The lock lasts as long as this object.
   Result<bool> Lock();
   void ReportProgress() const;
+  // By the wall clock, so it may only decide whether to wait.
   bool IsStalled(Duration timeout) const;
+  // True if `age` has provably passed since the record was written.
+  bool IsOlderThan(Duration age) const;
+  // True if nothing will resume it, so that its partial data may be deleted.
+  bool IsAbandoned() const;
 
   // Tells it, even while it runs, that a later commit has confirmed the files in `snapshots`.
   Result<> AddConfirmedFiles(const std::string& commit_id, const SnapshotTable& snapshots) const;
@@ -90,11 +95,13 @@ class TransactionDirectory {
   bool HasExclusiveLock() const { return has_exclusive_lock_; }
   // False if its markers are known to cover no partial change.
   bool NeedsMarkers() const { return IsApplying() || !has_exclusive_lock_; }
-  // Deleting must work on a full disk. After this call, the files other than an upload's record
-  // stay in memory if they do not fit. A crash then leaves the displaced entries to a person.
+  // Deleting must work on a full disk, unless the displaced entries are retained. After this call,
+  // the files other than an upload's record stay in memory if they do not fit. A crash then leaves
+  // the displaced entries to a person.
   void AllowUnsavedFiles() { allows_unsaved_files_ = true; }
-  // False if the displaced entries could not expire, because their snapshots are unsaved.
-  bool CanRetain() const;
+  // Fails with FileError::kNoSpace if the disk is too full for CollectStages() to retain entries of
+  // the staged directories, so that a commit fails before its first change.
+  Result<> CheckSpaceToRetain() const;
   // Writes the file `name` in `parent`, which is this directory or the stage of the one at `path`.
   Result<> SaveFile(const Directory& parent, const std::string& name, Bytes content,
                     const std::string& path = "", bool is_synced = true);
@@ -113,7 +120,8 @@ class TransactionDirectory {
   Result<bool> DeleteStagedFiles(const NameFilter& is_needed = nullptr) const {
     return transfer::DeleteStagedFiles(*directory_, is_needed);
   }
-  // Deletes the displaced entries that are as expected. Returns true if no other entry remains.
+  // Deletes the displaced entries that are as expected. Returns true if no other entry remains. An
+  // upload leaves what the uploads in its displaced directories retain.
   Result<bool> DeleteDisplacedEntries() const;
   // Deletes the directory, unless DeleteDisplacedEntries() returns false.
   Result<bool> Remove();
@@ -138,8 +146,10 @@ class TransactionDirectory {
   Result<bool> TryCollectStages(const Directory& home, bool keeps_markers,
                                 const SnapshotTable* deletable) const;
   Result<std::vector<Marker>> RevokeMarkers(const Directory& parent) const;
+  // `find_expected` is null if this object has built the stage.
   Result<> CollectStage(const Directory& parent, const std::string& path,
-                        const DirectoryPointer& stage, const SnapshotTable* deletable) const;
+                        const DirectoryPointer& stage, const SnapshotTable* deletable,
+                        const SnapshotFinder& find_expected) const;
   Result<> CollectNewEntry(const Directory& parent, const std::string& name,
                            const std::string& path) const;
   Result<> CollectOldEntry(const Directory& stage, const std::string& name, const std::string& path,
@@ -154,6 +164,8 @@ class TransactionDirectory {
   TransactionRecord record_;
   bool has_exclusive_lock_ = false;
   bool allows_unsaved_files_ = false;
+  // The inode numbers in the names of its stages' entries are then those of this disk.
+  bool has_built_stages_ = false;
   std::map<std::string, Bytes> unsaved_files_;
 };
 

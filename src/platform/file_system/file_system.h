@@ -208,6 +208,8 @@ class FileSystem {
   // Cached state is valid for one boot. Empty if it is unknown.
   virtual std::string GetBootId() const = 0;
   virtual Time GetTime() = 0;
+  // Comparable for one GetBootId(). It counts suspend, and setting the clock does not change it.
+  virtual std::chrono::nanoseconds GetUptime();
   virtual void Sleep(std::chrono::nanoseconds duration) = 0;
   // For unique and unpredictable names.
   virtual uint64_t DrawRandom() = 0;

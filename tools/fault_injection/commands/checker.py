@@ -16,9 +16,8 @@ def check_history(operations: list[Operation]) -> list[Violation]:
     violations = [*check_revocations(operations), *check_tokens(operations),
                   *check_names(operations), *check_listings(operations),
                   *check_policies(operations)]
-    full_disks = select_successes(operations, Kind.FILL_DISK)
     for group in group_operations(operations, "target").values():
-        violations += (check_tree(group, full_disks) if group[0].kind in (Kind.PUT, Kind.GET_TREE)
+        violations += (check_tree(group) if group[0].kind in (Kind.PUT, Kind.GET_TREE)
                        else check_target(group))
     return violations + [Violation("recovery", [operation]) for operation in operations
                          if operation.kind == Kind.RECOVER and not operation.succeeded]

@@ -15,16 +15,13 @@ Files = frozenset[tuple[str, str]]
 INDEFINITE_ERRORS = ("killed", "outcome_unknown")
 
 
-def check_tree(operations: list[Operation], full_disks: list[Operation]) -> Iterator[Violation]:
+def check_tree(operations: list[Operation]) -> Iterator[Violation]:
     """`operations` end with a `get` of the whole tree and of everything that the share retains."""
     violations = [*check_reads(operations), *check_versions(operations)]
     yield from violations
     if not violations and not is_linearizable(operations):
         yield Violation("linearizability", sorted(operations, key=lambda each: each.start_time))
-    start_time = min(operation.start_time for operation in operations)
-    end_time = max(operation.end_time for operation in operations)
-    if not any(fault.start_time < end_time and start_time < fault.end_time for fault in full_disks):
-        yield from check_retention(operations)
+    yield from check_retention(operations)
 
 
 def may_take_effect(operation: Operation) -> bool:

@@ -443,6 +443,16 @@ class PosixDirectory final : public PosixHandle<Directory> {
   Result<Descriptor> Open(const std::string& path, int flags) const {
     constexpr std::array<uint64_t, 3> kResolveFlags = {0, RESOLVE_BENEATH | RESOLVE_NO_MAGICLINKS,
                                                        RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
+    // A retained entry's path is that of its destination followed by its own.
+    if (const size_t separator = path.rfind('/', PATH_MAX - 1);
+        path.size() >= PATH_MAX && separator != std::string::npos && separator != 0 &&
+        confinement_ == Confinement::kBeneathWithoutSymlinks) {
+      const std::string prefix = path.substr(0, separator);
+      return Open(prefix, O_RDONLY | O_DIRECTORY).and_then([&](Descriptor parent) {
+        return PosixDirectory(std::move(parent), GetDisplayPath(prefix), confinement_)
+            .Open(path.substr(separator + 1), flags);
+      });
+    }
     // O_NONBLOCK keeps the open of a FIFO from blocking.
     const open_how how{.flags = static_cast<uint64_t>(flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK),
                        .mode = (flags & O_CREAT) != 0 ? 0600U : 0U,
@@ -455,8 +465,9 @@ class PosixDirectory final : public PosixHandle<Directory> {
         return descriptor;
       }
       if (errno == EXDEV) {
-        return MakeError(ErrorCode::kDenied, "path {} leaves {}", QuoteText(path),
-                         QuoteText(GetDisplayPath()));
+        return MakeError(ErrorCode::kDenied,
+                         "path {} leaves {}, or has a symlink whose target is absolute",
+                         QuoteText(path), QuoteText(GetDisplayPath()));
       }
       if (errno != EAGAIN || attempt_count == kMaxOpenAttemptCount) {
         return MakeFileError("open", *this, path);

@@ -1,0 +1,22 @@
+#pragma once
+
+// Comparisons of the entry `name` in `parent`, which has `status`, with the snapshot that a commit
+// has validated. A directory matches by its type alone.
+
+#include <optional>
+#include <string>
+
+#include "file_system/file_system.h"
+#include "transfer/stored_format.h"
+
+namespace vantage::transfer {
+
+// Reads no file. Ignores the change time, which a rename sets.
+Result<bool> MatchStamp(const Directory& parent, const std::string& name, const FileStatus& status,
+                        const std::optional<Snapshot>& expected, bool compares_inode);
+// Also holds in a copy of the disk, which has other inode numbers and may have other times. A file
+// that could not be hashed matches by its size and modification time.
+Result<bool> MatchContent(FileSystem& file_system, const Directory& parent, const std::string& name,
+                          const FileStatus& status, const std::optional<Snapshot>& expected);
+
+}  // namespace vantage::transfer

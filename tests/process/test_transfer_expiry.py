@@ -1,0 +1,128 @@
+"""Only its own share's `retention_days`, in time that has passed, deletes retained data."""
+
+import json
+import signal
+import subprocess
+import tarfile
+
+import pytest
+from cluster import REPOSITORY, wait_until
+from shares import list_files, read_texts, update_share, write_random_file, write_texts
+
+# tests/fixtures/generate_share.py describes it.
+OLD_SHARE = REPOSITORY / "tests/fixtures/share-0.3.0.tar.xz"
+
+
+def has_text(root, text):
+    try:
+        return any(path.read_bytes() == text.encode() for path in list_files(root))
+    except FileNotFoundError:
+        return True
+
+
+def displace_text(home, directory, remote_path, text):
+    """Replaces the file `directory`/asset, which has `text`. Returns the commit's ID."""
+    write_texts(directory, {"asset": text})
+    source = write_texts(home.cluster.directory / "source", {"asset": "new"})
+    result = home.run("put", "--json", source / "asset", f"{remote_path}/asset")
+    return json.loads(result.stdout)["commit_id"]
+
+
+def read_before(home, commit_id, remote_path):
+    copy = home.cluster.directory / "before"
+    home.run("get", "--before", commit_id, f"{remote_path}/asset", copy)
+    return copy.read_text()
+
+
+def make_share(name, path, retention_days):
+    path.mkdir(exist_ok=True)
+    return {"name": name, "path": str(path), "allow": ["*"], "allow_write": ["*"],
+            "retention_days": retention_days}
+
+
+def wait_for_sweep(share, start_sweep):
+    """Plants a record that a sweep of the history visits last, and gives a checkpoint."""
+    directory = share / ".vantage-partial-history" / ("f" * 24)
+    directory.mkdir(parents=True)
+    start_sweep()
+    wait_until(lambda: list(directory.glob("age-*")), "the share has been swept")
+    subprocess.run(["rm", "-r", directory], check=True)
+
+
+@pytest.mark.parametrize("offset", ["-30d", "+30d"])
+def test_wrong_clock_deletes_neither_retained_nor_partial_data(office, home, share, upload, offset):
+    commit_id = displace_text(home, share, "london:builds", "retained")
+    write_random_file(upload.source, 24_000_000)
+    with upload.start_staging():
+        pass
+    office.stop()
+    # The program `faketime` would stay between the test and the daemon.
+    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
+                                      text=True).strip()
+    wait_for_sweep(share, lambda: office.start(
+        ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
+         "NO_FAKE_STAT=1"], waits_until_ready=False))
+    office.stop(signal.SIGKILL)
+    office.start()
+    assert read_before(home, commit_id, "london:builds") == "retained"
+    assert upload.run()["transferred_bytes"] < 24_000_000
+
+
+@pytest.mark.parametrize("path", ["", "art"])
+def test_share_keeps_its_retention_inside_one_with_less(office, home, share, upload, path):
+    office.config["share"].append(make_share("art", share / path, 90))
+    update_share(office, retention_days=0)
+    commit_id = displace_text(home, share / path, "london:art", "retained")
+    write_texts(upload.source, {"asset": "other"})
+    upload.run()
+    wait_for_sweep(share, office.reload)
+    assert read_before(home, commit_id, "london:art") == "retained"
+    # Its paths are relative to its own share.
+    assert (commit_id in home.run("history", "london:builds").stdout) == (path == "")
+    art = office.config["share"].pop()
+    wait_for_sweep(share, office.reload)
+    assert has_text(share, "retained")
+    office.config["share"].append(art | {"retention_days": 0})
+    office.reload()
+    wait_until(lambda: not has_text(share, "retained"), "its own share has deleted it")
+
+
+def test_deleted_inner_share_keeps_its_retained_data(office, home, share, upload):
+    (share / "game").mkdir()
+    office.config["share"].append(make_share("art", share / "game/art", 90))
+    update_share(office, retention_days=0)
+    displace_text(home, share / "game/art", "london:art", "retained")
+    write_texts(upload.source, {"note": "note"})
+    upload.run(options=["--delete"])
+    wait_for_sweep(share, office.reload)
+    assert has_text(share, "retained") and not has_text(share, "new")
+
+
+@pytest.mark.parametrize("command", ['tar -C "$0" -c . | tar -C "$1" -x', 'cp -r "$0/." "$1"'])
+def test_retained_data_of_a_copied_share_is_served_and_expires(office, home, share, upload,
+                                                               tmp_path, command):
+    content = write_random_file(upload.destination / "large", 1_000_000).read_bytes()
+    write_texts(upload.destination, {"small": "retained", "edited": "before"})
+    write_texts(upload.source, {"note": "note"})
+    commit_id = upload.run(options=["--delete"])["commit_id"]
+    (copy := tmp_path / "copy").mkdir()
+    subprocess.run(["sh", "-c", command, share, copy], check=True)
+    update_share(office, path=str(copy))
+    assert (upload.get_before(commit_id) / "large").read_bytes() == content
+    next(copy.rglob("edited")).write_text("after!")
+    wait_until(lambda: update_share(office, retention_days=0)
+               or "another program wrote" in office.read_log(), "the commit has expired")
+    assert [path.name for path in list_files(next(copy.rglob("old")))] == ["edited"]
+
+
+def test_share_of_release_0_3_0_gets_the_longest_retention_that_could_apply(office, home, share,
+                                                                            upload):
+    with tarfile.open(OLD_SHARE) as archive:
+        archive.extractall(share)
+    office.config["share"].append(make_share("alias", share, 90))
+    wait_for_sweep(share, lambda: update_share(office, retention_days=0))
+    [commit] = upload.list_commits("retained")
+    assert read_texts(upload.get_before(commit["id"], "retained")) == {
+        "asset": "retained asset", "data/map": "retained map"}
+    office.config["share"].pop()
+    wait_until(lambda: office.reload() or not has_text(share, "retained map"), "it has expired")
