@@ -30,15 +30,15 @@ def test_restarted_office_serves_no_stream_under_its_old_policy(cluster, office,
     paris = cluster.add_node("paris", "office", ["--intermediate"])
     tokyo = cluster.add_node("tokyo", "office")
     office.config["policy"] = {"service_networks": [cluster.host]}
+    server_connections = []
+    target = start_server(server_connections.append)
     service = ('[[service]]\noffices = ["london"]\nname = "payroll"\n'
-               f'target = "{format_address(start_server(echo))}"\n')
+               f'target = "{format_address(target)}"\n')
     forward = home.add_forward("payroll.london")
     cluster.start()
     wait_until_voting(office, paris, tokyo)
     apply_policy(paris, service, 'allow = ["*"]\n')
     wait_for_policy(1, office)
-    assert get_answer(home, "payroll.london") == "ping"
-    wait_for_saved_text(office, "records.state", "paris")
     office.stop()
     home.stop()
     apply_policy(paris, service, 'allow = ["group:finance"]\n')
@@ -54,6 +54,7 @@ def test_restarted_office_serves_no_stream_under_its_old_policy(cluster, office,
             witness.send_signal(signal.SIGCONT)
         assert receive_until_end(connection) == (b"", "reset")
     assert get_answer(home, "payroll.london") == "denied"
+    assert not server_connections
 
 
 @pytest.mark.parametrize("backup_step", ["before_join", "before_addition", "after_removal"])

@@ -607,6 +607,41 @@ TEST(CatchUpTest, OnlyTheFirstOfficeStartsWithoutItsSeeds) {
   }
 }
 
+TEST(CatchUpTest, ReinstalledFirstOfficeWaitsOnceAHomeShowsTheMesh) {
+  for (const Duration home_delay : {0s, 10s}) {
+    SCOPED_TRACE(ToSeconds(home_delay));
+    const Scenario scenario = MakeMesh(1, 3);
+    Simulator simulator(scenario, {.start_spread = 0s});
+    const NodeIndex office = GetIndex(simulator, "office-0");
+    const NodeIndex home = GetIndex(simulator, "home-0");
+    simulator.RunFor(1ms);
+    const DiskImage issued_disk = simulator.GetDisk(office);
+    simulator.RunFor(30s);
+    simulator.Kill(home);
+    ASSERT_TRUE(Revoke(simulator, "office-1", SignRevocation(simulator, "home-0")));
+    simulator.Kill(office);
+    simulator.GetDisk(office) = issued_disk;
+    simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+      return std::set{packet.source, packet.destination} == std::set{office, home};
+    });
+    simulator.Restart(office);
+    simulator.RunFor(home_delay);
+    simulator.Restart(home);
+    simulator.RunFor(5s);
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      EXPECT_FALSE(WakeRouter(simulator, "office-0").CheckRequester(GetNodeId("home-0")));
+      EXPECT_FALSE(WakeRouter(simulator, "office-0").GetDirectory().GetLog().IsCurrent());
+      simulator.RunFor(10s);
+      simulator.Restart(office);
+      simulator.RunFor(10s);
+    }
+    simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+    simulator.RunFor(1min);
+    EXPECT_TRUE(WakeRouter(simulator, "office-0").GetDirectory().IsLogCurrent());
+    EXPECT_TRUE(HasRevocation(GetNode(simulator, "office-0")));
+  }
+}
+
 TEST(CatchUpTest, OfficeIsAloneAgainOnceTheOtherIsRevoked) {
   CatchUpMesh mesh(2, 2);
   mesh.Kill("office-1");

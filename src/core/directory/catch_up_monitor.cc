@@ -21,6 +21,10 @@ constexpr int kSavesPerLease = 64;
 
 using Stage = OfficeState::Stage;
 
+bool IsEstablishedOffice(const MemberRecord& record) {
+  return record.IsOffice() && record.HasFeature(Feature::kHasBeenReady);
+}
+
 }  // namespace
 
 CatchUpMonitor::CatchUpMonitor(const ControlContext& context, const Certificate& own_certificate,
@@ -60,6 +64,12 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
       offline_revocations_.Load(state_store_);
     }
     RestoreLease();
+    context_.members.AddRecordCallback(
+        [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
+          if (!previous) {
+            HandleNewRecord(*current);
+          }
+        });
     barrier_.Start();
     policy_.AddChangeCallback([this] { update_timer_.ArmAfter(Duration::zero()); });
     replica_.GetLog().AddChangeCallback([this] { update_timer_.ArmAfter(Duration::zero()); });
@@ -271,10 +281,17 @@ bool CatchUpMonitor::MayReplaceMesh() const {
          });
 }
 
+// Only an office that has been ready gives a home a token.
+bool CatchUpMonitor::HasProofOfMesh() const {
+  return std::ranges::any_of(context_.members.GetRecords(), [](const auto& entry) {
+    return IsEstablishedOffice(*entry.second) || entry.second->GetCertificate().invitation_use;
+  });
+}
+
 // A CA directory that was restored may lack an office. A silent seed may be that one, or a member
 // may hold its record. A name that is issued again can have an `issued_at` that is 1 s ahead.
 bool CatchUpMonitor::MayStartAlone() const {
-  if (!IsNew() || !is_collection_complete_ || !HasIntactRevocations() ||
+  if (!IsNew() || !is_collection_complete_ || !HasIntactRevocations() || HasProofOfMesh() ||
       !std::ranges::all_of(compared_offices_,
                            [](const auto& office) { return office.second.is_new; })) {
     return false;
@@ -301,6 +318,23 @@ void CatchUpMonitor::FoundMesh() {
   BecomeReady(/*has_source=*/false);
 }
 
+// An office that catches up from this one is normally first met while it is new. Otherwise this one
+// was reinstalled from its issued files or rolled back, and has taken itself for the whole mesh.
+void CatchUpMonitor::HandleNewRecord(const MemberRecord& record) {
+  MemberLog& log = replica_.GetLog();
+  if (!is_ready_ || !lease_.IsOnlyOffice() || !IsEstablishedOffice(record) ||
+      record.GetId() == context_.self ||
+      std::ranges::count(log.GetState().offices, record.GetName(), &Voter::name) > 0) {
+    return;
+  }
+  UpdateOffices();
+  lease_.Clear();
+  SaveOfficeState();
+  is_ready_ = false;
+  ready_homes_.clear();
+  log.Deactivate();
+}
+
 // An office that is gone may have been the only one to store the revocation of another. No witness
 // can then show that this revocation is unpublished, because it may have caught up from that other.
 bool CatchUpMonitor::MayLackOfflineRevocation() const {
@@ -320,7 +354,7 @@ bool CatchUpMonitor::MayLackOfflineRevocation() const {
   return unresolved_count > 0 && unresolved_count + revoked_count > 1;
 }
 
-// Counts every office that the log names, because a few voters can fail together. One whose
+// Counts every office that has run, because a few voters can fail together. One whose
 // certificate has expired can hold no link, whether or not it is renewable.
 void CatchUpMonitor::UpdateOffices() {
   const MemberLog& log = replica_.GetLog();
@@ -339,9 +373,14 @@ void CatchUpMonitor::UpdateOffices() {
     std::ranges::transform(log.GetState().voters, std::inserter(offices, offices.end()),
                            &Voter::GetId);
   }
-  if (!offices.empty()) {
-    lease_.SetOffices(std::move(offices));
+  if (offices.empty()) {
+    return;
   }
+  std::ranges::copy_if(
+      replica_.GetOffices(), std::inserter(offices, offices.end()), [&](NodeId id) {
+        return valid_offices.contains(id) && IsEstablishedOffice(*context_.members.FindRecord(id));
+      });
+  lease_.SetOffices(std::move(offices));
 }
 
 void CatchUpMonitor::UpdateState() {

@@ -26,8 +26,11 @@ namespace vantage {
 // - for an office, a majority of those offices that includes itself, if none of them can have been
 //   rolled back.
 //
-// A new office knows no other. It founds the mesh if no earlier office can exist. All but the first
-// case wait for kCollectionTime. No timer makes a node ready by itself.
+// A new office knows no other. It founds the mesh if its CA knew no earlier office, and no record
+// shows one. All but the first case wait for kCollectionTime. No timer makes a node ready by
+// itself.
+//
+// The only office stops being ready if a record shows that another has been ready without it.
 class CatchUpMonitor {
  public:
   // Gives every reachable member time to report a revocation.
@@ -35,7 +38,7 @@ class CatchUpMonitor {
   // A node is normally ready this long after its start.
   static constexpr Duration kStartupTime = 2800ms;
 
-  // `ready_callback` runs once, when IsReady() becomes true.
+  // `ready_callback` runs when IsReady() becomes true.
   CatchUpMonitor(const ControlContext& context, const Certificate& own_certificate,
                  Replica& replica, PolicyReplica& policy, StateStore& state_store,
                  std::function<void()> ready_callback);
@@ -53,7 +56,6 @@ class CatchUpMonitor {
   // True at an office that has never been ready.
   bool IsNew() const;
   // True at a new office that is not surely its CA's first, once all known earlier ones are gone.
-  // It must then learn of any other from the homes.
   bool MayReplaceMesh() const;
   // Fails with kUnreachable if the node may lack a revocation of `requester`.
   Result<> CheckRequester(NodeId requester) const;
@@ -88,9 +90,11 @@ class CatchUpMonitor {
   size_t CountHomeWitnesses() const;
   bool HasWitnesses() const;
   bool CheckPredecessors(const std::function<bool(const Certificate&)>& predicate) const;
+  bool HasProofOfMesh() const;
   bool MayStartAlone() const;
   bool MayLackOfflineRevocation() const;
   void FoundMesh();
+  void HandleNewRecord(const MemberRecord& record);
   void UpdateOffices();
   void RestoreLease();
   void CountComparison(NodeId peer, const ReplicaHealth& peer_health,

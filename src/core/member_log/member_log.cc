@@ -54,6 +54,12 @@ void MemberLog::Activate() {
   }
 }
 
+void MemberLog::Deactivate() {
+  is_active_ = false;
+  batch_timer_.Cancel();
+  DiscardBatch();
+}
+
 void MemberLog::ForceCurrent() {
   if (CheckWritable()) {
     waives_imports_ = true;
@@ -88,7 +94,7 @@ bool MemberLog::RemoveVoter(NodeId office) {
 }
 
 bool MemberLog::IsCurrent() const {
-  return log_.IsConfirmed() && GetState().importing_founders.empty();
+  return is_active_ && log_.IsConfirmed() && GetState().importing_founders.empty();
 }
 
 Result<> MemberLog::CheckCurrent() const {

@@ -32,6 +32,8 @@ class MemberLog {
   void Found() { log_.Found(); }
   // Starts to submit. Call once the node has the mesh's revocations. It votes even before.
   void Activate();
+  // Stops submitting until the next Activate().
+  void Deactivate();
   // The administrator's statement that the reachable voters' disks are current. A majority is
   // still needed. If no valid voter is known, founds a log of the offices known to have run.
   void ForceCurrent();
