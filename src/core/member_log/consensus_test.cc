@@ -30,6 +30,7 @@ enum class Defect : uint8_t {
   kIgnoresAcceptedValue,
   kIgnoresPromise,
   kReusesBallot,
+  kCountsOnlyValidVoters,
 };
 
 struct Bounds {
@@ -41,8 +42,8 @@ struct Bounds {
   // The first voters can be restored from a backup of any earlier moment, once each.
   size_t rollback_count = 0;
   uint8_t disk_loss_count = 0;
-  // The last round knows that the last voter is revoked.
-  bool has_revoked_voter = false;
+  // The last round knows that this many of the last voters are revoked. They go on voting.
+  size_t revoked_count = 0;
   Defect defect = Defect::kNone;
 };
 
@@ -219,10 +220,12 @@ class Explorer {
   }
 
   Electorate GetElectorate(size_t round_index) const {
-    const bool knows_revocation =
-        bounds_.has_revoked_voter && round_index + 1 == bounds_.round_count;
-    Electorate electorate{.voter_count = bounds_.voter_count};
-    for (size_t voter = 0; voter < bounds_.voter_count - (knows_revocation ? 1 : 0); ++voter) {
+    const size_t valid_count =
+        bounds_.voter_count - (round_index + 1 == bounds_.round_count ? bounds_.revoked_count : 0);
+    Electorate electorate{.voter_count = bounds_.defect == Defect::kCountsOnlyValidVoters
+                                             ? valid_count
+                                             : bounds_.voter_count};
+    for (size_t voter = 0; voter < valid_count; ++voter) {
       electorate.valid_voters.insert(NodeId{voter});
     }
     return electorate;
@@ -293,7 +296,26 @@ TEST(ConsensusModelTest, AgreesOnTheEntryAfterAConfirmation) {
 }
 
 TEST(ConsensusModelTest, AgreesIfOneProposerExcludesARevokedVoter) {
-  ExpectAgreement({.restart_count = 2, .has_revoked_voter = true});
+  ExpectAgreement({.restart_count = 2, .revoked_count = 1});
+}
+
+TEST(ConsensusModelTest, AgreesIfOneProposerExcludesHalfOfTheVoters) {
+  ExpectAgreement({.voter_count = 2, .restart_count = 2, .revoked_count = 1});
+  ExpectAgreement({.voter_count = 4, .restart_count = 1, .revoked_count = 2});
+}
+
+TEST(ConsensusModelTest, AgreesIfOneOfFourIsRevokedAndAnotherIsRolledBack) {
+  const Bounds bounds{.voter_count = 4, .rollback_count = 1, .revoked_count = 1};
+  ExpectAgreement(bounds);
+  // Two of the three valid voters would be a quorum.
+  Bounds defective = bounds;
+  defective.defect = Defect::kCountsOnlyValidVoters;
+  EXPECT_TRUE(HasConflict(defective));
+}
+
+TEST(ConsensusModelTest, AProposerThatExcludesMostVotersChoosesNothing) {
+  EXPECT_FALSE(HasConflict({.restart_count = 1, .revoked_count = 2}));
+  EXPECT_TRUE(HasConflict({.revoked_count = 2, .defect = Defect::kCountsOnlyValidVoters}));
 }
 
 // These are too slow for the sanitizers. All but the first take minutes and gigabytes.
