@@ -2,6 +2,7 @@
 
 #include "directory/office_state.h"
 #include "member_log/log_format.h"
+#include "member_log/released_ledger.h"
 #include "membership/stored_items.h"
 #include "membership/stored_value.h"
 
@@ -36,8 +37,8 @@ void WriteLedgerEntry(Bytes& entries, uint8_t type, ByteView encoded) {
 }
 
 Result<> SaveLedger(StateStore& state_store, ByteView entries) {
-  Bytes body = {
-      static_cast<uint8_t>(HasAllMembers(state_store) && !state_store.IsCopy(kLogStateName))};
+  const bool is_intact = HasAllMembers(state_store) && !state_store.IsCopy(kLogStateName);
+  Bytes body = {static_cast<uint8_t>(is_intact ? LedgerOrigin::kUnshared : LedgerOrigin::kLost)};
   ByteWriter(body).WriteBytes(entries);
   return state_store.Save(kLogStateName, EncodeStoredValue(kLastLedgerVersion, body));
 }

@@ -170,10 +170,15 @@ void Administration::ListMembers(std::function<void(Result<MemberList>)> callbac
   job->FinishPart();
 }
 
-// The first office of a log's history is the one that founded it.
+// The first office of a log's history is the one that founded it. An office of release 0.1.0 is the
+// only one to know its homes until it has imported them.
 bool Administration::MayPredateLog(const Certificate& certificate) const {
   const MemberLog& log = directory_.GetLog();
   const std::vector<Voter>& offices = log.GetState().offices;
+  if (log.GetState().founder_count == 0 &&
+      Contains(log.GetState().importing_founders, certificate.name)) {
+    return true;
+  }
   return certificate.role == Role::kOffice && log.GetRegistry().IsUnused(certificate) &&
          !context_.members.GetRevocations().IsRevoked(certificate) &&
          std::ranges::all_of(offices, [&](const Voter& office) {

@@ -106,6 +106,7 @@ Result<> LocalLog::LoadValue(ByteView value) {
         vote_ = {.promised = vote_.promised};
       }
       has_import_ = stored.has_import;
+      is_import_unshared_ = stored.is_import_unshared;
       trust_ = stored.is_lost ? DiskTrust::kLost : DiskTrust::kRestarted;
       if (context_.state_store.IsContinuous()) {
         incarnation_ = stored.incarnation;
@@ -132,7 +133,8 @@ Result<bool> LocalLog::LoadReleasedLedger(ByteView value) {
       }
       std::ignore = Record(fact);
     }
-    has_import_ = ledger.is_intact;
+    has_import_ = ledger.origin != LedgerOrigin::kLost;
+    is_import_unshared_ = ledger.origin == LedgerOrigin::kUnshared;
     trust_ = has_import_ ? DiskTrust::kRestarted : DiskTrust::kLost;
     ScheduleSave();
     return has_run;
@@ -142,8 +144,13 @@ Result<bool> LocalLog::LoadReleasedLedger(ByteView value) {
 // A receipt is reused only while the value is unchanged.
 SaveReceipt LocalLog::Save() {
   if (std::exchange(has_unsaved_changes_, false) || !*receipt_) {
-    const StoredLog stored{
-        GetSnapshot(), vote_, ListOutbox(), has_import_, trust_ == DiskTrust::kLost, incarnation_};
+    const StoredLog stored{GetSnapshot(),
+                           vote_,
+                           ListOutbox(),
+                           has_import_,
+                           trust_ == DiskTrust::kLost,
+                           incarnation_,
+                           is_import_unshared_};
     receipt_ = context_.state_store.SaveInBackground(kLogStateName, stored.Encode());
     next_save_time_ =
         context_.GetNow() + kSaveIntervalPerFact * static_cast<int64_t>(registry_.GetSize());

@@ -35,6 +35,7 @@ class LocalLog {
   bool IsVoter() const;
   // True if this office holds facts from before the genesis, and the log waits for them.
   bool OwesImport() const;
+  bool IsImportUnshared() const { return is_import_unshared_; }
 
   // The committed facts and the outbox.
   const Registry& GetRegistry() const { return registry_; }
@@ -96,6 +97,7 @@ class LocalLog {
   uint64_t incarnation_ = 0;
   Instant force_end_time_ = kDistantPast;
   bool has_import_ = false;
+  bool is_import_unshared_ = false;
   bool has_unsaved_changes_ = false;
   // Of the latest save.
   SaveReceipt receipt_ = std::make_shared<std::atomic<bool>>(true);

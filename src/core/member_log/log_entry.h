@@ -30,6 +30,9 @@ struct ClaimName {
 // States that the facts of `office` from before the genesis are in the log.
 struct FinishImport {
   std::string office;
+  // They are from release 0.1.0, which stored a join only at its signer, so the log needs the
+  // import of every founder.
+  bool is_unshared = false;
 };
 
 // Adds `fact` unless another change of its member and group has the same or a higher version, or a

@@ -141,7 +141,9 @@ struct FieldList<ClaimName> {
 
 template <>
 struct FieldList<FinishImport> {
-  static void Visit(auto& codec, auto& operation) { codec(operation.office); }
+  static void Visit(auto& codec, auto& operation) {
+    codec(operation.office, operation.is_unshared);
+  }
 };
 
 template <>
@@ -218,7 +220,8 @@ struct FieldList<Vote> {
 template <>
 struct FieldList<StoredLog> {
   static void Visit(auto& codec, auto& log) {
-    codec(log.snapshot, log.vote, log.outbox, log.has_import, log.is_lost, log.incarnation);
+    codec(log.snapshot, log.vote, log.outbox, log.has_import, log.is_lost, log.incarnation,
+          log.is_import_unshared);
   }
 };
 

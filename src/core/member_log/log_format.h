@@ -29,6 +29,8 @@ struct StoredLog {
   bool is_lost = false;
   // Zero if there is none.
   uint64_t incarnation = 0;
+  // See FinishImport::is_unshared.
+  bool is_import_unshared = false;
 
   static Result<StoredLog> Decode(ByteView encoded);
   Bytes Encode() const;

@@ -71,6 +71,9 @@ class EntryApplier {
 
   Result<> operator()(const FinishImport& operation) {
     std::erase(state_.importing_founders, operation.office);
+    if (operation.is_unshared) {
+      state_.founder_count = 0;
+    }
     if (2 * state_.importing_founders.size() <= state_.founder_count) {
       state_.importing_founders.clear();
     }

@@ -32,9 +32,10 @@ struct LogState {
   // That of the latest batch of each of `offices`, by index. An office draws a random incarnation
   // at each start that cannot prove its disk to be current.
   std::vector<uint64_t> incarnations;
-  // Each earlier release stored a join at a majority of the offices, so no name is given until the
-  // founders that have not finished their import are a minority or a half. This is then empty.
+  // Release 0.2 stored a join at a majority of the offices, so no name is given until the founders
+  // that have not finished their import are a minority or a half. This is then empty.
   std::vector<std::string> importing_founders;
+  // Zero after a FinishImport with `is_unshared`.
   uint32_t founder_count = 0;
   // The oldest is first. Once there are kMaxConfirmationCount, it stands for every setting.
   std::vector<Confirmation> confirmations;

@@ -247,7 +247,7 @@ TEST_F(LogStateTest, AReleasedLedgerKeepsItsLostUsesAndDropsItsClaims) {
   add_entry(3, office_.certificate.Encode());
 
   const ReleasedLedger ledger = ReleasedLedger::Decode(EncodeStoredValue(2, body)).value();
-  EXPECT_TRUE(ledger.is_intact);
+  EXPECT_EQ(ledger.origin, LedgerOrigin::kIntact);
   EXPECT_THAT(ledger.facts, UnorderedElementsAreArray<Fact>(
                                 {InvitationFact{invitation_, 2}, CertificateFact{joined},
                                  CertificateFact{office_.certificate, /*is_unused=*/true}}));

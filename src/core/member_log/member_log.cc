@@ -130,7 +130,7 @@ Error MemberLog::DescribeMissingQuorum() const {
   }
   if (log_.IsConfirmed() && !GetState().importing_founders.empty()) {
     return describe(fmt::format(
-        "waits for the members that half of the offices knew before the upgrade; start more of {}, "
+        "waits for the members that the offices knew before the upgrade; start more of {}, "
         "or run \"vantage force-ready\" there",
         fmt::join(GetState().importing_founders, ", ")));
   }
@@ -249,7 +249,7 @@ void MemberLog::CreateBatch() {
       std::ranges::all_of(outbox, [&](const Fact& fact) { return add_change(batch.facts, fact); });
   for (const std::string& founder : GetState().importing_founders) {
     if (waives_imports_ || (founder == batch.office.name && log_.OwesImport())) {
-      add_change(batch.operations, Operation(FinishImport{founder}));
+      add_change(batch.operations, Operation(FinishImport{founder, log_.IsImportUnshared()}));
     }
   }
   for (const Request& request : requests_) {

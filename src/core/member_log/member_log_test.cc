@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "member_log/released_ledger.h"
 #include "member_log/test_offices.h"
 #include "membership/stored_value.h"
 
@@ -400,8 +401,8 @@ TEST(MemberLogTest, TheStoredSizeDoesNotGrowWithTheEntries) {
 
 // The stored value of release 0.2.
 Bytes EncodeLedger(const Invitation& invitation, const std::vector<Certificate>& certificates,
-                   bool is_intact) {
-  Bytes body = {static_cast<uint8_t>(is_intact)};
+                   LedgerOrigin origin) {
+  Bytes body = {static_cast<uint8_t>(origin)};
   const auto add_entry = [&](uint8_t type, Bytes encoded) {
     encoded.insert(encoded.begin(), type);
     ByteWriter(body).WriteBlob(encoded);
@@ -421,7 +422,7 @@ TEST(MemberLogTest, AnUpgradeDoesNotWaitForAnExpiredOffice) {
       EncodeLedger(offices.CreateInvitation(1),
                    {offices.GetIdentity(0).certificate,
                     IssueCertificate(offices.GetAuthority().GetRoot(), expired).value()},
-                   /*is_intact=*/true);
+                   LedgerOrigin::kIntact);
   offices.Start(0);
   EXPECT_TRUE(offices.Settle());
 }
@@ -429,7 +430,7 @@ TEST(MemberLogTest, AnUpgradeDoesNotWaitForAnExpiredOffice) {
 TEST(MemberLogTest, AnUpgradedOfficeThatWasNeverReadyFoundsNoLog) {
   TestOffices offices(2);
   offices.GetDisk(1).begin()->second = EncodeLedger(
-      offices.CreateInvitation(1), {offices.GetIdentity(1).certificate}, /*is_intact=*/true);
+      offices.CreateInvitation(1), {offices.GetIdentity(1).certificate}, LedgerOrigin::kIntact);
   offices.Start(1, /*is_copy=*/false, /*is_new=*/true);
   EXPECT_THAT(GetMessage(offices.Submit(1, std::nullopt)), HasSubstr("has not caught up"));
 }
@@ -449,7 +450,8 @@ TEST(MemberLogTest, GivesNoNameUntilHalfOfTheFoundersHaveImported) {
       certificates.push_back(member);
     }
     offices.GetDisk(office).begin()->second =
-        EncodeLedger(invitation, certificates, /*is_intact=*/office < 3 || office >= 5);
+        EncodeLedger(invitation, certificates,
+                     office < 3 || office >= 5 ? LedgerOrigin::kIntact : LedgerOrigin::kLost);
   }
   for (size_t office = 0; office < 5; ++office) {
     offices.Start(office);
@@ -459,6 +461,31 @@ TEST(MemberLogTest, GivesNoNameUntilHalfOfTheFoundersHaveImported) {
               HasSubstr("has yet to import"));
   EXPECT_THAT(GetMessage(offices.Submit(0, std::nullopt)), HasSubstr("office-5, office-6"));
   offices.Start(6);
+  ASSERT_TRUE(offices.Settle());
+  EXPECT_THAT(GetMessage(offices.Submit(0, offices.CreateClaim(invitation, "home-1"))),
+              HasSubstr("is taken"));
+}
+
+TEST(MemberLogTest, GivesNoNameUntilEveryFounderFromTheFirstReleaseHasImported) {
+  TestOffices offices(6);
+  const Invitation invitation = offices.CreateInvitation(10);
+  std::vector<Certificate> certificates;
+  certificates.reserve(offices.GetSize() + 1);
+  for (size_t office = 0; office < 6; ++office) {
+    certificates.push_back(offices.GetIdentity(office).certificate);
+  }
+  for (size_t office = 0; office < 5; ++office) {
+    offices.GetDisk(office).begin()->second =
+        EncodeLedger(invitation, certificates, LedgerOrigin::kUnshared);
+    offices.Start(office);
+  }
+  offices.RunFor(1min);
+  EXPECT_THAT(GetMessage(offices.Submit(0, offices.CreateClaim(invitation, "home-1"))),
+              HasSubstr("office-5 has yet to import"));
+  certificates.push_back(offices.CreateClaim(invitation, "home-1").certificate);
+  offices.GetDisk(5).begin()->second =
+      EncodeLedger(invitation, certificates, LedgerOrigin::kUnshared);
+  offices.Start(5);
   ASSERT_TRUE(offices.Settle());
   EXPECT_THAT(GetMessage(offices.Submit(0, offices.CreateClaim(invitation, "home-1"))),
               HasSubstr("is taken"));

@@ -53,7 +53,8 @@ Result<ReleasedLedger> ReleasedLedger::Decode(ByteView stored) {
   Registry registry;
   std::map<uint64_t, UseIndexes> uses;
   const auto parse = [&](ByteReader& reader) {
-    ledger.is_intact = reader.ReadBoundedU8(1) != 0;
+    ledger.origin =
+        LedgerOrigin{reader.ReadBoundedU8(static_cast<uint8_t>(LedgerOrigin::kUnshared))};
     while (!reader.IsEmpty()) {
       if (!ReadEntry(reader.ReadBlob(), registry, uses)) {
         reader.Invalidate();
