@@ -3,12 +3,13 @@
 import json
 import shutil
 import signal
+import subprocess
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import connect, format_address, run_vantage, wait_until
+from cluster import VANTAGE, Node, connect, format_address, run_vantage, wait_until
 from members import (copy_disk, invite, join, open_stream, restart_with_disk, revoke,
                      wait_until_voting)
 from servers import echo, exchange, receive_until_end
@@ -236,3 +237,17 @@ def test_joins_continue_while_two_of_seven_offices_are_down(cluster, office):
     assert "is taken" in join(cluster, token, "first", expected_code=1, directory_name="other")[1]
     join(cluster, token, "second")
     assert "used up" in join(cluster, token, "third", expected_code=1)[1]
+
+
+def test_killed_join_can_be_repeated_with_the_options_that_it_has_written(cluster, office):
+    office.start()
+    node = Node(cluster, "laptop", [])
+    command = ["join", invite(office), "--name", node.name, "--resolve", "studio.test",
+               "--mirror-directory", cluster.directory / "mirrors"]
+    office.send_signal(signal.SIGSTOP)
+    with subprocess.Popen([VANTAGE, *command, "--config", node.config_path]) as process:
+        wait_until(lambda: list(node.state_directory.glob("*.key")), "the key is saved")
+        process.kill()
+    office.send_signal(signal.SIGCONT)
+    assert "exists" in node.run(*command, "--resolve", "other.test", expected_code=2).stderr
+    node.run(*command)

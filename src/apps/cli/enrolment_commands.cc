@@ -153,6 +153,7 @@ std::string FormatConfig(const JoinToken& token, std::string_view state_director
 }
 
 Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
+  constexpr size_t kMaxWrittenConfigSize = 65'536;
   const Result<JoinToken> token = JoinToken::Parse(options.token);
   const Result<std::string> name =
       token.and_then([&](const JoinToken& parsed) { return ChooseName(options, parsed); });
@@ -160,12 +161,18 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
     return tl::unexpected(name.error());
   }
   const bool has_config = IsExistingPath(config_path);
-  if (has_config && !options.mirror_directory.empty()) {
+  // An interrupted `join` has left the tables of the same options.
+  const auto lacks_table = [&](const std::string& table) {
+    return has_config &&
+           AsText(ReadBoundedFile(config_path, kMaxWrittenConfigSize).value_or(Bytes()))
+                   .find(table) == std::string_view::npos;
+  };
+  if (lacks_table(FormatPolicyTable(options))) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} exists; set policy.mirror_directory there instead of --mirror-directory",
                      config_path);
   }
-  if (has_config && !options.resolver_domains.empty()) {
+  if (lacks_table(FormatResolverTable(options))) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "{} exists; set resolver.domains there instead of --resolve", config_path);
   }
