@@ -2,6 +2,7 @@
 
 import json
 
+from cluster import run_vantage
 from members import invite
 from policies import apply_policy, format_forward, write_policy
 
@@ -32,3 +33,8 @@ def test_policy_with_a_token_is_refused(office):
         error = office.run("policy", command, path, expected_code=2).stderr
         assert "policy.toml:2: remove the join token" in error
     assert json.loads(office.run("policy", "show", "--json").stdout)["version"] == 0
+
+
+def test_configuration_from_a_pipe_is_refused():
+    result = run_vantage("config", "check", "--config", "/dev/stdin", input="", expected_code=2)
+    assert "is a pipe" in result.stderr

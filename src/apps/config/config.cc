@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cctype>
 #include <map>
 #include <set>
 #include <sstream>
@@ -13,6 +12,7 @@
 #include "config/path_overlap.h"
 #include "config/service_hosts.h"
 #include "config/table_reader.h"
+#include "config/token_redaction.h"
 #include "config/toml_text.h"
 #include "congestion/circuit_controller.h"
 #include "crypto/hash.h"
@@ -448,29 +448,6 @@ std::string FormatJson(const toml::table& document) {
   return std::move(text).str();
 }
 
-// An error reaches the log, the health report and support bundles. A token that was pasted into the
-// file must not.
-std::string RedactJoinTokens(std::string_view text) {
-  constexpr std::string_view kPrefix = "vantage1-";
-  // No name is this long, and every token is.
-  constexpr size_t kMinTokenSize = 64;
-  const auto is_token_character = [](char character) {
-    return std::isalnum(static_cast<uint8_t>(character)) != 0 || character == '-' ||
-           character == '_';
-  };
-  std::string redacted;
-  for (const char* start = text.begin(); start != text.end();) {
-    const char* end = std::find_if_not(start + 1, text.end(), is_token_character);
-    const std::string_view word(start, end);
-    const size_t offset = std::min(word.find(kPrefix), word.size());
-    redacted += word.size() - offset >= kMinTokenSize
-                    ? fmt::format("{}[a token]", word.substr(0, offset))
-                    : std::string(word);
-    start = end;
-  }
-  return redacted;
-}
-
 std::string ComputeSettingsDigest(toml::table document) {
   document.erase("state_dir");
   document.erase("socket");
@@ -482,6 +459,10 @@ std::string ComputeSettingsDigest(toml::table document) {
 }  // namespace
 
 Result<Config> LoadConfig(const std::filesystem::path& path, ShareCheck share_check) {
+  // A reload would find it empty.
+  if (std::error_code error; std::filesystem::is_fifo(path, error)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is a pipe; expected a file", path.string());
+  }
   const Result<Bytes> content = ReadBoundedFile(path, kMaxFileSize);
   if (!content) {
     return MakeError(ErrorCode::kInvalidArgument, "{}", content.error().message);
