@@ -145,6 +145,16 @@ def test_later_holder_of_a_name_starts_from_its_certificate(cluster, office):
     assert list_groups(office) == {"artists": ["farm"]}
 
 
+def test_member_can_be_removed_after_its_replacement_was_issued(cluster, office, home, tmp_path):
+    cluster.start()
+    office.run("group", "add", "leads", "home-17")
+    revoke(office, "home-17", "--out", tmp_path / "unpublished")
+    office.run("ca", "issue", "--dir", cluster.ca_directory, "--name", "home-17", "--out",
+               tmp_path / "replacement")
+    office.run("group", "remove", "leads", "home-17")
+    assert not is_admitted(home, "leads.london")
+
+
 def test_bad_changes_are_refused(cluster, office, home):
     paris = cluster.add_node("paris", "office")
     cluster.start()

@@ -1,0 +1,33 @@
+# Removing an office keeps what it confirmed
+
+## Additions and the policy
+
+Revoking an office must end what a thief could have signed, so it ends its group additions and its policy. For an office that is merely retired, the others signed
+those again on a 5 s timer, until its revocation. `ca revoke` did not wait for that, and with two offices, of which one is gone, only the revocation restores the quorum.
+
+| Option | Verdict |
+|---|---|
+| `ca revoke` refuses until the adoption is done | Never ends with two offices |
+| A revocation leaves the signatures valid | The key of a discarded machine could add members to groups for ever |
+| The revocation lists what stays | Its extensions hold 64 bytes |
+| Adopt from every retired office, also after its revocation | A retirement covers earlier certificates of the name too. Retiring the replacement of a stolen office would revive the thief's additions |
+| Adopt from every office that is revoked without `--revoke-homes` | A thief's additions would be kept if the administrator forgot the option |
+| The revocation has a flag, `keeps_changes` | Chosen |
+
+`ca revoke` sets the flag for a retired office unless `--revoke-homes` is given. Adoption goes on while every revocation of that intermediate has it, and reads the log, which the
+revoked office can no longer reach. Nodes keep applying its policy meanwhile. The command refuses an office that is not retired and has such changes. For a retired one it waits until
+they are adopted, or for 6 s without progress, and then goes on only if that office is down.
+
+**Cost.** If the office is down and the others have no quorum, its additions do not apply from the revocation until the adoption, and streams that need them end. A revocation from `--out` has the flag whenever
+the CA has retired the office, because `--revoke-homes` is mandatory there.
+
+## The vote
+
+Of four voters, one is down and another is revoked. The two that remain are a majority of the valid voters, but not of the named ones.
+
+The obvious rule, a majority of the valid voters if it is at least half of all, is unsafe. A and B commit an entry, knowing that D is revoked. A is rolled back. A, C and D, which has not heard of its
+revocation, are three of four intact disks, and choose another entry. `AgreesIfOneOfFourIsRevokedAndAnotherIsRolledBack` finds this with one rollback, and finds no conflict with the present rule. Those three
+cannot tell this state from a restart with B down, so no rule allows both.
+
+So the quorum rule stays, and `ca revoke` first shows the signed revocation to the offices, which remove the voter while it can still vote. It does so only if that vote is needed for the majority, and for at most
+4 s and one more query. If the voter is down too, two of four are up, which was no quorum before the revocation either. Revoking both ends that.
