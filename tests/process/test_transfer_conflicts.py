@@ -279,16 +279,6 @@ def test_exactly_one_of_simultaneous_conditional_puts_commits(home, upload):
         option = f"--if-version={json.loads(results[winner].stdout)['version']}"
 
 
-def test_briefly_delayed_put_follows_a_later_one_whose_data_is_retained(upload):
-    write_versions(upload)
-    with upload.start_paused(0, "--quiet") as command:
-        command.wait_for_connection()
-        upload.run("later/game")
-        commit_id = json.loads(command.finish()[0])["commit_id"]
-    upload.assert_copied()
-    assert read_texts(upload.get_before(commit_id)) == {"data/asset": "later"}
-
-
 def test_long_delayed_put_replaces_nothing(upload):
     write_versions(upload)
     with upload.start_paused(0, "--quiet") as replacement, \

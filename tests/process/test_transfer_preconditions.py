@@ -179,3 +179,17 @@ def test_lone_file_on_overlayfs_is_at_its_path_after_a_power_loss(home, share, t
     with mount_directory(["mount", "-o", "loop", tmp_path / "recovered.image"],
                          tmp_path / "recovered") as recovered:
         assert read_texts(recovered / "upper") == {"final/shots/scene": "scene"}
+
+
+@requires_loop_devices
+def test_mode_of_a_directory_on_an_inner_disk_survives_a_power_loss(home, share, tmp_path):
+    write_texts(share / "game/disk", {"sealed/asset": "asset"})
+    (share / "game/disk/sealed").chmod(0o555)
+    (tmp_path / "game").mkdir()
+    with create_disk(tmp_path / "game", "btrfs", "128M") as disk:
+        home.run("get", "london:builds/game", tmp_path / "game")
+        subprocess.run(["cp", "--sparse=always", disk.with_suffix(".image"),
+                        tmp_path / "recovered.image"], check=True)
+    with mount_directory(["mount", "-o", "loop", tmp_path / "recovered.image"],
+                         tmp_path / "recovered") as recovered:
+        assert (recovered / "sealed").stat().st_mode & 0o777 == 0o555

@@ -113,6 +113,17 @@ def test_compressible_data_is_compressed(transfer):
     transfer.assert_copied()
 
 
+def test_files_that_wait_for_duplicate_chunks_need_no_descriptor(home, download):
+    # No chunk is longer, so each file starts with a duplicate.
+    prefix = os.urandom(256 << 10)
+    download.source.mkdir()
+    for index in range(150):
+        (download.source / str(index)).write_bytes(prefix + os.urandom(1000))
+    result = home.run(*download.get_arguments(), wrapper=["prlimit", "--nofile=100"])
+    assert "Too many open files" not in result.stderr
+    download.assert_copied()
+
+
 def test_repeated_content_is_sent_once(transfer):
     content = os.urandom(3_000_000)
     transfer.source.mkdir()
@@ -177,7 +188,7 @@ def test_destination_is_hashed_before_the_header_arrives(office, home, share):
     write_build(share / "game")
     time.sleep(CACHEABLE_AGE_S)
     # The REQUEST of a `put` of the tree "game".
-    payload = b"\3\1\6builds\4game\0\0\4game\1" + bytes(37)
+    payload = b"\4\1\6builds\4game\0\0\4game\1" + bytes(64)
     start_size = get_read_size(office)
     with (vantage.Client(home.socket_path) as client,
           client.connect("vantage-share.london", bytes([1, len(payload)]) + payload)):

@@ -61,6 +61,21 @@ def test_put_has_the_version_of_a_get_and_respects_preconditions(home, source, l
                                   expected_code=1).stderr
 
 
+def test_put_keeps_the_modes_of_existing_entries(home, source, local_directory):
+    modes = {"bin/render.sh": 0o755, "contract": 0o600, "approved": 0o444, "bin": 0o555}
+    texts = {"bin/render.sh": "old", "contract": "old", "approved": "old"}
+    write_texts(source, texts)
+    for path, mode in modes.items():
+        (source / path).chmod(mode)
+    write_texts(local_directory / "art", texts | {"contract": "edit", "created": "new"})
+
+    transfer(home, "put", "art", f"london:builds/{source.name}", cwd=local_directory)
+
+    assert_equal_trees(source, local_directory / "art")
+    modes["created"] = 0o644
+    assert {path: (source / path).stat().st_mode & 0o777 for path in modes} == modes
+
+
 def test_lone_file_goes_into_a_directory(home, source, local_directory):
     for text in ("first", "second"):
         write_texts(source, {"notes": text})

@@ -18,6 +18,8 @@ bool IsValidText(std::string_view text, size_t max_size) {
   return text.size() <= max_size && text.find('\0') == std::string_view::npos;
 }
 
+bool IsValidAge(uint64_t age_us) { return age_us <= kMaxCommandAge / 1us; }
+
 template <typename T>
 Result<T> DecodeMessage(ByteView payload, std::string_view name, bool (*is_valid)(const T&)) {
   std::optional<T> message = DecodeFields<T>(payload);
@@ -41,7 +43,8 @@ Result<Request> Request::Decode(ByteView payload) {
            request.precondition <= Precondition::kNone &&
            (request.operation != Operation::kPut || IsValidName(request.source_name)) &&
            request.source_mode <= kPermissionBits && IsValidText(request.path, kMaxPathSize) &&
-           IsValidId(request.transaction_id) && CheckExcludePatterns(request.exclude_patterns);
+           IsValidAge(request.command_age_us) && IsValidId(request.transaction_id) &&
+           CheckExcludePatterns(request.exclude_patterns);
   });
 }
 
@@ -58,7 +61,8 @@ Bytes Accept::Encode() const { return EncodeFields(*this); }
 
 Result<Header> Header::Decode(ByteView payload) {
   return DecodeMessage<Header>(payload, "header", [](const Header& header) {
-    return header.manifest_chunks.size() <= kMaxManifestChunkCount &&
+    return IsValidAge(header.command_age_us) &&
+           header.manifest_chunks.size() <= kMaxManifestChunkCount &&
            std::ranges::all_of(header.manifest_chunks,
                                [](const Chunk& chunk) { return chunk.size <= kMaxChunkSize; });
   });

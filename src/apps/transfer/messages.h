@@ -26,6 +26,7 @@ inline constexpr size_t kMaxWindowSegmentCount = 16'384;
 inline constexpr size_t kMaxWindowPieceCount = size_t{1} << 19;
 inline constexpr size_t kMaxManifestChunkCount = 1024;
 inline constexpr size_t kMaxIdSize = 64;
+inline constexpr Duration kMaxCommandAge = 24h * 365 * 50;
 
 // kRequest and kError have these values in every version, so that a refusal is understood.
 enum class MessageType : uint8_t {
@@ -78,6 +79,10 @@ struct Request {
   Version expected_version{};
   uint16_t source_mode = 0;
   bool allows_empty_source = false;
+  // As VolumeTraits::has_modes.
+  bool source_has_modes = true;
+  // As in Header.
+  uint64_t command_age_us = 0;
 
   static Result<Request> Decode(ByteView payload);
   Bytes Encode() const;
@@ -110,8 +115,8 @@ struct Header {
   // Totals of the regular files.
   uint64_t file_count = 0;
   uint64_t byte_count = 0;
-  // kPut: the observation came too long after the command's start to permit a replacement.
-  bool is_late = false;
+  // kPut: how long the command had run when it sent this. At most kMaxCommandAge.
+  uint64_t command_age_us = 0;
   // kGet: the reader may join the version's swarm, which has these other members.
   bool allows_peers = false;
   uint64_t reader_count = 0;

@@ -122,6 +122,7 @@ Result<Summary> ReceiveUpload(MessageStream& messages, const Request& request, R
   if (const std::optional<Summary>& result = transaction.GetResult()) {
     return *result;
   }
+  transaction.ReportCommandAge(std::chrono::microseconds(request.command_age_us));
   std::chrono::steady_clock::time_point report_time;
   RETURN_IF_ERROR(receiver.Register(request.source_mode, [&](const std::string& reason) {
     if (const auto now = std::chrono::steady_clock::now(); now >= report_time) {
@@ -137,9 +138,8 @@ Result<Summary> ReceiveUpload(MessageStream& messages, const Request& request, R
                                    .is_recovering = transaction.IsRecovering()}
                                 .Encode()));
   ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
-  if (header.is_late) {
-    transaction.DiscardObservation();
-  }
+  // Each age is too low by its message's delay, so the transaction uses the earlier start.
+  transaction.ReportCommandAge(std::chrono::microseconds(header.command_age_us));
   return receiver.Receive(messages, header);
 }
 
@@ -169,7 +169,8 @@ Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& auth
        .cache = share.cache,
        .progress = progress,
        .may_disclose_content = authorized.may_read,
-       .is_dry_run = request.is_dry_run});
+       .is_dry_run = request.is_dry_run,
+       .source_has_modes = request.source_has_modes});
   RETURN_IF_ERROR(receiver.OpenTransaction(request.is_dry_run ? "" : request.transaction_id));
   // No transfer creates a symlink to a reserved name, so a member cannot change this outcome.
   if (!receiver.GetTransaction().GetResult()) {

@@ -75,9 +75,8 @@ class FileTransaction final : public Transaction {
     return result;
   }
 
-  void DiscardObservation() override {
-    destination_.observed = SnapshotTable();
-    is_observed_ = true;
+  void ReportCommandAge(Duration age) override {
+    start_time_ = std::min(start_time_, file_system_.GetTime() - age);
   }
   const std::string& GetId() const override { return id_; }
   const std::string& GetTargetPath() const override { return destination_.target_path; }

@@ -92,13 +92,13 @@ class Transaction {
 
   // Creates the missing parents, the placeholder of a new tree with `tree_mode`, and the
   // transaction's directory. Waits while an earlier, overlapping transaction makes progress, and
-  // observes its result. `on_wait` runs every 50 ms of that, and its error ends the wait. An upload
+  // adopts its changes. `on_wait` runs every 50 ms of that, and its error ends the wait. An upload
   // may be resumed once this has succeeded.
   virtual Result<> Register(uint16_t tree_mode,
                             const std::function<Result<>(const std::string& reason)>& on_wait) = 0;
-  // Makes kUnchanged require that each entry is absent or has its new content. Call it before
-  // Plan() if the observation came too long after the command's start.
-  virtual void DiscardObservation() = 0;
+  // Reports that the command started at least `age` ago. For kUnchanged, a change since then is a
+  // conflict even if it precedes the observation. Call it before Plan(), once or more.
+  virtual void ReportCommandAge(Duration age) = 0;
   virtual const std::string& GetId() const = 0;
   // The path in `base` that the source becomes.
   virtual const std::string& GetTargetPath() const = 0;

@@ -61,24 +61,6 @@ std::filesystem::path SelectCacheDirectory(const TransferOptions& options, const
              : options.cache_directory;
 }
 
-// A transfer that was held up for long before it observed its destination may have missed a later
-// one, so it replaces nothing. The clock counts a suspend, and is compared with no other.
-class ObservationDeadline {
- public:
-  bool HasExpired() const { return ReadMonotonicClock() > time_; }
-  // Call it when the observation, or the wait for an earlier transfer, advances.
-  void Postpone() {
-    if (const Instant now = ReadMonotonicClock(); now <= time_) {
-      time_ = now + kMaxDelay;
-    }
-  }
-
- private:
-  static constexpr Duration kMaxDelay = 10s;
-
-  Instant time_ = ReadMonotonicClock() + kMaxDelay;
-};
-
 // What the attempts of one command share.
 struct Command {
   const TransferOptions& options;
@@ -97,9 +79,13 @@ struct Command {
   DirectoryPointer reuse_root;
   MountGuard mount_guard{ResolveLocalPath(options.local_path)};
   TransferResult result;
-  ObservationDeadline observation_deadline;
+  // This clock counts a suspend.
+  Instant start_time = ReadMonotonicClock();
   std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
 
+  Duration GetAge() const { return ReadMonotonicClock() - start_time; }
+  // In microseconds, and 0.1% short, so that it is not too long on the server's clock.
+  uint64_t GetAgeForServer() const { return GetAge() / 1us * 999 / 1000; }
   Duration GetIdleTime() const { return std::chrono::steady_clock::now() - progress_time; }
 
   // Any mount could concern a path that cannot be resolved.
@@ -219,6 +205,8 @@ class RetryLoop {
                                     (messages.HasPeerFailed() || !messages.GetStream().GetError()));
       return status;
     };
+    command_.request.command_age_us =
+        options.operation == Operation::kPut ? command_.GetAgeForServer() : 0;
     Result<> status =
         RunRequest(client, command_.node, command_.request, stall_timeout, exchange_messages);
     may_retry_ = !status && !is_final && IsTransient(client, status.error());
@@ -288,7 +276,9 @@ class Download {
     RETURN_IF_ERROR(ObserveDestination(accept.is_tree));
     Receiver& receiver = *receivers_[accept.is_tree ? 1 : 0];
     RETURN_IF_ERROR(CheckTargetPath(receiver.GetTransaction()));
-    RETURN_IF_ERROR(WaitForTurn(receiver, accept.source_mode));
+    RETURN_IF_ERROR(receiver.Register(accept.source_mode, [this](const std::string& reason) {
+      return command_.AnnounceRetry({ErrorCode::kOverloaded, reason});
+    }));
     ASSIGN_OR_RETURN(const Header header, receiver.ReceiveHeader(messages));
     if (command_.rotation ? !command_.rotation->AcceptVersion(header.version, accept.resolved_path)
                           : header.version != version_.value_or(header.version)) {
@@ -306,21 +296,6 @@ class Download {
     static_cast<void>(messages.Send(MessageType::kDone, report.Encode()).and_then([&] {
       return messages.Flush();
     }));
-    return {};
-  }
-
-  // A transaction that has waited observes its destination again.
-  Result<> WaitForTurn(Receiver& receiver, uint16_t source_mode) {
-    ObservationDeadline& deadline = command_.observation_deadline;
-    const ActivityObserver observer([&] { deadline.Postpone(); });
-    bool has_waited = false;
-    RETURN_IF_ERROR(receiver.Register(source_mode, [&](const std::string& reason) {
-      has_waited = true;
-      return command_.AnnounceRetry({ErrorCode::kOverloaded, reason});
-    }));
-    if (is_late_ || (has_waited && deadline.HasExpired())) {
-      receiver.GetTransaction().DiscardObservation();
-    }
     return {};
   }
 
@@ -357,9 +332,8 @@ class Download {
         .is_dry_run = options.is_dry_run,
         .reuse_root = command_.reuse_root,
         .peers = &peers_});
-    const ActivityObserver observer([this] { command_.observation_deadline.Postpone(); });
     return receiver->OpenTransaction()
-        .map([this] { is_late_ |= command_.observation_deadline.HasExpired(); })
+        .map([&] { receiver->GetTransaction().ReportCommandAge(command_.GetAge()); })
         .or_else([&](const Error&) { receiver.reset(); });
   }
 
@@ -398,7 +372,6 @@ class Download {
   std::array<std::unique_ptr<Receiver>, 2> receivers_;
   std::optional<bool> is_tree_;
   std::optional<Version> version_ = command_.options.source_version;
-  bool is_late_ = false;
 };
 
 class Upload {
@@ -411,6 +384,7 @@ class Upload {
     request.source_mode = source_.GetRoot().GetStatus().value_or(FileStatus{}).mode & 0777;
     request.deletes_extra_entries = options.deletes_extra_entries;
     request.allows_empty_source = options.deletion_guard == DeletionGuard::kNone;
+    request.source_has_modes = source_.GetRoot().GetVolumeTraits().has_modes;
     request.is_dry_run = options.is_dry_run;
     request.precondition = options.precondition;
     request.expected_version = options.expected_version;
@@ -485,7 +459,7 @@ class Upload {
       command_.progress_time = std::chrono::steady_clock::now();
     }
     Header header = snapshot_->snapshot.header;
-    header.is_late = is_late_;
+    header.command_age_us = command_.GetAgeForServer();
     messages.QueueMessage(MessageType::kHeader, header.Encode());
     Sender sender(messages, source_, *snapshot_, command_.progress);
     const Result<> status = sender.Run();
@@ -495,23 +469,14 @@ class Upload {
     return status.map([&] { command_.result.summary = sender.GetSummary(); });
   }
 
-  // Returns the first message other than kWaiting. A server that is busy with this request shows
-  // that every second, which postpones the deadline.
+  // Returns the first message other than kWaiting.
   Result<Message> WaitForObservation(MessageStream& messages) {
-    if (!command_.request.transaction_id.empty()) {
-      return messages.Receive();
-    }
-    ObservationDeadline deadline = command_.observation_deadline;
-    messages.SetInputCallback([&deadline] { deadline.Postpone(); });
     Result<Message> reply = messages.Receive();
     while (reply && reply->type == MessageType::kWaiting) {
-      command_.observation_deadline = deadline;
       reply =
           command_.AnnounceRetry({ErrorCode::kOverloaded, MaskUnprintable(AsText(reply->payload))})
               .and_then([&] { return messages.Receive(); });
     }
-    messages.SetInputCallback(nullptr);
-    is_late_ = deadline.HasExpired();
     return reply;
   }
 
@@ -521,7 +486,6 @@ class Upload {
   // Sets `verified_digest_`.
   std::jthread verifier_;
   std::shared_ptr<const SharedSnapshot> snapshot_;
-  bool is_late_ = false;
   bool may_have_committed_ = false;
 };
 
