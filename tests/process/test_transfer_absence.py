@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 from cluster import TIMEOUT, wait_until
 from disks import create_disk, mount_directory, mount_tmpfs, requires_loop_devices
-from shares import (LARGE_SIZE, Transfer, add_share, read_texts, requires_root, write_random_file,
-                    write_texts)
+from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, read_texts,
+                    requires_root, write_random_file, write_texts)
 from sources import move_symlink, start_accepted_get, unmount_temporarily, write_sparse_file
 
 FIRST_BUILD = {"a": "1", "b": "1"}
@@ -223,3 +223,11 @@ def test_share_accepts_its_own_disk_again_but_another_only_with_consent(start_do
         download.run(options=["--delete"])
     disk.with_suffix(".image").unlink()
     assert read_texts(download.destination) == {"b": "partly restored"}
+
+
+def test_listing_fails_if_it_cannot_inspect_an_entry(office, home, tmp_path):
+    share = write_texts(add_share(office, tmp_path / "share"), {"game/a": "1"})
+    (share / "game").chmod(0o644)
+    office.start(WITHOUT_CAPABILITIES)
+    home.start()
+    assert "Permission denied" in home.run("ls", "london:builds/game", expected_code=1).stderr

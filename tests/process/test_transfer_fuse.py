@@ -146,7 +146,7 @@ def test_get_frees_a_full_disk_through_bindfs(home, share, tmp_path):
     with mount_tmpfs(tmp_path / "disk", "1M") as disk, \
             mount_directory(["bindfs", disk], tmp_path / "view") as view:
         fill_disk(write_texts(disk, {"game/extra": ""}) / "game/extra")
-        Transfer("get", home, share, view).run(options=["--delete"])
+        Transfer("get", home, share, view).run(options=["--delete", "--allow-empty-source"])
         assert not (disk / "game/extra").exists()
 
 

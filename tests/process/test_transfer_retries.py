@@ -61,6 +61,14 @@ def test_put_that_resumes_before_its_commit_reports_a_plain_error(upload):
     assert "changed during the transfer" in stderr and "outcome_unknown" not in stderr
 
 
+def test_committed_transfer_that_cannot_print_its_summary_does_not_deny_its_commit(home, transfer):
+    write_texts(transfer.source, {"a": "1"})
+    stderr = home.run(*transfer.get_arguments(), expected_code=1,
+                      wrapper=["sh", "-c", 'exec "$@" >/dev/full', "sh"]).stderr
+    assert "outcome_unknown: the transfer has committed" in stderr
+    assert read_texts(transfer.destination) == {"a": "1"}
+
+
 def open_unused_device(device):
     with contextlib.suppress(OSError):
         return open(os.open(device, os.O_RDWR | os.O_EXCL), "r+b")

@@ -29,14 +29,6 @@ int ReportResult(const Result<>& result) {
   return error.code == ErrorCode::kInvalidArgument ? kUsageExitCode : kFailureExitCode;
 }
 
-// A report or a token that did not reach its file is a failure.
-Result<> FlushStandardOutput() {
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
-    return MakeSystemError("cannot write to stdout", errno);
-  }
-  return {};
-}
-
 // CLI11 would take the next argument as the value of "--option=".
 Result<> CheckEmptyOptionValues(int argument_count, const char* const* arguments) {
   for (int index = 1; index < argument_count; ++index) {
@@ -53,6 +45,13 @@ Result<> CheckEmptyOptionValues(int argument_count, const char* const* arguments
 }
 
 }  // namespace
+
+Result<> FlushStandardOutput() {
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    return MakeSystemError("cannot write to stdout", errno);
+  }
+  return {};
+}
 
 Result<std::chrono::seconds> ParseDurationOption(std::string_view option, std::string_view text) {
   constexpr std::chrono::days kMaxDuration{7300};

@@ -59,4 +59,7 @@ class Command {
   Invocation* invocation_;
 };
 
+// A report or a token that did not reach its file is a failure.
+Result<> FlushStandardOutput();
+
 }  // namespace vantage

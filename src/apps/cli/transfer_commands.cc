@@ -220,6 +220,26 @@ Result<> CheckShareRootDestination(const TransferArguments& arguments) {
   return {};
 }
 
+// Any other error than kOutcomeUnknown would mean that no file has changed.
+Result<> ReportSummary(const TransferArguments& arguments, const transfer::TransferResult& result,
+                       const transfer::Progress& progress, Duration elapsed) {
+  Result<> status;
+  try {
+    if (*arguments.is_json || !arguments.is_quiet) {
+      PrintSummary(arguments, result, progress, elapsed);
+    }
+    status = FlushStandardOutput();
+  } catch (const std::system_error& error) {
+    status = MakeError(ErrorCode::kIo, "{}", error.what());
+  }
+  if (status || arguments.is_dry_run) {
+    return status;
+  }
+  return MakeError(ErrorCode::kOutcomeUnknown,
+                   "the transfer has committed, but its summary is lost: {}",
+                   status.error().message);
+}
+
 Result<> RunTransferCommand(const TransferArguments& arguments, const Config& config) {
   const Result<RemotePath> remote = RemotePath::Parse(arguments.remote_path);
   if (!remote) {
@@ -266,9 +286,7 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
   reporter.Finish(
       outcome.and_then([](const auto& result) { return CheckFailures(result.summary); }));
   return outcome.and_then([&](const transfer::TransferResult& result) {
-    if (*arguments.is_json || !arguments.is_quiet) {
-      PrintSummary(arguments, result, progress, elapsed);
-    }
+    const Result<> report = ReportSummary(arguments, result, progress, elapsed);
     for (const std::string& path : result.summary.unfinished_paths.items) {
       const std::string warning = fmt::format(
           "warning: the destination stays marked as incomplete, because an unfinished transfer "
@@ -276,7 +294,7 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
           QuoteText(path));
       std::fputs(warning.c_str(), stderr);
     }
-    return CheckFailures(result.summary);
+    return CheckFailures(result.summary).and_then([&] { return report; });
   });
 }
 
@@ -323,6 +341,13 @@ void PrintListedEntry(const transfer::Entry& entry) {
       entry.type == transfer::EntryType::kSymlink ? " -> " + FormatFileName(entry.text) : "");
 }
 
+// The attributes of such an entry are unknown, and are printed as zeros.
+Result<> CheckListedEntry(const transfer::Entry& entry) {
+  return entry.type == transfer::EntryType::kUnavailable
+             ? MakeError(ErrorCode::kIo, "{}", MaskUnprintable(entry.text))
+             : Result<>();
+}
+
 std::string FormatCommitTime(const transfer::HistoryEntry& commit) {
   return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
                      fmt::gmtime(std::chrono::system_clock::to_time_t(commit.time)));
@@ -345,10 +370,11 @@ void PrintCommit(const transfer::HistoryEntry& commit) {
 
 // Adds a command that prints the items of a remote path, as the array `key` in JSON.
 template <typename Item>
-void AddListCommand(Command command, const char* key,
-                    Result<std::vector<Item>> (*list_items)(const std::filesystem::path&,
-                                                            const RemotePath&),
-                    void (*print_item)(const Item&), json::value (*encode_item)(const Item&)) {
+void AddListCommand(
+    Command command, const char* key,
+    Result<std::vector<Item>> (*list_items)(const std::filesystem::path&, const RemotePath&),
+    void (*print_item)(const Item&), json::value (*encode_item)(const Item&),
+    Result<> (*check_item)(const Item&) = [](const Item&) { return Result<>(); }) {
   const auto path = std::make_shared<std::string>();
   const std::shared_ptr<const bool> is_json = AddJsonFlag(command);
   const auto print_items = [=](const std::vector<Item>& items) {
@@ -365,7 +391,12 @@ void AddListCommand(Command command, const char* key,
         return RemotePath::Parse(*path)
             .and_then(
                 [&](const RemotePath& remote) { return list_items(config.socket_path, remote); })
-            .map(print_items);
+            .and_then([&](const std::vector<Item>& items) {
+              print_items(items);
+              const auto failed =
+                  std::ranges::find_if(items, [&](const Item& item) { return !check_item(item); });
+              return failed == items.end() ? Result<>() : check_item(*failed);
+            });
       });
 }
 
@@ -420,7 +451,7 @@ void AddTransferCommands(Command root) {
   AddTransferCommand(root.AddSubcommand("put", "Push a file or a tree to a share"),
                      Operation::kPut);
   AddListCommand(root.AddSubcommand("ls", "List a directory of a share"), "entries",
-                 transfer::ListRemotePath, PrintListedEntry, EncodeListedEntry);
+                 transfer::ListRemotePath, PrintListedEntry, EncodeListedEntry, CheckListedEntry);
   AddListCommand(root.AddSubcommand("history", "List the retained commits to a path of a share"),
                  "commits", transfer::ListRemoteHistory, PrintCommit, EncodeCommit);
   AddTransferListCommand(root);

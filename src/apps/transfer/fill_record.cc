@@ -34,14 +34,18 @@ std::filesystem::path GetMirrorRecordPath(const MirrorConfig& mirror,
 Result<FillRecord> FillRecord::Decode(ByteView payload) {
   ByteReader reader(payload);
   const uint8_t format_version = reader.ReadU8();
+  const uint64_t checksum = reader.ReadU64();
   auto record = ReadFields<FillRecord>(reader);
-  if (!reader.IsValid() || format_version != kFormatVersion) {
+  if (!reader.IsValid() || format_version != kFormatVersion ||
+      checksum != ComputeFingerprint(EncodeFields(record))) {
     return MakeError(ErrorCode::kIo, "malformed fill record");
   }
   return record;
 }
 
-Bytes FillRecord::Encode() const { return EncodeFields(kFormatVersion, *this); }
+Bytes FillRecord::Encode() const {
+  return EncodeFields(kFormatVersion, ComputeFingerprint(EncodeFields(*this)), *this);
+}
 
 Result<std::optional<FillRecord>> FillRecord::Load(const MirrorConfig& mirror,
                                                    const std::filesystem::path& state_directory) {
@@ -86,9 +90,16 @@ Result<> CheckCopyIsFilled(const MirrorConfig& mirror, const std::filesystem::pa
   if (record && *record && is_empty && (!*is_empty || (*record)->is_empty)) {
     return {};
   }
-  if (const Result<DirectoryPointer> copy = OpenCopy(mirror, display_path);
-      copy && (*copy)->ListChildren().map(IsPlaceholder) == true) {
-    return MakePlaceholderError(GetNativeFileSystem(), **copy);
+  FileSystem& file_system = GetNativeFileSystem();
+  const Result<DirectoryPointer> copy = OpenCopy(mirror, display_path);
+  if (copy.and_then(&Directory::ListChildren).map(IsPlaceholder) == true) {
+    return MakePlaceholderError(file_system, **copy);
+  }
+  // The record follows the first commit.
+  if (const Result<FileStatus> status = copy.and_then(&Directory::GetStatus);
+      status && is_empty == false &&
+      !IsStalled(file_system, {.modification_time = status->change_time}, kProgressTimeout)) {
+    return MakeBusyError(display_path);
   }
   return MakeError(ErrorCode::kIo, "{} is incomplete, because its mirror has not filled it yet",
                    QuoteText(display_path));
