@@ -2,6 +2,7 @@
 
 #include "crypto/hash.h"
 #include "fuzz/fuzz_target.h"
+#include "transfer/record_age.h"
 #include "transfer/stored_format.h"
 
 namespace vantage::fuzz {
@@ -44,6 +45,7 @@ std::vector<Bytes> ListSeedInputs() {
   std::ignore = table.PutSnapshot("a/b", transfer::Snapshot{.size = 1, .digest = Sha256Digest{}});
   return {RemoveChecksum(record.Encode()), RemoveChecksum(table.Encode().value()),
           RemoveChecksum(transfer::EncodeNames({"a", "b"})),
+          CopyBytes(AsBytes(transfer::AgeCheckpoint{1, 2, {3, 4}}.ToString())),
           CopyBytes(AsBytes(std::string_view("\0/origin\0a/b\0///origin\0c\0", 25)))};
 }
 
@@ -54,6 +56,9 @@ void RunInput(ByteView input) {
   const Sha256Digest checksum = ComputeSha256(input);
   content.insert(content.end(), checksum.begin(), checksum.begin() + kChecksumSize);
   CheckDecoders(content);
+  if (const auto checkpoint = transfer::AgeCheckpoint::Parse(AsText(input))) {
+    CheckInvariant(checkpoint->ToString() == AsText(input), "a checkpoint has one name");
+  }
   for (const std::string& path : transfer::DecodeOldChangeLog(input)) {
     CheckInvariant(!path.empty() && !path.starts_with('/'), "a logged path is relative");
   }

@@ -67,6 +67,21 @@ def test_start_takes_the_old_files_out_of_the_marker(office, upload):
 
 
 @requires_strace
+def test_put_through_an_outer_share_leaves_an_interrupted_commit_to_its_own(office, home, share,
+                                                                            upload):
+    interrupt_update(office, upload)
+    outer = share.with_name("outer")
+    outer.mkdir()
+    office.config["share"][0]["path"] = str(share.rename(outer / "builds"))
+    office.config["share"].append(office.config["share"][0] | {"name": "outer", "path": str(outer)})
+    office.start()
+    home.run("put", upload.source, "london:outer/builds/game")
+    [commit] = upload.list_commits()
+    before = read_texts(upload.get_before(commit["id"]))
+    assert before and before.items() < make_texts("old").items()
+
+
+@requires_strace
 def test_interrupted_commit_that_displaced_nothing_is_listed(office, upload):
     write_texts(upload.source, make_texts("new"))
     with inject_fault(office, "renameat2:signal=KILL:when=60"):

@@ -4,6 +4,7 @@ import datetime
 import itertools
 import os
 import shutil
+import subprocess
 
 import pytest
 from cluster import wait_until
@@ -175,7 +176,9 @@ def test_get_keeps_nothing_of_what_it_has_replaced(download):
 
 
 @requires_loop_devices
-def test_full_disk_fails_a_put_until_the_retention_is_lowered(cluster, office, home, tmp_path):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_full_disk_fails_a_put_until_the_retention_is_lowered(cluster, office, home, tmp_path,
+                                                              is_restored):
     with create_ext4_disk(tmp_path, "64M") as disk:
         upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
         cluster.start()
@@ -183,6 +186,9 @@ def test_full_disk_fails_a_put_until_the_retention_is_lowered(cluster, office, h
         while shutil.disk_usage(disk).free > 8_500_000:
             contents.append(write_random_file(upload.source, 8_000_000).read_bytes())
             commit_ids.append(upload.run()["commit_id"])
+        if is_restored:
+            subprocess.run(["sh", "-c", "tar -c --remove-files -f ../backup game .vantage-* && "
+                            "tar -x -f ../backup && rm ../backup"], cwd=disk, check=True)
         write_random_file(upload.source, 12_000_000)
         error = upload.run_failing()
         assert "No space left on device" in error and "retention_days" in error

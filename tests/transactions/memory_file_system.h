@@ -30,6 +30,7 @@ enum class PlantedFault : uint8_t {
   // Each process has locks under a name of its own.
   kLocksAreNotShared,
   kReadersIgnoreMarkers,
+  kUptimeFollowsClock,
 };
 
 struct MemoryNode {
@@ -115,7 +116,10 @@ class MemoryFileSystem final : public FileSystem {
   uint32_t GetUserId() const override { return 0; }
   std::string GetBootId() const override { return std::to_string(disk_.boot_count); }
   Time GetTime() override { return disk_.time + disk_.clock_offset; }
-  std::chrono::nanoseconds GetUptime() override { return disk_.time - disk_.boot_time; }
+  std::chrono::nanoseconds GetUptime() override {
+    const bool follows_clock = disk_.planted_fault == PlantedFault::kUptimeFollowsClock;
+    return follows_clock ? GetTime().time_since_epoch() : disk_.time - disk_.boot_time;
+  }
   void Sleep(std::chrono::nanoseconds duration) override;
   uint64_t DrawRandom() override { return disk_.random(); }
 

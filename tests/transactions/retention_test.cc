@@ -95,9 +95,10 @@ TEST(RetentionTest, CopyAfterCrashAtAnyCallRetainsExactlyTheOldFiles) {
 
 // Returns the violation. Each version must exist until its retention has really passed, and must be
 // gone once the sweeps have seen that much uptime.
-std::string RunRandomEvents(uint64_t seed) {
+std::string RunRandomEvents(uint64_t seed, PlantedFault planted_fault = PlantedFault::kNone) {
   Simulation simulation(seed, {}, AddDirectories({{"tree/a", "0"}}));
   MemoryDisk& disk = simulation.GetDisk();
+  disk.planted_fault = planted_fault;
   // A share with the same root, and no retention.
   const Retention other_share{"other", 0s, [](const Directory&) {
                                 return std::vector<EnclosingShare>{{"share", kRetention, true}};
@@ -156,6 +157,14 @@ TEST(RetentionTest, RandomEventsDeleteOnlyWhatHasExpired) {
   for (uint64_t seed = 0; seed < seed_count; ++seed) {
     ASSERT_EQ(RunRandomEvents(seed), "") << "seed=" << seed;
   }
+}
+
+TEST(RetentionTest, RandomEventsDetectExpiryByTheWallClock) {
+  std::string violations;
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    violations += RunRandomEvents(seed, PlantedFault::kUptimeFollowsClock);
+  }
+  EXPECT_THAT(violations, testing::HasSubstr("lost version"));
 }
 
 }  // namespace

@@ -202,8 +202,7 @@ Result<> SweepTransaction(FileSystem& file_system, const Directory& share,
   if (transaction.IsInHistory()) {
     return DeleteIfExpired(transaction, retention).map([](bool) {});
   }
-  // Retiring another share's upload would move it to a history in which that share cannot find it.
-  if (!retention.IsVisible(record, *transaction.GetParent()) || !transaction.IsAbandoned()) {
+  if (!transaction.IsAbandoned()) {
     return CollectInterruptedCommit(transaction).map([](bool) {});
   }
   ASSIGN_OR_RETURN(const bool has_ended, transaction.Lock());

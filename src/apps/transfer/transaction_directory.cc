@@ -597,7 +597,11 @@ Result<> TransactionDirectory::Retire(const Directory* share) {
 
 Result<> TransactionDirectory::MoveToHistory(const Directory& share) {
   ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
-  ASSIGN_OR_RETURN(const auto ancestors, ListAncestors(*parent_, &share));
+  ASSIGN_OR_RETURN(auto ancestors, ListAncestors(*parent_, &share));
+  // Its own share may be inside `share`, and searches no history above its root.
+  if (HasRecord()) {
+    ancestors.resize(std::min(ancestors.size(), SplitPath(record_.home_path).size() + 1));
+  }
   Result<> result;
   for (const DirectoryPointer& ancestor : std::views::reverse(ancestors)) {
     ASSIGN_OR_RETURN(const FileStatus ancestor_status, ancestor->GetStatus());

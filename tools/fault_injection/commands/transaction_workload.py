@@ -198,7 +198,8 @@ class TransactionWorkload:
     def _read_retained_data(self, node: str, target: str) -> bool:
         listing = Operation(Kind.GET_BEFORE, node=node)
         output = self._studio.run_command(listing, "history", "--json", target)
-        for commit in json.loads(output)["commits"] if listing.succeeded else []:
+        commits = json.loads(output)["commits"] if listing.succeeded else []
+        for commit in commits:
             destination = self._studio.network.get_node_directory(node) / f"before-{commit['id']}"
             get = Operation(Kind.GET_BEFORE, node=node, target=target)
             self._studio.run_command(get, "get", "--quiet", f"--before={commit['id']}", target,
@@ -208,4 +209,8 @@ class TransactionWorkload:
             self._record_transfer(get, "")
             if not get.succeeded and "replaced and deleted nothing" not in get.message:
                 return False
+        # Nothing reads the tree's history again, and a long run would fill the disk with it.
+        for commit in commits:
+            shutil.rmtree(self._share / ".vantage-partial-history" / commit["id"],
+                          ignore_errors=True)
         return listing.succeeded
