@@ -1,4 +1,4 @@
-"""Entries that a source only seems to lack are not deleted, and no commit goes to a lost location."""
+"""What a source only seems to lack is not deleted, and no commit goes to a lost location."""
 
 import contextlib
 import os

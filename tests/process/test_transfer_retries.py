@@ -79,11 +79,12 @@ def test_hashes_are_not_trusted_after_a_disk_has_lost_a_write(home, share, tmp_p
     """The disk returns with the same device number, inode and times, but with the old data."""
     image = tmp_path / "disk.image"
     subprocess.run(["/sbin/mkfs.ext4", "-q", "-b4096", "-I256", image, "32M"], check=True)
-    device = subprocess.check_output(["/sbin/losetup", "--find", "--show", image], text=True).strip()
+    device = subprocess.check_output(["/sbin/losetup", "--find", "--show", image],
+                                     text=True).strip()
     try:
         with mount_directory(["mount", device], tmp_path / "disk") as disk:
             upload, download = (Transfer(name, home, share, disk) for name in ("put", "get"))
-            paths = [write_random_file(disk / name / "texture", 1 << 20) for name in ("game", "art")]
+            paths = [write_random_file(disk / name / "asset", 1 << 20) for name in ("game", "art")]
             time.sleep(CACHEABLE_AGE_S)
             for name in ("game", "art"):
                 upload.run(name, name)
@@ -100,11 +101,11 @@ def test_hashes_are_not_trusted_after_a_disk_has_lost_a_write(home, share, tmp_p
         with mount_directory(["mount", device], disk):
             for path, (content, status) in zip(paths, saved):
                 assert path.read_bytes() != content
-                assert all(getattr(path.stat(), name) == getattr(status, name)
-                           for name in ("st_dev", "st_ino", "st_size", "st_mtime_ns", "st_ctime_ns"))
+                for name in ("st_dev", "st_ino", "st_size", "st_mtime_ns", "st_ctime_ns"):
+                    assert getattr(path.stat(), name) == getattr(status, name)
             download.run()
             assert paths[0].read_bytes() == saved[0][0]
             upload.run("art", "art")
-            assert (share / "art/texture").read_bytes() == paths[1].read_bytes()
+            assert (share / "art/asset").read_bytes() == paths[1].read_bytes()
     finally:
         subprocess.run(["/sbin/losetup", "--detach", device], check=True)

@@ -286,7 +286,7 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
   reporter.Finish(
       outcome.and_then([](const auto& result) { return CheckFailures(result.summary); }));
   return outcome.and_then([&](const transfer::TransferResult& result) {
-    const Result<> report = ReportSummary(arguments, result, progress, elapsed);
+    Result<> report = ReportSummary(arguments, result, progress, elapsed);
     for (const std::string& path : result.summary.unfinished_paths.items) {
       const std::string warning = fmt::format(
           "warning: the destination stays marked as incomplete, because an unfinished transfer "
@@ -294,7 +294,7 @@ Result<> RunTransferCommand(const TransferArguments& arguments, const Config& co
           QuoteText(path));
       std::fputs(warning.c_str(), stderr);
     }
-    return CheckFailures(result.summary).and_then([&] { return report; });
+    return CheckFailures(result.summary).and_then([&] { return std::move(report); });
   });
 }
 

@@ -11,7 +11,7 @@ import itertools
 import random
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from bench.network import EmulatedNetwork
@@ -117,9 +117,11 @@ class SourceWorkload:
         self._studio = studio
         office_directory = studio.network.get_node_directory(FILE_OFFICE)
         self._share = office_directory / "builds"
-        self.disks = {name: Disk(self._share / name / DISK_NAME, office_directory / name, exit_stack)
-                      for name in ("project", "archive")}
-        self.office_builds = Publisher(studio, self._share, self._get_target("latest"), PACKAGE_SIZE)
+        self.disks = {
+            name: Disk(self._share / name / DISK_NAME, office_directory / name, exit_stack)
+            for name in ("project", "archive")}
+        self.office_builds = Publisher(studio, self._share, self._get_target("latest"),
+                                       PACKAGE_SIZE)
         self.home_builds = Publisher(studio, studio.network.get_node_directory(studio.homes[0]),
                                      self._get_target("archive"), package_size=0)
         project = self._share / "project"
@@ -186,9 +188,9 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
         workload = SourceWorkload(studio, stack)
         studio.mesh.start()
         faults = NodeFaults(network, studio.mesh, generator)
-        transfers = [workload.put_tree, *(functools.partial(workload.get_tree, home, path)
-                                          for home in studio.homes
-                                          for path in ("latest", "project"))]
+        transfers: list[Callable[[random.Random], Operation]] = [
+            workload.put_tree, *(functools.partial(workload.get_tree, home, path)
+                                 for home in studio.homes for path in ("latest", "project"))]
         steps: list[Step] = [workload.office_builds.replace_build, workload.touch_project,
                              workload.home_builds.replace_build, *transfers]
         # The daemon has then seen the disks mounted.

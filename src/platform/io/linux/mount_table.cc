@@ -75,8 +75,8 @@ const Mount* FindNearestMount(const std::vector<Mount>& mounts, const fs::path& 
 
 // A file server can stall, and a tmpfs is new at each boot, so only their paths identify them.
 std::string GetStorageIdentity(const Mount& mount) {
-  static const std::set<std::string> disk_types = {"btrfs", "ext2", "ext3", "ext4", "f2fs", "xfs"};
-  if (disk_types.contains(mount.type)) {
+  static const std::set<std::string> kDiskTypes = {"btrfs", "ext2", "ext3", "ext4", "f2fs", "xfs"};
+  if (kDiskTypes.contains(mount.type)) {
     return GetDirectoryIdentity(mount.mount_point);
   }
   // An access replaces it by the real mount.
