@@ -248,6 +248,52 @@ def test_upload_that_fails_after_an_early_success_is_reset(start_proxy, office, 
             wait_until(lambda: connection.sendall(b"x"), "the proxy resets the connection")
 
 
+@pytest.mark.parametrize("outcome", ["read", "crash", "client reset"])
+def test_next_request_waits_for_an_upload_that_was_answered_early(start_proxy, office, outcome):
+    body, events, may_read = random.randbytes(300_000), queue.Queue(), threading.Event()
+
+    def serve(connection):
+        is_upload = receive_header(connection).startswith(b"PUT")
+        if not is_upload:
+            events.put("next request")
+        connection.sendall(OK_HEADER % 0)
+        if is_upload and may_read.wait(TIMEOUT):
+            events.put(receive_until_end(connection)[0] == body)
+
+    with connect(start_proxy(web=serve)) as connection:
+        connection.sendall(format_request(b"web", b"Content-Length: %d\r\n" % len(body), b"PUT"))
+        assert b" 200 " in receive_header(connection)
+        if outcome == "crash":
+            office.stop(signal.SIGKILL)
+        connection.sendall(body + format_request(b"web"))
+        with pytest.raises(queue.Empty):
+            events.get(timeout=1)
+        if outcome == "crash":
+            office.start()
+            assert receive_until_end(connection) == (b"", "reset") and events.empty()
+            return
+        if outcome == "client reset":
+            abort(connection)
+        may_read.set()
+        assert events.get(timeout=TIMEOUT) is True
+        if outcome == "read":
+            assert b" 200 " in receive_header(connection)
+
+
+@pytest.mark.parametrize("end_connection", [abort, socket.socket.close])
+def test_connection_outlasts_a_server_that_ends_after_each_upload(start_proxy, end_connection):
+    def serve(connection):
+        receive_header(connection)
+        receive_exactly(connection, 4)
+        connection.sendall(OK_HEADER % 0)
+        end_connection(connection)
+
+    with connect(start_proxy(web=serve)) as connection:
+        for _ in range(50):
+            connection.sendall(format_request(b"web", b"Content-Length: 4\r\n", b"PUT") + b"body")
+            assert b" 200 " in receive_header(connection)
+
+
 def test_unread_response_is_not_buffered_and_ends_with_its_client(start_proxy, home):
     is_blocked = threading.Event()
 

@@ -213,16 +213,18 @@ def test_name_server_may_have_a_link_local_address(office, host, tmp_path):
 @pytest.mark.parametrize("is_abandoned", [False, True])
 def test_silent_address_of_a_target_is_tried_only_once(office, tmp_path, is_abandoned):
     (tmp_path / "hosts").write_text(f"2001:db8::2 echo.test\n{HOME_ADDRESS} echo.test\n")
-    office.add_service("echo", ("echo.test", 8000))
+    office.config["service"] = [
+        {"name": "echo", "target": "echo.test", "ports": "8000-8001", "allow": ["*"]}]
     with create_hosts() as (office_host, server_host), \
-            serve_on(server_host, (HOME_ADDRESS, 8000), echo):
+            serve_on(server_host, (HOME_ADDRESS, 8000), echo), \
+            serve_on(server_host, (HOME_ADDRESS, 8001), echo):
         server_host.run_ip("address add 2001:db8::2/64 dev eth0 nodad")
         office_host.run_ip("address add 2001:db8::1/64 dev eth0 nodad")
         server_host.run_nft("""table ip6 firewall { chain input {
             type filter hook input priority 0; tcp dport 8000 drop; }; }""")
         start_with_etc_file(office, office_host, tmp_path / "hosts")
         with vantage.Client(office.socket_path) as client:
-            stream = client.connect("echo.london", b"ping")
+            stream = client.connect("echo.london:8000", b"ping")
             wait_until(lambda: office.get_status()["socket_count"], "the office connects")
             if is_abandoned:
                 time.sleep(1)
@@ -233,7 +235,8 @@ def test_silent_address_of_a_target_is_tried_only_once(office, tmp_path, is_aban
         with server_host.enter_namespace(), \
                 socket.create_server(("2001:db8::2", 8000), family=socket.AF_INET6) as ipv6_server:
             server_host.run_nft("flush ruleset")
-            assert_service_echoes(office, "echo.london")
+            for port in (8001, 8000):
+                assert_service_echoes(office, f"echo.london:{port}")
             ipv6_server.setblocking(False)
             with pytest.raises(BlockingIOError):
                 ipv6_server.accept()

@@ -491,8 +491,11 @@ Result<Config> ParseConfig(std::string_view text, const std::filesystem::path& p
 Config ReadRuleTables(const TableReader& rule) { return ConfigParser(rule).ParseRule(); }
 
 std::vector<std::string_view> ListServiceKeys() {
-  return {"name",      "target", "allow",         "class", "protocol", "stall_timeout_s",
-          "hostnames", "ports",  "proxy_protocol"};
+  return {"name",           "target",
+          "allow",          "class",
+          "protocol",       "stall_timeout_s",
+          "hostnames",      "ports",
+          "proxy_protocol", "proxy_protocol_groups"};
 }
 
 ServiceConfig ReadService(TableReader& table, std::set<std::string>& names, HostTable& claims) {

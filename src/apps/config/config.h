@@ -49,9 +49,12 @@ struct ServiceConfig {
   // The ports under which members reach the service. If empty, `hostnames` have that of `target`.
   std::vector<PortRange> ports;
   bool has_proxy_protocol = false;
+  bool has_proxy_groups = true;
   // Its open streams end when the mesh's policy withdraws it.
   bool is_from_policy = false;
 
+  // False if the target has no port of its own, and `ports` lacks the one that a stream names.
+  bool AcceptsPort(uint16_t requested_port) const;
   bool operator==(const ServiceConfig&) const = default;
 };
 

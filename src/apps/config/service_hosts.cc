@@ -27,6 +27,12 @@ HostTable ListClaims(const ServiceConfig& service) {
 
 }  // namespace
 
+bool ServiceConfig::AcceptsPort(uint16_t requested_port) const {
+  return !target || target->port != 0 || std::ranges::any_of(ports, [&](const PortRange& range) {
+    return range.Contains(requested_port);
+  });
+}
+
 bool ResolverConfig::AllowsName(std::string_view name) const {
   return name.ends_with(kDomainSuffix) ||
          std::ranges::any_of(domains, [&](const auto& domain) { return IsInDomain(name, domain); });
@@ -39,6 +45,7 @@ void ReadServiceHosts(TableReader& table, ServiceConfig& service, HostTable& cla
   service.hostnames = table.ReadStringArray("hostnames", NormalizeHostname);
   service.ports = table.ReadString("ports", ParsePortRanges).value_or(std::vector<PortRange>());
   service.has_proxy_protocol = table.ReadBoolean("proxy_protocol").value_or(false);
+  service.has_proxy_groups = table.ReadBoolean("proxy_protocol_groups").value_or(true);
   if (has_ports && service.name.size() > kMaxNameSizeWithPort) {
     table.AddError("name", fmt::format("the name of a service with ports has at most {} bytes",
                                        kMaxNameSizeWithPort));

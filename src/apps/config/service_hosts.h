@@ -14,7 +14,7 @@ inline constexpr uint32_t kHostNetwork = 0x7f'80'00'00;
 inline constexpr uint32_t kHostMask = 0x00'3f'ff'ff;
 constexpr bool IsHostAddress(uint32_t address) { return (address & ~kHostMask) == kHostNetwork; }
 
-// Reads the keys `target`, `hostnames`, `ports` and `proxy_protocol` into `service`, whose other
+// Reads the keys `target`, `hostnames`, `ports` and `proxy_protocol*` into `service`, whose other
 // fields are set. `claims` holds those of the earlier services, and gains this one's.
 void ReadServiceHosts(TableReader& table, ServiceConfig& service, HostTable& claims);
 

@@ -13,9 +13,10 @@
 namespace vantage {
 namespace {
 
-std::map<std::string_view, const ServiceConfig*> IndexServices(const Config& config) {
+std::map<std::string_view, const ServiceConfig*> IndexServices(
+    const std::vector<ServiceConfig>& configured) {
   std::map<std::string_view, const ServiceConfig*> services;
-  for (const ServiceConfig& service : config.services) {
+  for (const ServiceConfig& service : configured) {
     services[service.name] = &service;
   }
   return services;
@@ -42,27 +43,31 @@ Result<> KeepStartupKeys(const Config& running, Config& loaded) {
   return {};
 }
 
-void EndRemovedAccess(const Config& previous, const Config& current, StreamHost& streams) {
-  if (previous.services == current.services) {
+void EndRemovedAccess(const std::vector<ServiceConfig>& previous,
+                      const std::vector<ServiceConfig>& current, StreamHost& streams) {
+  if (previous == current) {
     return;
   }
   const auto old_services = IndexServices(previous);
   const auto new_services = IndexServices(current);
-  streams.RecheckIncomingStreams([&](std::string_view name, const Certificate& peer) -> Result<> {
-    const ServiceConfig* before = old_services.contains(name) ? old_services.at(name) : nullptr;
-    const ServiceConfig* after = new_services.contains(name) ? new_services.at(name) : nullptr;
-    if (after != nullptr && !IsAllowed(after->allow, peer)) {
-      return MakeError(ErrorCode::kDenied,
-                       R"(node "{}" was removed from the allow list of service "{}")", peer.name,
-                       name);
-    }
-    if (before != nullptr && (before->protocol == Protocol::kUdp || before->is_from_policy) &&
-        (after == nullptr || after->protocol != before->protocol ||
-         after->target != before->target)) {
-      return MakeError(ErrorCode::kReset, R"(service "{}" was reconfigured)", name);
-    }
-    return {};
-  });
+  streams.RecheckIncomingStreams(
+      [&](const StreamRequest& request, const Certificate& peer) -> Result<> {
+        const std::string_view name = request.service;
+        const ServiceConfig* before = old_services.contains(name) ? old_services.at(name) : nullptr;
+        const ServiceConfig* after = new_services.contains(name) ? new_services.at(name) : nullptr;
+        if (after != nullptr && !IsAllowed(after->allow, peer)) {
+          return MakeError(ErrorCode::kDenied,
+                           R"(node "{}" was removed from the allow list of service "{}")",
+                           peer.name, name);
+        }
+        if (before != nullptr && (before->protocol == Protocol::kUdp || before->is_from_policy) &&
+            (after == nullptr || after->protocol != before->protocol ||
+             after->target != before->target || request.has_stale_host ||
+             !after->AcceptsPort(request.port))) {
+          return MakeError(ErrorCode::kReset, R"(service "{}" was reconfigured)", name);
+        }
+        return {};
+      });
 }
 
 Result<> CheckRole(const Config& config, Role role) {

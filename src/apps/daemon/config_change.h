@@ -12,9 +12,11 @@ namespace vantage {
 // that differed.
 Result<> KeepStartupKeys(const Config& running, Config& loaded);
 
-// Fails the open streams of members that `current` no longer allows, and the UDP flows whose target
-// is gone.
-void EndRemovedAccess(const Config& previous, const Config& current, StreamHost& streams);
+// Fails the open streams of members that `current` no longer allows, and the UDP flows and
+// connections to the policy's services that would no longer reach the same target. `streams` must
+// already resolve the host names of `current`.
+void EndRemovedAccess(const std::vector<ServiceConfig>& previous,
+                      const std::vector<ServiceConfig>& current, StreamHost& streams);
 
 // Fails while a listen address is assigned to no interface. Its socket is bound regardless, and
 // works once the address appears.

@@ -282,18 +282,19 @@ class Daemon {
   }
 
   NodeConfig BuildNodeConfig() const {
-    NodeConfig result{.seeds = seeds_.GetAddresses(),
-                      .has_unresolved_seed = seeds_.HasUnresolvedSeed(),
-                      .local_addresses = local_addresses_,
-                      .host_table = BuildHostTable(config_.services),
-                      .tcp_port = config_.listen_tcp.value_or(SocketAddress()).port,
-                      .relay_enabled = config_.relay.enabled,
-                      .relay_max_rate = config_.relay.max_rate,
-                      .relay_monthly_quota = config_.relay.monthly_quota_bytes,
-                      .max_isolation = config_.max_isolation,
-                      .max_streams = config_.max_streams,
-                      .stall_timeout = config_.stall_timeout,
-                      .tuning = config_.tuning};
+    NodeConfig result{
+        .seeds = seeds_.GetAddresses(),
+        .has_unresolved_seed = seeds_.HasUnresolvedSeed(),
+        .local_addresses = local_addresses_,
+        .host_table = BuildHostTable(gateway_ ? gateway_->GetServices() : config_.services),
+        .tcp_port = config_.listen_tcp.value_or(SocketAddress()).port,
+        .relay_enabled = config_.relay.enabled,
+        .relay_max_rate = config_.relay.max_rate,
+        .relay_monthly_quota = config_.relay.monthly_quota_bytes,
+        .max_isolation = config_.max_isolation,
+        .max_streams = config_.max_streams,
+        .stall_timeout = config_.stall_timeout,
+        .tuning = config_.tuning};
     if (!result.relay_monthly_quota && identity_.certificate.role == Role::kHome) {
       result.relay_monthly_quota = kDefaultHomeQuotaBytes;
     }
@@ -425,14 +426,17 @@ class Daemon {
   Result<> ApplyConfig(Config config) {
     const Result<> restart_status = KeepStartupKeys(config_, config);
     owner_config_ = config;
-    config = policy_->MergeConfig(owner_config_);
-    EndRemovedAccess(config_, config, node_->GetStreams());
-    config_ = std::move(config);
+    config_ = policy_->MergeConfig(owner_config_);
     is_node_config_stale_ = true;
     seeds_.SetSeeds(config_.seeds);
     access_log_.SetMaxSize(config_.max_access_log_size);
     local_api_->Reconfigure(config_);
-    return CombineErrors({restart_status, ConfigureListeners(), CatchThreadFailure([this] {
+    const std::vector<ServiceConfig> previous_services = gateway_->GetServices();
+    const Result<> listener_status = ConfigureListeners();
+    // No stream may meet the new services under the old host names.
+    node_->GetHosts().SetOwnTable(BuildHostTable(gateway_->GetServices()));
+    EndRemovedAccess(previous_services, gateway_->GetServices(), node_->GetStreams());
+    return CombineErrors({restart_status, listener_status, CatchThreadFailure([this] {
                             share_server_->Reconfigure(config_);
                             mirrors_.Reconfigure(config_);
                             return Result<>();

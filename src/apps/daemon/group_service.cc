@@ -7,6 +7,7 @@
 
 #include "daemon/json_values.h"
 #include "enrolment/signer_check.h"
+#include "gateway/gateway.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -93,12 +94,14 @@ Result<json::object> GroupService::DescribeGroups(const json::object& request) c
   });
 }
 
-// A share or a program has decided on the groups that it was told, so it must decide again.
+// A share, a program or a server behind a PROXY header has decided on the groups that it was told,
+// so it must decide again.
 void GroupService::EndLostAccess() {
   const std::set<std::string> members = std::exchange(affected_members_, {});
-  const std::vector<ServiceConfig>& services = daemon_.config.services;
+  const std::vector<ServiceConfig>& services = daemon_.gateway.GetServices();
   daemon_.node.GetStreams().RecheckIncomingStreams(
-      [&](std::string_view name, const Certificate& peer) -> Result<> {
+      [&](const StreamRequest& request, const Certificate& peer) -> Result<> {
+        const std::string_view name = request.service;
         if (!members.contains(peer.name) || IsInternalService(name)) {
           return {};
         }
@@ -108,7 +111,7 @@ void GroupService::EndLostAccess() {
                            R"(node "{}" was removed from a group that service "{}" allows)",
                            peer.name, name);
         }
-        if (service == services.end() || !service->target) {
+        if (service == services.end() || !service->target || service->has_proxy_protocol) {
           return MakeError(ErrorCode::kReset, R"(the groups of node "{}" have changed)", peer.name);
         }
         return {};

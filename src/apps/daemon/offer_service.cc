@@ -7,6 +7,7 @@
 
 #include "daemon/json_values.h"
 #include "daemon/remote_json.h"
+#include "gateway/gateway.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -79,7 +80,7 @@ OfferService::OfferService(const DaemonView& daemon, const ServiceRegistry& serv
 }
 
 json::object OfferService::DescribeOffers(const Certificate& member) const {
-  const std::vector<ServiceConfig>& configured = daemon_.config.services;
+  const std::vector<ServiceConfig>& configured = daemon_.gateway.GetServices();
   json::array services;
   for (const std::string& name : services_.ListAllowedNames(member)) {
     const auto service = std::ranges::find(configured, name, &ServiceConfig::name);

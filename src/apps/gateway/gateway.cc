@@ -130,6 +130,10 @@ void Gateway::ConfigureServices(const Config& config, std::vector<Result<>>& err
       errors.push_back(result);
     }
   }
+  active_services_ = config.services;
+  std::erase_if(active_services_, [this](const ServiceConfig& service) {
+    return service.target && !targets_.contains(service.name);
+  });
 }
 
 void Gateway::ConfigureTcpListeners(const Config& config, std::vector<Result<>>& errors) {

@@ -31,6 +31,8 @@ class Gateway {
   Result<> Configure(const Config& config);
   // The errors of the policy's listeners in the latest Configure(), which does not return them.
   const std::vector<Error>& GetPolicyErrors() const { return policy_errors_; }
+  // The services in effect: all of the configuration, except those whose name a program has taken.
+  const std::vector<ServiceConfig>& GetServices() const { return active_services_; }
   // Tries those listeners again. `config` is that of the latest Configure().
   void RetryPolicyListeners(const Config& config);
   // Closes the listening TCP sockets.
@@ -55,6 +57,7 @@ class Gateway {
   GatewayContext context_;
   ServiceRegistry& services_;
   std::map<std::string, std::unique_ptr<ServiceTarget>> targets_;
+  std::vector<ServiceConfig> active_services_;
   std::map<SocketAddress, std::unique_ptr<TcpListener>> tcp_listeners_;
   std::map<SocketAddress, std::unique_ptr<DatagramForward>> datagram_forwards_;
   std::optional<ResolverConfig> resolver_config_;

@@ -27,9 +27,16 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
         next_request_handler_(std::move(next_request_handler)),
         request_input_(std::move(input)) {}
   ~HttpBridge() override {
+    const std::optional<StreamInfo> info = GetStreams().GetInfo(stream_);
+    const bool is_awaiting_server = info && has_sent_response_ && exchange_.IsRequestComplete();
     // The daemon is stopping, and the kernel can still deliver the complete response.
-    if (is_finished_) {
+    if (is_finished_ ||
+        (is_awaiting_server && GetStreams().GetPeerCommit(stream_).offset == info->written_bytes)) {
       EnableOrderlyClose(socket_.Get());
+    } else if (is_awaiting_server && !GetStreams().GetPeerCommit(stream_).is_final) {
+      // The client has its response, and may not notice the reset.
+      GetContext().failures.RecordUnconfirmed(
+          label_, {ErrorCode::kReset, "the request was aborted", /*peer_may_have_data=*/true});
     }
     GetStreams().Reset(stream_, "the proxy request was aborted");
   }
@@ -199,15 +206,38 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
+  // The client's next request takes a stream of its own, and must not overtake this one's body.
+  bool ShouldAwaitServer() const {
+    return exchange_.HasRequestBody() && !GetStreams().GetPeerCommit(stream_).is_final &&
+           !(has_received_end_ && request_input_.empty());
+  }
+
+  // A gateway commits the request that it has passed on. A library's listener need not.
+  std::optional<Error> FindUploadError() const {
+    const PeerCommit commit = GetStreams().GetPeerCommit(stream_);
+    if (upload_error_ || !exchange_.HasRequestBody() || !commit.is_final ||
+        exchange_.GetNextState() != NextState::kNextRequest) {
+      return upload_error_;
+    }
+    const StreamInfo info = GetStreams().GetInfo(stream_).value();
+    const std::optional<Error> error = GetStreams().GetError(stream_);
+    if (commit.offset == info.written_bytes ||
+        (!error && info.acknowledged_bytes == info.written_bytes)) {
+      return std::nullopt;
+    }
+    return error.value_or(Error{ErrorCode::kReset, "the server did not read the whole request"});
+  }
+
   // Requires that the socket has taken all of the response. May destroy this object.
   void Finish() {
     if (has_failed_) {
       const bool is_truncated = IsResponsePartial();
       (is_truncated ? ResetAfterDelivery : CloseAfterDelivery)(GetContext(), socket_.Release());
       Destroy();
-    } else if (upload_error_ && exchange_.HasSucceeded()) {
+    } else if (const std::optional<Error> error = FindUploadError();
+               error && exchange_.HasSucceeded()) {
       // Nothing else tells the client that the server lacks a part of the request.
-      GetContext().failures.Record(label_, *upload_error_);
+      GetContext().failures.Record(label_, *error);
       ResetAfterDelivery(GetContext(), socket_.Release());
       Destroy();
     } else if (exchange_.GetNextState() == NextState::kTunnel) {
@@ -222,6 +252,9 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
       GetStreams().Close(stream_);
       CloseAfterDelivery(GetContext(), socket_.Release());
       Destroy();
+    } else if (ShouldAwaitServer()) {
+      has_sent_response_ = true;
+      GetStreams().ShutdownWrite(stream_);
     } else {
       GetStreams().Close(stream_);
       is_finished_ = true;

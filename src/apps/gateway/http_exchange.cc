@@ -181,6 +181,8 @@ Result<> HttpExchange::ConvertResponseBody(std::string& input, std::string& outp
 
 bool HttpExchange::IsRequestComplete() const { return parsers_->request.is_done(); }
 
+bool HttpExchange::HasRequestBody() const { return HasBody(parsers_->request); }
+
 bool HttpExchange::IsResponseComplete() const {
   return has_response_started_ && parsers_->response->is_done();
 }

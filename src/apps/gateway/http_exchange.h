@@ -44,6 +44,8 @@ class HttpExchange {
   Result<> ConvertResponse(std::string& input, bool is_end, std::string& output);
 
   bool IsRequestComplete() const;
+  // Requires the request's header.
+  bool HasRequestBody() const;
   // True once the header of the final response is in the output. Interim responses do not count.
   bool HasResponseStarted() const { return has_response_started_; }
   bool IsResponseComplete() const;

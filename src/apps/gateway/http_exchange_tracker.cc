@@ -76,8 +76,8 @@ bool HttpExchangeTracker::IsComplete() const {
   return state_ && state_->request.is_done() && state_->IsResponseComplete();
 }
 
-bool HttpExchangeTracker::HasRequestBody() const {
-  return state_->request.chunked() || state_->request.content_length().value_or(0) > 0;
+bool HttpExchangeTracker::HasPassedBody() const {
+  return state_ && state_->request.is_done() && HasBody(state_->request);
 }
 
 }  // namespace vantage

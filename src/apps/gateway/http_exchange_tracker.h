@@ -20,9 +20,8 @@ class HttpExchangeTracker {
   void ObserveResponse(std::string_view bytes);
 
   bool IsComplete() const;
-  // True if a server that has responded may not have read all of the request. Requires
-  // IsComplete().
-  bool HasRequestBody() const;
+  // True if all of the request has passed and it has a body, which the server may not have read.
+  bool HasPassedBody() const;
 
  private:
   struct State;

@@ -28,7 +28,7 @@ TEST(HttpExchangeTrackerTest, CompletesWithTheLastByteOfTheResponse) {
     }
     tracker.ObserveResponse(response);
     ASSERT_TRUE(bytewise_tracker.IsComplete() && tracker.IsComplete()) << response;
-    EXPECT_FALSE(tracker.HasRequestBody());
+    EXPECT_FALSE(tracker.HasPassedBody());
   }
 }
 
@@ -43,7 +43,7 @@ TEST(HttpExchangeTrackerTest, EarlyResponseCompletesWithTheLastByteOfTheRequest)
       tracker.ObserveRequest({&byte, 1});
     }
     ASSERT_TRUE(tracker.IsComplete()) << field;
-    EXPECT_TRUE(tracker.HasRequestBody());
+    EXPECT_TRUE(tracker.HasPassedBody());
   }
 }
 

@@ -61,4 +61,9 @@ class HttpMessageParser : public boost::beast::http::parser<kIsRequest, Discarde
 using HttpRequestParser = HttpMessageParser<true>;
 using HttpResponseParser = HttpMessageParser<false>;
 
+// Requires the header.
+inline bool HasBody(const HttpRequestParser& request) {
+  return request.chunked() || request.content_length().value_or(0) > 0;
+}
+
 }  // namespace vantage

@@ -32,7 +32,10 @@ class ProxyConnection final : public GatewayConnection {
                   std::string input)
       : GatewayConnection(context),
         listener_(std::move(listener)),
-        socket_(context.loop, std::move(socket), [this](Readiness) { HandleReadable(); }),
+        socket_(context.loop, std::move(socket),
+                [this](Readiness readiness) {
+                  readiness == Readiness::kWritable ? SendReply() : HandleReadable();
+                }),
         timer_(context.loop.GetRuntime(), [this] { HandleTimeout(); }),
         input_(std::move(input)) {
     timer_.ArmAfter(kHandshakeTimeout);
@@ -110,15 +113,22 @@ class ProxyConnection final : public GatewayConnection {
       timer_.ArmAfter(kHostPollInterval);
       return;
     }
-    const size_t sent_size = std::exchange(step_, std::move(step)).reply.size();
+    step_ = std::move(step);
     if (step_.error) {
       GetContext().failures.Record("proxy request", *step_.error);
     }
-    // A writable socket has room for any reply, up to a PAC file of about 10,000 names.
-    const std::string_view reply = std::string_view(step_.reply).substr(sent_size);
-    if (!reply.empty() &&
-        SendBytes(socket_.Get(), reply.data(), reply.size()) != std::ssize(reply)) {
+    SendReply();
+  }
+
+  // Continues the handshake once the socket has taken all of the reply.
+  void SendReply() {
+    const std::string_view reply = std::string_view(step_.reply).substr(sent_reply_size_);
+    const ssize_t size = reply.empty() ? 0 : SendBytes(socket_.Get(), reply.data(), reply.size());
+    sent_reply_size_ += std::max<ssize_t>(size, 0);
+    if (size < 0 && errno != EAGAIN) {
       Destroy();
+    } else if (sent_reply_size_ < step_.reply.size()) {
+      socket_.Wait(Readiness::kWritable);
     } else if (step_.is_http_request) {
       ForwardHttpRequest();
     } else if (!step_.stream_prefix.empty()) {
@@ -161,6 +171,8 @@ class ProxyConnection final : public GatewayConnection {
   Timer timer_;
   std::string input_;
   ProxyStep step_;
+  // Each step's reply extends the previous one.
+  size_t sent_reply_size_ = 0;
   std::optional<Instant> loading_deadline_;
 };
 

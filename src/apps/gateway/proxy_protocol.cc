@@ -27,7 +27,7 @@ void WriteSizedValue(ByteWriter& writer, ByteView value) {
 
 }  // namespace
 
-Bytes EncodeProxyHeader(const Certificate& member, uint16_t port) {
+Bytes EncodeProxyHeader(const Certificate& member, uint16_t port, bool has_groups) {
   Bytes body;
   ByteWriter body_writer(body);
   for (const uint64_t interface_id : {static_cast<uint64_t>(member.GetId()), uint64_t{1}}) {
@@ -39,8 +39,10 @@ Bytes EncodeProxyHeader(const Certificate& member, uint16_t port) {
   body_writer.WriteU16(port);
   body_writer.WriteU8(kMemberType);
   WriteSizedValue(body_writer, AsBytes(member.name));
-  body_writer.WriteU8(kGroupsType);
-  WriteSizedValue(body_writer, AsBytes(fmt::format("{}", fmt::join(member.groups, ","))));
+  if (has_groups) {
+    body_writer.WriteU8(kGroupsType);
+    WriteSizedValue(body_writer, AsBytes(fmt::format("{}", fmt::join(member.groups, ","))));
+  }
 
   Bytes header = CopyBytes(AsBytes(kSignature));
   ByteWriter writer(header);

@@ -81,7 +81,8 @@ struct ServiceTarget::SharedState {
   std::vector<SocketAddress> OrderUdpAddresses(std::vector<SocketAddress> addresses,
                                                Instant now) const {
     if (now < reply_time + kReplyLifetime) {
-      std::ranges::rotate(addresses, std::ranges::find(addresses, reply_address));
+      std::ranges::rotate(addresses,
+                          std::ranges::find(addresses, reply_address.ip, &SocketAddress::ip));
     }
     return addresses;
   }
@@ -89,17 +90,21 @@ struct ServiceTarget::SharedState {
   // An address that does not answer costs seconds, so those follow the others, by their last
   // failure.
   std::vector<SocketAddress> OrderTcpAddresses(std::vector<SocketAddress> addresses) {
-    std::erase_if(silent_addresses, [&](const SocketAddress& address) {
-      return std::erase(addresses, address) == 0;
+    std::erase_if(silent_ips, [&](const IpAddress& ip) {
+      const auto address = std::ranges::find(addresses, ip, &SocketAddress::ip);
+      if (address == addresses.end()) {
+        return true;
+      }
+      std::rotate(address, std::next(address), addresses.end());
+      return false;
     });
-    addresses.insert(addresses.end(), silent_addresses.begin(), silent_addresses.end());
     return addresses;
   }
 
   void RecordAttempt(const SocketAddress& address, bool is_silent) {
-    std::erase(silent_addresses, address);
+    std::erase(silent_ips, address.ip);
     if (is_silent) {
-      silent_addresses.push_back(address);
+      silent_ips.push_back(address.ip);
     }
   }
 
@@ -108,7 +113,7 @@ struct ServiceTarget::SharedState {
   size_t pending_count = 0;
   uint32_t source_index = 0;
   RecentPorts recent_ports;
-  std::vector<SocketAddress> silent_addresses;
+  std::vector<IpAddress> silent_ips;
   // A connection failed, so the target's name may point elsewhere by now.
   bool has_failed = false;
   // Of the latest datagram from the target.
@@ -290,16 +295,11 @@ void ServiceTarget::HandleStream(const IncomingStream& incoming) {
 }
 
 Result<uint16_t> ServiceTarget::SelectPort(uint16_t requested_port) const {
-  const std::vector<PortRange>& ports = config_.ports;
-  if (config_.target->port != 0) {
-    return config_.target->port;
-  }
-  if (std::ranges::any_of(ports,
-                          [&](const auto& range) { return range.Contains(requested_port); })) {
-    return requested_port;
+  if (config_.AcceptsPort(requested_port)) {
+    return config_.target->port != 0 ? config_.target->port : requested_port;
   }
   return MakeError(ErrorCode::kUnknownService, R"(service "{}" has the ports {}, and {})",
-                   config_.name, FormatPortRanges(ports),
+                   config_.name, FormatPortRanges(config_.ports),
                    requested_port == 0 ? "the address names none; use SERVICE.NODE:PORT"
                                        : fmt::format("not {}", requested_port));
 }
@@ -321,8 +321,9 @@ void ServiceTarget::ConnectStream(const IncomingStream& incoming) {
     context_.connections
         .Emplace<PendingConnection>(
             context_, shared_, stream, shared_->OrderTcpAddresses(std::move(addresses)),
-            config_.has_proxy_protocol ? EncodeProxyHeader(*incoming.peer_certificate, *port)
-                                       : Bytes())
+            config_.has_proxy_protocol
+                ? EncodeProxyHeader(*incoming.peer_certificate, *port, config_.has_proxy_groups)
+                : Bytes())
         .Connect();
   } else {
     const Runtime& runtime = context_.loop.GetRuntime();

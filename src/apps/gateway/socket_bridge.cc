@@ -55,7 +55,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     if (const std::optional<Error> error = GetStreams().GetError(stream_);
         error && error->code != ErrorCode::kReset) {
       GetContext().failures.Record(*label_, *error);
-    } else if (!error && HasUnreadInput()) {
+    } else if (HasUndeliveredData(/*has_stream_failed=*/error.has_value())) {
       // An application that has closed its socket does not see the reset.
       GetContext().failures.Record(
           *label_, {ErrorCode::kReset, "the connection was aborted with unsent data"});
@@ -149,6 +149,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
     if (output_ == DirectionState::kOpen) {
       output_ = DirectionState::kDestinationClosed;
+      CommitHttpRequest();
       GetStreams().StopReading(stream_);
     }
   }
@@ -248,8 +249,18 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
-  bool HasUnreadInput() {
-    return input_ == DirectionState::kOpen && !has_socket_failed_ && PeekByte(socket_.Get()) > 0;
+  // True if a reset discards data whose sender may have ended its connection.
+  bool HasUndeliveredData(bool has_stream_failed) {
+    const std::optional<StreamInfo> info = GetStreams().GetInfo(stream_);
+    if (!info) {
+      return false;
+    }
+    if (input_ == DirectionState::kEnded && info->acknowledged_bytes < info->written_bytes) {
+      return true;
+    }
+    return !has_stream_failed && !has_socket_failed_ &&
+           ((input_ == DirectionState::kOpen && PeekByte(socket_.Get()) > 0) ||
+            (output_ == DirectionState::kOpen && info->unread_bytes > 0));
   }
 
   void MeasureInputRate(size_t size) {
@@ -349,10 +360,11 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
 
   // Ends the connection if its directions allow it. May destroy this object.
   void Advance() {
+    if (http_exchange_ && http_exchange_->IsComplete() && http_exchange_->HasPassedBody()) {
+      EndHttpRequest();
+    }
     if (http_exchange_ && http_exchange_->IsComplete()) {
-      if (!http_exchange_->HasRequestBody()) {
-        AvoidTimeWait(socket_.Get());
-      }
+      AvoidTimeWait(socket_.Get());
       input_ = DirectionState::kEnded;
       Close();
     } else if (input_ == DirectionState::kSourceReset) {
@@ -366,6 +378,24 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     } else if (input_ == DirectionState::kDestinationClosed ||
                output_ == DirectionState::kSourceReset) {
       AdvanceDrain();
+    }
+  }
+
+  // The proxy holds its client's next request until this stream closes. That follows the server's
+  // end of file, which shows that it has read the body.
+  void EndHttpRequest() {
+    CommitHttpRequest();
+    http_exchange_.reset();
+    if (output_ == DirectionState::kOpen) {
+      output_ = DirectionState::kEnded;
+      ShutdownSend(socket_.Get());
+    }
+  }
+
+  // Tells the proxy that the stream's end has cut off no part of the request.
+  void CommitHttpRequest() {
+    if (http_exchange_ && http_exchange_->HasPassedBody()) {
+      std::ignore = GetStreams().Commit(stream_, GetStreams().GetInfo(stream_)->read_bytes);
     }
   }
 

@@ -54,24 +54,25 @@ void LocalApiServer::AddCommand(const std::string& name, ControlHandler handler,
 }
 
 void LocalApiServer::Reconfigure(const Config& config) {
+  std::vector<ServiceConfig> services = config.services;
+  std::erase_if(services, [](const ServiceConfig& service) { return service.target.has_value(); });
   std::set<std::string, std::less<>> removed_names;
-  for (const ServiceConfig& service :
-       std::exchange(context_->configured_services, config.services)) {
-    if (!service.target && context_->services_without_allow_list.contains(service.name)) {
+  for (const ServiceConfig& service : std::exchange(context_->configured_services, services)) {
+    if (context_->services_without_allow_list.contains(service.name)) {
       removed_names.insert(service.name);
     }
   }
-  for (const ServiceConfig& service : config.services) {
+  for (const ServiceConfig& service : services) {
     removed_names.erase(service.name);
   }
   if (removed_names.empty()) {
     return;
   }
   context_->streams.RecheckIncomingStreams(
-      [&](std::string_view name, const Certificate& /*peer*/) -> Result<> {
-        if (removed_names.contains(name)) {
+      [&](const StreamRequest& request, const Certificate& /*peer*/) -> Result<> {
+        if (removed_names.contains(request.service)) {
           return MakeError(ErrorCode::kDenied, "the allow list of service {} was removed",
-                           QuoteText(name));
+                           QuoteText(request.service));
         }
         return {};
       });

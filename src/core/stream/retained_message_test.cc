@@ -97,6 +97,17 @@ TEST_F(RetainedMessageTest, EndOfRetentionIsReported) {
   EXPECT_EQ(server_.GetStatistics().stream_count, 0U);
 }
 
+TEST_F(RetainedMessageTest, HeldMessageNeverReachesTheFormerServiceOfItsHost) {
+  std::string_view service = "test";
+  server_.SetServiceResolver([&](std::string_view) { return ServiceRequest{service, 80}; });
+  server_.HoldIncomingStreams(true);
+  ReceiveClosedMessage("@0123456789abcdef:80");
+  pair_.RunFor(1s);
+  service = "other";
+  server_.HoldIncomingStreams(false);
+  EXPECT_FALSE(IsDelivered());
+}
+
 TEST_F(RetainedMessageTest, StopReportsAHeldMessage) {
   server_.HoldIncomingStreams(true);
   ReceiveClosedMessage();

@@ -179,7 +179,8 @@ void StreamHost::RecheckIncomingStreams(const AccessCheck& check) {
       continue;
     }
     const std::shared_ptr<const Certificate> changed = table_->ApplyGroupChanges(*requester);
-    if (const Result<> status = check(info.service, changed ? *changed : *requester); !status) {
+    if (const Result<> status = check(table_->GetRequest(*stream), changed ? *changed : *requester);
+        !status) {
       table_->DiscardAndFail(*stream, status.error());
     }
   }

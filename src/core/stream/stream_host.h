@@ -37,13 +37,15 @@ class StreamHost {
   Result<> Listen(std::string_view service, StreamListener& listener);
   void StopListening(std::string_view service);
   // Replaces ServiceRequest::Parse(). Listeners, limits and observers see the resolved service.
+  // A listener gets no stream whose name resolves to another service by then.
   void SetServiceResolver(ServiceResolver resolver);
   // The next process may have the listeners that this one loses. So from now on, a missing listener
   // is no reason for a refusal, and Refuse() sends kPeerRestarted unless its error is kDenied.
   void StopServing();
   // Fails each incoming stream for which `check` returns an error, at both ends, and discards its
   // unread data.
-  using AccessCheck = std::function<Result<>(std::string_view service, const Certificate& peer)>;
+  using AccessCheck =
+      std::function<Result<>(const StreamRequest& request, const Certificate& peer)>;
   void RecheckIncomingStreams(const AccessCheck& check);
   // While set, listeners get only the streams of services whose name starts with "_". Others wait.
   void HoldIncomingStreams(bool is_holding);

@@ -130,7 +130,8 @@ Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
   }
   streams_[stream.id] = &stream;
   ++stream_count_;
-  table_.AnnounceIncoming({stream.handle, stream.service, peer_, peer_certificate_, request.port});
+  table_.AnnounceIncoming({stream.handle, stream.service, peer_, peer_certificate_, request.port},
+                          header.service);
   return &stream;
 }
 

@@ -64,9 +64,21 @@ Result<> StreamTable::CheckListener(std::string_view service) const {
   return listener.map([](StreamListener*) {});
 }
 
-void StreamTable::AnnounceIncoming(IncomingStream incoming) {
+void StreamTable::AnnounceIncoming(IncomingStream incoming, std::string_view requested_name) {
+  if (requested_name != incoming.service) {
+    requested_names_[incoming.handle] = requested_name;
+  }
   requesters_[incoming.handle] = incoming.peer_certificate;
   incoming_.push_back(std::move(incoming));
+}
+
+StreamRequest StreamTable::GetRequest(const Stream& stream) const {
+  const auto name = requested_names_.find(stream.handle);
+  if (name == requested_names_.end()) {
+    return {stream.service};
+  }
+  const ServiceRequest request = ResolveService(name->second);
+  return {stream.service, request.port, /*has_stale_host=*/request.service != stream.service};
 }
 
 const Certificate* StreamTable::FindRequester(const Stream& stream) const {
@@ -207,6 +219,7 @@ void StreamTable::Destroy(Stream& stream) {
   memory_.RemoveWaiter(stream);
   memory_.RemoveFromBacklog(stream);
   requesters_.erase(stream.handle);
+  requested_names_.erase(stream.handle);
   --GetStreamCount(stream);
   PeerMemory& peer = stream.peer;
   const auto name = service_names_.find(stream.service);
@@ -418,7 +431,12 @@ void StreamTable::DispatchRetained() {
 void StreamTable::DeliverIncoming(Stream& stream, const IncomingStream& incoming,
                                   Instant retention_deadline) {
   const Result<StreamListener*> listener =
-      CheckRequester(stream).and_then([&] { return FindListener(incoming.service); });
+      CheckRequester(stream).and_then([&]() -> Result<StreamListener*> {
+        if (GetRequest(stream).has_stale_host) {
+          return MakeError(ErrorCode::kUnknownService, "the host name has just been reconfigured");
+        }
+        return FindListener(incoming.service);
+      });
   if (!listener && listener.error().code != ErrorCode::kDenied && stream.IsOnlyCopy() &&
       runtime_.GetNow() < retention_deadline && retained_.size() < kMaxRetainedCount) {
     retained_.emplace_back(retention_deadline, incoming);

@@ -97,7 +97,10 @@ class StreamTable {
   void RaiseEvent(Stream& stream, StreamEvent event);
   // Raises every event that the stream's state calls for, after Accept() or a failure.
   void RaiseCurrentEvents(Stream& stream);
-  void AnnounceIncoming(IncomingStream incoming);
+  // `requested_name` is the one in the stream's open.
+  void AnnounceIncoming(IncomingStream incoming, std::string_view requested_name);
+  // Resolves that name of an incoming stream again.
+  StreamRequest GetRequest(const Stream& stream) const;
   bool HasPendingEvents() const;
   void DispatchEvents();
 
@@ -155,6 +158,8 @@ class StreamTable {
   GroupResolver resolve_groups_;
   // The openers of the incoming streams that are not accepted yet, which can outlive their session.
   boost::unordered_flat_map<StreamHandle, std::shared_ptr<const Certificate>> requesters_;
+  // The names in the opens of incoming streams, where they have a host or a port.
+  boost::unordered_flat_map<StreamHandle, std::string> requested_names_;
   std::vector<IncomingStream> held_;
   std::function<bool(NodeId)> defers_requester_;
   // Each with its deadline, in the order of arrival.

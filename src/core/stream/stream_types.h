@@ -113,6 +113,15 @@ struct StreamInfo {
   uint64_t buffer_bytes = 0;
 };
 
+// What the opener of an incoming stream has asked for.
+struct StreamRequest {
+  std::string_view service;
+  // Zero if it named none.
+  uint16_t port = 0;
+  // It named a host that no longer leads to `service` at that port.
+  bool has_stale_host = false;
+};
+
 // An incoming stream that has ended, failed or been refused.
 struct StreamAccess {
   // The opener's name.
