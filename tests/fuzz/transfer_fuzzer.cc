@@ -114,7 +114,8 @@ std::vector<Bytes> ListSeedInputs() {
       transfer::ListedEntry::FromEntry(entries.back()).Encode(),
       transfer::Header{}.Encode(),
       transfer::SourceState{transfer::Publication{}}.Encode(),
-      transfer::PublicationRecord{"any:builds", "london"}.Encode(),
+      transfer::PublicationRecord{"builds", transfer::Publication{.origin_node = "london"}}
+          .Encode(),
       transfer::FillRecord{.storage = {"london:builds", 1}}.Encode(),
       segment.Encode(),
       EncodeManifest(entries, segment),

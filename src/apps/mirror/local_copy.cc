@@ -8,6 +8,7 @@
 #include "io/durable_file.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/file_operations.h"
+#include "transfer/marker.h"
 #include "transfer/mount_record.h"
 #include "transfer/result_macros.h"
 #include "transfer/transfer_client.h"
@@ -64,6 +65,27 @@ Result<bool> HasTransferredAttributes(const Directory& base, const std::string& 
   RETURN_IF_ERROR(file->SetAttributes(mask, expected.mode, expected_time));
   ASSIGN_OR_RETURN(const FileStatus status, file->GetStatus());
   return ((status.mode ^ actual.mode) & mask) == 0 && status.modification_time == time;
+}
+
+// Clears the marks that failed or interrupted commits have left in `directory`, at `path` of the
+// copy. A complete update has settled every entry of the source since, so the remaining ones are
+// extra entries, which a mirror without `delete` keeps.
+Result<> ClearAbandonedMarkers(const Directory& directory, const std::string& path,
+                               const ExcludeList& excludes) {
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, directory.ListChildren());
+  for (const auto& [name, is_directory] : children) {
+    ASSIGN_OR_RETURN(const std::optional<Marker> marker, ReadMarker(directory, name));
+    const std::string child_path = JoinPath(path, name);
+    if (marker && marker->kind == ContainerKind::kRevoked && marker->IsIncomplete()) {
+      RETURN_IF_ERROR(ClearMarker(GetNativeFileSystem(), directory, *marker));
+    } else if (is_directory && !IsReservedName(name) && !excludes.IsExcluded(child_path, true) &&
+               SplitPath(child_path).size() < kMaxDirectoryDepth) {
+      if (const Result<DirectoryPointer> child = directory.OpenDirectory(name)) {
+        RETURN_IF_ERROR(ClearAbandonedMarkers(**child, child_path, excludes));
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -133,15 +155,46 @@ bool LocalCopy::Matches(const SourceIdentity& identity) {
           (*actual == *stored || StoreRecord(*actual)));
 }
 
+std::optional<Publication> LocalCopy::DescribeContent() {
+  if (IsMissingPath(mirror_.path) || IsCopyEmpty(mirror_) == true) {
+    return std::nullopt;
+  }
+  Publication content;
+  Record record;
+  const Result<> status = OpenCopy().and_then([&](const Source& copy) {
+    return copy.VisitMetadata(excludes_, [&](const Entry&, const FileStatus& entry_status) {
+      content.IncludeTimes(entry_status);
+      return Result<>();
+    });
+  });
+  if (!status || !HashCopy(record)) {
+    // Whatever cannot be read is no newer than this.
+    content.file_time_ns = ReadWallClockNs();
+  }
+  content.identity.version = record.version;
+  // A transfer creates the symlinks anew.
+  content.change_time_ns = content.file_time_ns;
+  return content;
+}
+
 Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& manifest) {
-  ASSIGN_OR_RETURN(Record record, InspectCopy(identity));
+  ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
+  Result<Record> inspected = InspectCopy(identity);
+  if (const Result<DirectoryPointer> root = base->OpenDirectory(GetTransferPath());
+      !inspected && root) {
+    RETURN_IF_ERROR(ClearAbandonedMarkers(**root, "", excludes_));
+    inspected = InspectCopy(identity);
+  }
+  ASSIGN_OR_RETURN(Record record, std::move(inspected));
   const Result<Manifest> entries = HashCopy(record);
   if (!entries) {
     return HasFileError(entries, FileError::kNotFound) ? Result<>()
                                                        : tl::unexpected(entries.error());
   }
-  ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
-  bool is_edited = mirror_.deletes_extra_entries && record.version != identity.version;
+  ASSIGN_OR_RETURN(bool is_edited,
+                   mirror_.deletes_extra_entries&& record.version != identity.version
+                       ? HasDeletableEntry(*entries, manifest)
+                       : false);
   RETURN_IF_ERROR(manifest.VisitEntries([&](const Entry& expected) {
     return entries->FindEntry(expected.path).map([&](const std::optional<Entry>& actual) {
       is_edited |= expected.IsTransferred() &&
@@ -152,6 +205,23 @@ Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& 
     });
   }));
   return is_edited ? Result<>() : StoreRecord(record);
+}
+
+Result<bool> LocalCopy::HasDeletableEntry(const Manifest& entries, const Manifest& manifest) const {
+  ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
+  bool has_entry = false;
+  RETURN_IF_ERROR(entries.VisitEntries([&](const Entry& entry) {
+    return manifest.FindEntry(entry.path).map([&](const std::optional<Entry>& expected) {
+      // A directory stays for an excluded entry anywhere in it. Otherwise this visit finds a file
+      // or an empty directory there.
+      has_entry |= !expected && entry.IsTransferred() &&
+                   (entry.type != EntryType::kDirectory ||
+                    base->OpenDirectory(JoinPath(GetTransferPath(), entry.path))
+                            .and_then(&Directory::ListChildren)
+                            .map([](const auto& children) { return children.empty(); }) != false);
+    });
+  }));
+  return has_entry;
 }
 
 Result<DeletionGuard> LocalCopy::SelectDeletionGuard(const SourceStorage& storage) const {

@@ -28,6 +28,8 @@ class LocalCopy {
   // Reads no content, so the copy may still differ.
   bool MayMatch(const SourceIdentity& identity) const;
   bool Matches(const SourceIdentity& identity);
+  // Returns the version and the times of a copy whose origin is unknown, or nothing if it is empty.
+  std::optional<Publication> DescribeContent();
   // Call it after a transfer has committed `manifest` without failures. Records nothing if another
   // program has changed the copy since that commit.
   Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest);
@@ -51,6 +53,8 @@ class LocalCopy {
 
   Result<DirectoryPointer> OpenBase() const;
   Result<Source> OpenCopy() const;
+  // True if `entries`, those of the copy, have one that a transfer of `manifest` would delete.
+  Result<bool> HasDeletableEntry(const Manifest& entries, const Manifest& manifest) const;
   // Leaves Record::version empty.
   Result<Record> InspectCopy(const SourceIdentity& identity) const;
   // Completes `record`, which InspectCopy() has returned. Returns the copy's entries.

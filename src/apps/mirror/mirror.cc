@@ -18,8 +18,6 @@ namespace vantage::transfer {
 namespace {
 
 constexpr Duration kTickInterval = 1s;
-// An idle stream would not notice that its node has failed.
-constexpr Duration kKeepaliveInterval = 15s;
 constexpr Duration kMaxConnectDelay = 10s;
 constexpr Duration kMinCheckInterval = 5s;
 constexpr Duration kMaxCheckInterval = 1h;
@@ -39,35 +37,30 @@ Duration DrawRetryDelay(int failure_count, Duration maximum) {
                std::uniform_real_distribution(0.5)(random));
 }
 
-// Replaces `state` by the newest one that has arrived.
-Result<> ReadStates(MessageStream& messages, SourceState& state) {
-  while (true) {
-    ASSIGN_OR_RETURN(const std::optional<Message> message, messages.TryReceive());
-    if (!message) {
-      return {};
-    }
-    if (message->type != MessageType::kSourceState) {
-      return MakeProtocolError("unexpected message to a mirror");
-    }
-    ASSIGN_OR_RETURN(state, SourceState::Decode(message->payload));
-  }
-}
-
-Error DescribeRefusal(const std::string& node, const SourceState& state,
-                      const PublicationRecord& record) {
-  return state.problem.empty()
-             ? Error{ErrorCode::kConflict,
-                     fmt::format("{} lags: its version precedes the one from {}", node,
-                                 MaskUnprintable(record.node))}
-             : Error{ErrorCode::kIo, fmt::format("{}: {}", node, MaskUnprintable(state.problem))};
+SourceStorage GetStorage(const Publication& publication) {
+  const std::string& path = publication.origin_path;
+  return {fmt::format("{}:{}", publication.origin_node, path.substr(0, path.find('/'))),
+          publication.storage_id};
 }
 
 }  // namespace
 
-Mirror::Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<TransferLog> log)
-    : mirror_(std::move(mirror)), config_(config), log_(std::move(log)) {}
+Mirror::Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<TransferLog> log,
+               std::shared_ptr<std::timed_mutex> path_mutex)
+    : mirror_(std::move(mirror)),
+      config_(config),
+      log_(std::move(log)),
+      path_mutex_(std::move(path_mutex)),
+      check_pacer_(kCheckIntervalFactor, kMaxCheckInterval) {}
 
 void Mirror::Run() {
+  std::unique_lock path_lock(*path_mutex_, std::defer_lock);
+  while (!path_lock.try_lock_for(kMaxConnectDelay) && !stop_.stop_requested()) {
+    RecordFailure("the update from before the reload is still waiting for the disk");
+  }
+  if (stop_.stop_requested()) {
+    return;
+  }
   // Records the mounts even if the source never answers. An update reports any problem.
   static_cast<void>(copy_.PinVolume());
   do {
@@ -84,12 +77,9 @@ MirrorStatus Mirror::GetStatus() const {
 }
 
 Error Mirror::FollowAnyNode() {
-  const Result<PublicationRecord> record =
-      PublicationRecord::Load(mirror_, config_.state_directory);
-  if (!record) {
-    return record.error();
+  if (const Result<> status = tracker_.Load(); !status) {
+    return status.error();
   }
-  publication_ = *record;
   Result<client::Client> client = client::Client::Open(config_.socket_path);
   const Result<std::vector<std::string>> nodes =
       client ? ListSourceNodes(*client, mirror_.from) : tl::unexpected(client.error());
@@ -98,15 +88,12 @@ Error Mirror::FollowAnyNode() {
   }
   std::optional<Error> first_error;
   for (const std::string& node : *nodes) {
-    const auto follow_node = [&](MessageStream& messages) {
-      const std::stop_callback reset_stream(stop_.get_token(),
-                                            [&] { messages.GetStream().Reset(); });
-      return FollowNode(messages, node, nodes->size() > 1);
-    };
-    const Result<> status = RunRequest(
-        *client, node,
-        {Operation::kGet, mirror_.from.share, mirror_.from.path, mirror_.exclude_patterns},
-        kMinStallTimeout, follow_node, kWatchServiceName);
+    const Result<> status =
+        SourceWatch::Run(*client, node, mirror_, stop_.get_token(),
+                         [&](SourceWatch& watch) { return FollowNode(*client, watch); });
+    if (status.error().code == ErrorCode::kDenied) {
+      tracker_.RecordOffer(node, std::nullopt);
+    }
     if (!first_error || status.error().code == ErrorCode::kConflict) {
       first_error = status.error();
     }
@@ -117,96 +104,112 @@ Error Mirror::FollowAnyNode() {
   return *first_error;
 }
 
-Result<> Mirror::FollowNode(MessageStream& messages, const std::string& node, bool has_other_node) {
-  ASSIGN_OR_RETURN(
-      SourceState state,
-      messages.ReceivePayload(MessageType::kSourceState).and_then(SourceState::Decode));
+Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
+  const std::string& node = watch.GetNode();
+  // An office can begin to offer the share at any time.
+  const auto list_nodes = [&] {
+    return ListSourceNodes(client, mirror_.from).value_or(std::vector{node});
+  };
   // An outage of the stream has replaced the status, but must not shorten the delay of an update.
   if (checked_identity_ && copy_.MayMatch(*checked_identity_)) {
     checked_identity_.reset();
   }
-  for (Instant keepalive_time = ReadMonotonicClock() + kKeepaliveInterval;;
-       messages.PollInput(kTickInterval)) {
-    RETURN_IF_ERROR(ReadStates(messages, state));
-    const Instant now = ReadMonotonicClock();
-    if (now >= keepalive_time) {
-      keepalive_time = now + kKeepaliveInterval;
-      messages.ReportWork();
+  for (Duration timeout{};; timeout = kTickInterval) {
+    RETURN_IF_ERROR(watch.Poll(timeout));
+    const SourceState& state = watch.GetState();
+    if (!state.publication && state.problem.empty()) {
+      continue;
     }
-    const std::optional<PublicationRecord> next =
-        state.publication ? publication_.ComputeSuccessor(node, *state.publication) : std::nullopt;
-    if (!state.problem.empty() || (state.publication && !next)) {
-      const Error error = DescribeRefusal(node, state, publication_);
-      RETURN_IF_ERROR(has_other_node ? tl::unexpected(error) : Result<>());
-      RecordFailure(error.message, /*is_certain=*/true);
+    const Result<Publication> next =
+        state.problem.empty()
+            ? tracker_.SelectSuccessor(node, *state.publication, list_nodes)
+            : MakeError(ErrorCode::kIo, "{}: {}", node, MaskUnprintable(state.problem));
+    if (!next) {
+      RETURN_IF_ERROR(list_nodes() != std::vector{node} ? tl::unexpected(next.error())
+                                                        : Result<>());
+      RecordFailure(next.error().message, /*is_certain=*/true);
       checked_identity_.reset();
-    } else if (next && (next->identity != checked_identity_ || now >= check_time_)) {
-      storage_ = {fmt::format("{}:{}", node, mirror_.from.share), state.publication->storage_id};
-      const Result<> status = CheckCopy(node, *next);
-      if (!status && has_other_node && IsSourceError(status.error()) &&
-          (update_failure_count_ <= kMaxFailoverCount || !IsPermanentError(status.error()))) {
+      RETURN_IF_ERROR(tracker_.Load());
+    } else if (next->identity != checked_identity_ || ReadMonotonicClock() >= check_time_) {
+      const Result<> status = CheckCopy(watch, *next);
+      if (!status && IsSourceError(status.error()) &&
+          (update_failure_count_ <= kMaxFailoverCount || !IsPermanentError(status.error())) &&
+          list_nodes() != std::vector{node}) {
         check_time_ = kDistantPast;
         return status;
       }
+    } else {
+      RETURN_IF_ERROR(tracker_.RecordRepetition(*next));
     }
   }
 }
 
-Result<> Mirror::CheckCopy(const std::string& node, const PublicationRecord& next) {
+Result<> Mirror::CheckCopy(SourceWatch& watch, const Publication& next) {
   const bool is_repeated = std::exchange(checked_identity_, next.identity) == next.identity;
-  const Instant start_time = ReadMonotonicClock();
-  const auto get_interval = [&] {
-    return std::clamp(kCheckIntervalFactor * (ReadMonotonicClock() - start_time), kMinCheckInterval,
-                      kMaxCheckInterval);
-  };
   if (GetStatus().state == MirrorState::kOutsideHours && is_repeated && !IsWithinHours()) {
     return {};
   }
-  Result<> status = AcceptPublication(node, next);
+  const Instant start_time = ReadMonotonicClock();
+  const uint64_t old_superseded_count = superseded_count_;
+  Result<> status = AcceptPublication(watch, next);
+  if (!status && superseded_count_ != old_superseded_count) {
+    checked_identity_.reset();
+    return {};
+  }
+  superseded_count_ = 0;
+  const Instant now = ReadMonotonicClock();
+  const Duration interval =
+      std::max(check_pacer_.ComputeInterval(now - start_time), kMinCheckInterval);
   if (status) {
     // An update can have been followed by an edit, or have fetched a later version than `next`.
-    check_time_ = ReadMonotonicClock() + (is_repeated ? get_interval() : kMinCheckInterval);
+    check_time_ = now + (is_repeated ? interval : kMinCheckInterval);
   } else if (!IsWithinHours()) {
-    SetState(MirrorState::kOutsideHours, node);
+    SetState(MirrorState::kOutsideHours, watch.GetNode());
     check_time_ = kDistantPast;
     return {};
   } else {
     update_failure_count_ = std::min(update_failure_count_ + 1, kMaxFailureCount);
     RecordFailure(status.error().ToString(), /*is_certain=*/update_failure_count_ > 1);
-    check_time_ = ReadMonotonicClock() +
-                  DrawRetryDelay(update_failure_count_, std::max(get_interval(), kMinRetryLimit));
+    check_time_ = now + DrawRetryDelay(update_failure_count_, std::max(interval, kMinRetryLimit));
   }
   return status;
 }
 
-Result<> Mirror::AcceptPublication(const std::string& node, const PublicationRecord& next) {
+Result<> Mirror::AcceptPublication(SourceWatch& watch, const Publication& next) {
   ASSIGN_OR_RETURN(const DirectoryPointer volume, copy_.PinVolume());
   if (copy_.Matches(next.identity)) {
-    RETURN_IF_ERROR(copy_.RecordFill(storage_));
-    return StorePublication(next).map([&] { RecordSuccess(node, next.identity.version); });
+    RETURN_IF_ERROR(tracker_.RecordCopy(next));
+    return copy_.RecordFill(GetStorage(*watch.GetState().publication)).map([&] {
+      RecordSuccess(watch.GetNode(), next.identity.version);
+    });
   }
   if (!IsWithinHours()) {
     return MakeError(ErrorCode::kReset, "outside the hours");
   }
-  const PublicationRecord previous = publication_;
-  const std::optional<Sha256Digest> metadata_digest = copy_.ComputeMetadataDigest();
-  RETURN_IF_ERROR(StorePublication(next));
-  return UpdateCopy(node, next.identity).or_else([&](const Error&) {
-    if (copy_.ComputeMetadataDigest() == metadata_digest) {
-      static_cast<void>(StorePublication(previous));
-    }
+  RETURN_IF_ERROR(tracker_.BeginUpdate(next));
+  return UpdateCopy(watch, next).or_else([&](const Error&) {
+    static_cast<void>(tracker_.DiscardUnappliedUpdate());
   });
 }
 
-Result<> Mirror::StorePublication(const PublicationRecord& record) {
-  return record == publication_
-             ? Result<>()
-             : record.Store(mirror_, config_.state_directory).map([&] { publication_ = record; });
+bool Mirror::IsSuperseded(const Publication& next, const SourceState& state) const {
+  if (!state.publication || state.publication->identity.version == next.identity.version) {
+    return false;
+  }
+  // A source that changes faster than an update runs must not stop every one.
+  return superseded_count_ == 0 ||
+         std::ranges::count(next.ancestors, state.publication->identity.version) != 0;
 }
 
-Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& identity) {
+Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   RETURN_IF_ERROR(CheckPath());
-  ASSIGN_OR_RETURN(const DeletionGuard deletion_guard, copy_.SelectDeletionGuard(storage_));
+  const std::string& node = watch.GetNode();
+  const SourceIdentity& identity = next.identity;
+  const SourceStorage storage = GetStorage(*watch.GetState().publication);
+  // An office that passes a publication on has applied its own guard.
+  const bool is_origin = watch.GetState().publication->origin_node == node;
+  ASSIGN_OR_RETURN(const DeletionGuard deletion_guard,
+                   copy_.SelectDeletionGuard(is_origin ? storage : SourceStorage()));
   // A repeated update keeps its problem until it makes progress.
   if (update_failure_count_ == 0) {
     SetState(MirrorState::kUpdating, node);
@@ -214,9 +217,13 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
   std::stop_source stop;
   const std::stop_callback forward_stop(stop_.get_token(), [&] { stop.request_stop(); });
   Progress progress;
-  const std::jthread monitor = TryStartThread([&](const std::stop_token& end) {
+  bool is_superseded = false;
+  // It has `watch` to itself until it is joined.
+  std::jthread monitor = TryStartThread([&](const std::stop_token& end) {
     for (uint64_t byte_count = 0; SleepUnlessStopped(end, kTickInterval);) {
-      if (!IsWithinHours()) {
+      // Peers can complete the update without the watched node.
+      is_superseded |= watch.Poll(0s) && IsSuperseded(next, watch.GetState());
+      if (is_superseded || !IsWithinHours()) {
         stop.request_stop();
       }
       if (const uint64_t count = progress.finished_byte_count;
@@ -244,11 +251,20 @@ Result<> Mirror::UpdateCopy(const std::string& node, const SourceIdentity& ident
       .stop_token = stop.get_token(),
       .is_volume_permanent = true,
       .may_go_inside = false,
-      .retry_callback = [this](const Error& error) { RecordFailure(error.ToString()); }};
+      .retry_callback = [&](const Error& error) {
+        RecordFailure(error.ToString());
+        // Until a version is pinned, a retry could reach a node that has been restored meanwhile.
+        if (progress.total_file_count == 0) {
+          stop.request_stop();
+        }
+      }};
   const Result<TransferResult> result = RunTransfer(options, progress);
+  monitor = {};
+  superseded_count_ += !result && is_superseded ? 1 : 0;
   const Result<> status = result.and_then([&](const TransferResult& transferred) -> Result<> {
     const Result<> failures = CheckFailures(transferred.summary);
-    RETURN_IF_ERROR(copy_.RecordFill(failures ? storage_ : SourceStorage()));
+    RETURN_IF_ERROR(failures ? tracker_.RecordCopy(next) : tracker_.RecordPartialCopy());
+    RETURN_IF_ERROR(copy_.RecordFill(failures ? storage : SourceStorage()));
     return failures.and_then([&] {
       // The source can have changed since `identity` was sent. Its next state then differs too.
       return copy_.RecordMatch({transferred.version, identity.attribute_digest},
@@ -279,6 +295,8 @@ Result<> Mirror::CheckPath() const {
 bool Mirror::IsWithinHours() const {
   const std::time_t now = std::chrono::system_clock::to_time_t(ReadWallClock());
   std::tm time{};
+  // localtime_r() alone keeps the time zone of its first call.
+  tzset();
   localtime_r(&now, &time);
   return !mirror_.hours || mirror_.hours->Contains((time.tm_hour * 1h) + (time.tm_min * 1min));
 }

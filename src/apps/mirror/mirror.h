@@ -5,8 +5,9 @@
 #include <stop_token>
 
 #include "mirror/local_copy.h"
-#include "mirror/publication_record.h"
-#include "transfer/message_stream.h"
+#include "mirror/publication_tracker.h"
+#include "mirror/source_watch.h"
+#include "mirror/work_pacer.h"
 #include "transfer/transfer_log.h"
 
 namespace vantage::transfer {
@@ -30,7 +31,9 @@ struct MirrorStatus {
 // and runs a `get` whenever the LocalCopy does not match the state that arrives there.
 class Mirror {
  public:
-  Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<TransferLog> log);
+  // Run() holds `path_mutex`, so that it begins only once its predecessor at that path has ended.
+  Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<TransferLog> log,
+         std::shared_ptr<std::timed_mutex> path_mutex);
 
   // Blocks until Stop().
   void Run();
@@ -46,13 +49,13 @@ class Mirror {
   // Tries each node of the source, and returns the most relevant error.
   Error FollowAnyNode();
   // Returns when the stream fails, or when another node should be tried.
-  Result<> FollowNode(MessageStream& messages, const std::string& node, bool has_other_node);
+  Result<> FollowNode(client::Client& client, SourceWatch& watch);
   // Updates the copy if necessary. Sets `check_time_` and the status.
-  Result<> CheckCopy(const std::string& node, const PublicationRecord& next);
-  // Makes `next` the `publication_`, unless the update fails before it changes the copy.
-  Result<> AcceptPublication(const std::string& node, const PublicationRecord& next);
-  Result<> StorePublication(const PublicationRecord& record);
-  Result<> UpdateCopy(const std::string& node, const SourceIdentity& identity);
+  Result<> CheckCopy(SourceWatch& watch, const Publication& next);
+  Result<> AcceptPublication(SourceWatch& watch, const Publication& next);
+  Result<> UpdateCopy(SourceWatch& watch, const Publication& next);
+  // True if the running update to `next` should yield to the present `state` of its source.
+  bool IsSuperseded(const Publication& next, const SourceState& state) const;
   Result<> CheckPath() const;
   bool IsWithinHours() const;
   // Clears the problem.
@@ -64,15 +67,16 @@ class Mirror {
   const MirrorConfig mirror_;
   const Config config_;
   const std::shared_ptr<TransferLog> log_;
+  const std::shared_ptr<std::timed_mutex> path_mutex_;
   std::stop_source stop_;
   LocalCopy copy_{mirror_, config_.state_directory, stop_.get_token()};
-  // Never older than the copy.
-  PublicationRecord publication_;
-  // That of the newest publication of the followed node.
-  SourceStorage storage_;
+  PublicationTracker tracker_{mirror_, config_.state_directory, copy_};
   // The copy is compared with the source then, or as soon as that has another identity.
   Instant check_time_ = kDistantPast;
   std::optional<SourceIdentity> checked_identity_;
+  WorkPacer check_pacer_;
+  // The updates that IsSuperseded() has stopped since the last one that ended otherwise.
+  uint64_t superseded_count_ = 0;
   // Since the last success.
   int update_failure_count_ = 0;
   mutable std::mutex mutex_;

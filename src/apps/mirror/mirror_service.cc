@@ -25,6 +25,7 @@ void MirrorService::Reconfigure(const Config& config) {
     }
     return is_removed;
   });
+  std::erase_if(path_mutexes_, [](const auto& item) { return item.second.expired(); });
   const auto current_config = std::make_shared<const Config>(config);
   for (const std::shared_ptr<Mirror>& mirror : mirrors_) {
     mirror->SetCurrentConfig(current_config);
@@ -33,7 +34,11 @@ void MirrorService::Reconfigure(const Config& config) {
     if (std::ranges::count(mirrors_, table, &Mirror::GetConfig) != 0) {
       continue;
     }
-    const auto mirror = std::make_shared<Mirror>(table, config, log_);
+    std::shared_ptr<std::timed_mutex> path_mutex = path_mutexes_[table.path].lock();
+    if (!path_mutex) {
+      path_mutexes_[table.path] = path_mutex = std::make_shared<std::timed_mutex>();
+    }
+    const auto mirror = std::make_shared<Mirror>(table, config, log_, std::move(path_mutex));
     if (threads_.StartThread([mirror] { mirror->Run(); })) {
       mirrors_.push_back(mirror);
     } else {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <boost/json/array.hpp>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -38,6 +40,8 @@ class MirrorService {
   const ThreadGroup threads_;
   const std::unique_ptr<WatchServer> watch_server_;
   std::vector<std::shared_ptr<Mirror>> mirrors_;
+  // Of the mirrors whose threads still run, even if their tables are gone.
+  std::map<std::filesystem::path, std::weak_ptr<std::timed_mutex>> path_mutexes_;
 };
 
 }  // namespace vantage::transfer

@@ -1,8 +1,7 @@
 #include "mirror/publication_record.h"
 
-#include <algorithm>
-
-#include "io/durable_file.h"
+#include "base/text.h"
+#include "io/copy_detection.h"
 #include "transfer/field_codec.h"
 #include "transfer/fill_record.h"
 #include "transfer/result_macros.h"
@@ -10,72 +9,82 @@
 namespace vantage::transfer {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
-constexpr size_t kMaxReplacedVersionCount = 64;
-constexpr size_t kMaxRecordSize = 4 * kMaxPathSize;
+constexpr uint8_t kFormatVersion = 2;
 constexpr std::string_view kSuffix = ".publication";
+
+// What release 0.3.0 wrote.
+struct FirstFormat {
+  static constexpr uint8_t kVersion = 1;
+
+  // NODE:SHARE/PATH.
+  std::string from;
+  std::string node;
+  SourceIdentity identity;
+  uint64_t time_ns = 0;
+  std::string origin;
+  std::vector<Version> replaced_versions;
+
+  PublicationRecord Convert() const {
+    const std::string path = NormalizePath(from.substr(from.find(':') + 1));
+    if (node.empty()) {
+      return {path};
+    }
+    return {path, Publication{.identity = identity,
+                              .origin_node = origin,
+                              .origin_path = path,
+                              .ancestors = replaced_versions,
+                              .file_time_ns = time_ns,
+                              .change_time_ns = time_ns}};
+  }
+};
 
 }  // namespace
 
 Result<PublicationRecord> PublicationRecord::Decode(ByteView payload) {
   ByteReader reader(payload);
   const uint8_t format_version = reader.ReadU8();
-  auto record = ReadFields<PublicationRecord>(reader);
-  if (!reader.IsValid() || format_version != kFormatVersion) {
+  const bool is_first_format = format_version == FirstFormat::kVersion;
+  const PublicationRecord record = is_first_format ? ReadFields<FirstFormat>(reader).Convert()
+                                                   : ReadFields<PublicationRecord>(reader);
+  const bool is_intact = is_first_format ? reader.IsValid() : CopyBytes(payload) == record.Encode();
+  if (!is_intact || (record.publication && !record.publication->IsValid()) ||
+      (record.update && !record.update->publication.IsValid())) {
     return MakeError(ErrorCode::kIo, "malformed publication record");
   }
   return record;
 }
 
-Bytes PublicationRecord::Encode() const { return EncodeFields(kFormatVersion, *this); }
+Bytes PublicationRecord::Encode() const {
+  return EncodeFields(kFormatVersion, *this, ComputeFingerprint(EncodeFields(*this)));
+}
 
 Result<PublicationRecord> PublicationRecord::Load(const MirrorConfig& mirror,
                                                   const std::filesystem::path& state_directory) {
   const std::filesystem::path path = GetMirrorRecordPath(mirror, state_directory, kSuffix);
-  const PublicationRecord empty{.source = mirror.from.ToString()};
-  ASSIGN_OR_RETURN(const Bytes payload,
-                   IsMissingPath(path) ? Bytes() : ReadBoundedFile(path, kMaxRecordSize));
-  const PublicationRecord record = Decode(payload).value_or(empty);
-  return record.source == empty.source ? record : empty;
+  if (IsMissingPath(path)) {
+    return PublicationRecord();
+  }
+  ASSIGN_OR_RETURN(const TracedFile file, ReadTracedFile(path, kMaxPublicationFileSize));
+  Result<PublicationRecord> record = Decode(file.content);
+  if (!record) {
+    return MakeError(ErrorCode::kConflict, "{} is damaged: restore it, or move it away",
+                     QuoteText(path.generic_string(), kMaxPathSize));
+  }
+  record->is_restored = file.origin == FileOrigin::kCopy ||
+                        (file.origin == FileOrigin::kUnknown && HasPreservedModificationTime(path));
+  return record;
 }
 
 Result<> PublicationRecord::Store(const MirrorConfig& mirror,
                                   const std::filesystem::path& state_directory) const {
-  return WriteDurableFile(GetMirrorRecordPath(mirror, state_directory, kSuffix), Encode(),
-                          ExistingFile::kReplace);
+  return WriteTracedFile(GetMirrorRecordPath(mirror, state_directory, kSuffix), Encode());
 }
 
-std::optional<PublicationRecord> PublicationRecord::ComputeSuccessor(
-    const std::string& next_node, const Publication& next) const {
-  PublicationRecord successor{source,
-                              next_node,
-                              next.identity,
-                              next.time_ns,
-                              next.origin.empty() ? next_node : next.origin,
-                              replaced_versions};
-  if (node.empty()) {
-    return successor;
+const Publication* PublicationRecord::GetUpperBound() const {
+  if (update) {
+    return &update->publication;
   }
-  if (next.identity == identity) {
-    // An earlier time can be that of an office which has yet to get a build and its rollback.
-    return next.time_ns >= time_ns ? successor : *this;
-  }
-  std::vector<Version>& versions = successor.replaced_versions;
-  const bool is_rollback = std::erase(versions, next.identity.version) != 0;
-  // An old build that reaches another origin late gets a later time there, as a rollback does.
-  if (next_node != node &&
-      (next.time_ns <= time_ns || (is_rollback && successor.origin != origin))) {
-    return std::nullopt;
-  }
-  if (next.identity.version != identity.version) {
-    versions.push_back(identity.version);
-  }
-  if (versions.size() > kMaxReplacedVersionCount) {
-    versions.erase(versions.begin());
-  }
-  // The files of a rollback can have their old times.
-  successor.time_ns = next.time_ns > time_ns ? next.time_ns : next.scan_time_ns;
-  return successor;
+  return publication ? &*publication : nullptr;
 }
 
 }  // namespace vantage::transfer

@@ -5,31 +5,35 @@
 
 namespace vantage::transfer {
 
-// The latest publication that a mirror has accepted. It orders the states of several offices.
+// The publication that the copy of a mirror has. Only the thread of that mirror writes it.
 struct PublicationRecord {
-  // The mirror's `from`, and the node that published `identity` there.
-  std::string source;
-  std::string node;
-  SourceIdentity identity;
-  uint64_t time_ns = 0;
-  // As Publication::origin, but `node` instead of an empty name.
-  std::string origin;
-  // The versions that the mirror had before `identity`, oldest first.
-  std::vector<Version> replaced_versions;
+  // Recorded before its transfer begins, so that a crash leaves no copy newer than its record.
+  struct Update {
+    Publication publication;
+    // While LocalCopy::ComputeMetadataDigest() returns this, the update has changed nothing.
+    std::optional<Sha256Digest> old_metadata_digest;
 
+    bool operator==(const Update&) const = default;
+  };
+
+  // The SHARE/PATH of the mirror's `from`, which has one order at all nodes.
+  std::string source_path;
+  std::optional<Publication> publication;
+  std::optional<Update> update;
+  // The file is from a backup, so the copy can be newer.
+  bool is_restored = false;
+
+  // Also reads the format of release 0.3.0.
   static Result<PublicationRecord> Decode(ByteView payload);
   Bytes Encode() const;
 
-  // Returns a record without a node if `mirror` has none for its `from`.
+  // Fails if the file is damaged. The record can be of an earlier `from`.
   static Result<PublicationRecord> Load(const MirrorConfig& mirror,
                                         const std::filesystem::path& state_directory);
   Result<> Store(const MirrorConfig& mirror, const std::filesystem::path& state_directory) const;
 
-  // Returns the record after `next_node` has offered `next`, or nothing if that is not known to be
-  // at least as recent. Each change at `node` is, which includes a rollback. Only `origin` can
-  // return to one of `replaced_versions`.
-  std::optional<PublicationRecord> ComputeSuccessor(const std::string& next_node,
-                                                    const Publication& next) const;
+  // Returns a publication that is at least as recent as the copy, if there is one.
+  const Publication* GetUpperBound() const;
 
   bool operator==(const PublicationRecord&) const = default;
 };

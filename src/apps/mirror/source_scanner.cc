@@ -4,7 +4,7 @@
 
 #include "file_system/native_file_system.h"
 #include "io/system.h"
-#include "mirror/publication_record.h"
+#include "mirror/local_copy.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/interruptible_sleep.h"
 #include "transfer/request_handler.h"
@@ -18,23 +18,25 @@ namespace {
 constexpr Duration kPollInterval = 500ms;
 // Walks and scans of an unchanged tree each take at most the inverse of this share of the time.
 constexpr int kWalkIntervalFactor = 50;
+// A walk that waits for a file server, instead of computing, is repeated after at most this long.
+constexpr Duration kMaxWalkInterval = 5min;
+constexpr Duration kMaxScanInterval = 1h;
 // A source that keeps changing for this long is scanned anyway, and a failure is then reported.
 constexpr Duration kMaxSettlingTime = 30s;
-
-// A modification time can be set to the future, unlike the change time.
-uint64_t GetModificationTimeNs(const FileStatus& status) {
-  const FileTime time = std::min(status.modification_time, status.change_time);
-  return time.seconds < 0 ? 0 : (time.seconds * uint64_t{std::nano::den}) + time.nanoseconds;
-}
 
 }  // namespace
 
 SourceScanner::SourceScanner(std::shared_ptr<Context> context, std::shared_ptr<const Config> config,
                              Request request)
-    : context_(std::move(context)), config_(std::move(config)), request_(std::move(request)) {}
+    : context_(std::move(context)),
+      config_(std::move(config)),
+      request_(std::move(request)),
+      walk_pacer_(kWalkIntervalFactor, kMaxWalkInterval),
+      scan_pacer_(kWalkIntervalFactor, kMaxScanInterval) {}
 
 void SourceScanner::Run(const std::stop_token& stop,
                         const std::function<void(const SourceState&)>& publish) {
+  publication_ = context_->history.LoadLatest(request_);
   for (Duration delay{}; SleepUnlessStopped(stop, delay);) {
     const Instant start_time = ReadMonotonicClock();
     const Result<> status = CatchThreadFailure([&] {
@@ -69,25 +71,41 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
       (next_scan_time_ && start_time >= *next_scan_time_)) {
     scanned_digest_.reset();
   }
-  if (scanned_digest_ && !change_time_ && root_stamp == root_stamp_ &&
+  // A mirror can get a later publication without a change of its copy.
+  const bool has_new_record = mirror_ && LoadMirrorRecord() != forwarded_record_;
+  if (scanned_digest_ && !change_time_ && !has_new_record && root_stamp == root_stamp_ &&
       start_time < next_walk_time_) {
     return std::nullopt;
   }
   const auto check_stop = [&]() -> Result<> {
     return stop.stop_requested() ? MakeError(ErrorCode::kReset, "no mirror is left") : Result<>();
   };
+  const Duration start_cpu_time = ReadThreadCpuTime();
   ASSIGN_OR_RETURN(const Sha256Digest digest, source.ComputeStampDigest(excludes_, check_stop));
-  next_walk_time_ = start_time + (kWalkIntervalFactor * (ReadMonotonicClock() - start_time));
+  next_walk_time_ =
+      start_time + std::max(walk_pacer_.ComputeInterval(ReadMonotonicClock() - start_time),
+                            kWalkIntervalFactor * (ReadThreadCpuTime() - start_cpu_time));
   root_stamp_ = root_stamp;
   const bool is_settled = std::exchange(walked_digest_, digest).value_or(digest) == digest;
+  const auto forward_publication = [&]() -> Result<std::optional<Publication>> {
+    const PublicationRecord record = LoadMirrorRecord();
+    ASSIGN_OR_RETURN(Publication forwarded, ForwardPublication(record, *publication_, stop));
+    // The record must not be that of a later commit.
+    if (!source.CheckLocation() || source.ComputeStampDigest(excludes_, check_stop) != digest) {
+      return std::nullopt;
+    }
+    forwarded_record_ = record;
+    return forwarded;
+  };
   if (digest == scanned_digest_) {
     change_time_.reset();
-    return std::nullopt;
+    return has_new_record ? forward_publication() : std::nullopt;
   }
   change_time_ = change_time_.value_or(start_time);
   if (!is_settled && start_time < *change_time_ + kMaxSettlingTime) {
     return std::nullopt;
   }
+  const uint64_t scan_time_ns = ReadWallClockNs();
   // After this, a symlink such as `latest` may move while the files are hashed.
   RETURN_IF_ERROR(source.CheckLocation());
   const Result<SourceSnapshot> snapshot =
@@ -100,49 +118,79 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   if (!snapshot) {
     return tl::unexpected(snapshot.error());
   }
-  ASSIGN_OR_RETURN(publication_, DescribePublication(source, *snapshot));
+  ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, *snapshot));
+  scanned.scan_time_ns = scan_time_ns;
+  const Publication appended = AppendPublication(publication_, std::move(scanned));
+  if (std::exchange(publication_, appended) != appended) {
+    context_->history.StoreLatest(request_, appended, stop);
+  }
+  forwarded_record_.reset();
+  ASSIGN_OR_RETURN(std::optional<Publication> publication,
+                   mirror_ ? forward_publication() : publication_);
   scanned_digest_ = digest;
   const Instant end_time = ReadMonotonicClock();
-  next_scan_time_ = snapshot->stamp_digest
-                        ? std::nullopt
-                        : std::optional(end_time + (kWalkIntervalFactor * (end_time - start_time)));
+  const Duration scan_interval = scan_pacer_.ComputeInterval(end_time - start_time);
+  next_scan_time_ = snapshot->stamp_digest ? std::nullopt : std::optional(end_time + scan_interval);
   change_time_.reset();
-  return publication_;
+  return publication;
 }
 
-Result<Publication> SourceScanner::DescribePublication(const Source& source,
-                                                       const SourceSnapshot& snapshot) {
-  ASSIGN_OR_RETURN(const SourceIdentity identity,
+Result<Publication> SourceScanner::DescribeSnapshot(const Source& source,
+                                                    const SourceSnapshot& snapshot) const {
+  Publication publication{.origin_path = JoinPath(request_.share, NormalizePath(request_.path)),
+                          .change_time_ns = symlink_time_ns_,
+                          .storage_id = storage_id_};
+  ASSIGN_OR_RETURN(publication.identity,
                    SourceIdentity::FromManifest(snapshot.header.version, snapshot.manifest));
-  uint64_t time_ns = symlink_time_ns_;
   RETURN_IF_ERROR(source.VisitMetadata(excludes_, [&](const Entry& entry,
                                                       const FileStatus& status) {
-    // An entry that has changed since the snapshot is no part of it. A directory's time changes
-    // as soon as a transfer into it begins.
+    // An entry that has changed since the snapshot is no part of it.
     return snapshot.manifest.FindEntry(entry.path).map([&](const std::optional<Entry>& scanned) {
-      if (entry.type != EntryType::kDirectory && scanned && scanned->time_s == entry.time_s &&
-          scanned->time_ns == entry.time_ns) {
-        time_ns = std::max(time_ns, GetModificationTimeNs(status));
+      if (scanned && scanned->time_s == entry.time_s && scanned->time_ns == entry.time_ns) {
+        publication.IncludeTimes(status);
       }
     });
   }));
-  // An office that offers its own mirror passes on the time and the node of the original.
-  std::string origin;
-  for (const MirrorConfig& mirror : config_->mirrors) {
-    ASSIGN_OR_RETURN(const PublicationRecord record,
-                     PublicationRecord::Load(mirror, config_->state_directory));
-    if (std::error_code error;
-        record.identity.version == identity.version &&
-        std::filesystem::equivalent(mirror.path, source.GetRoot().ResolvePath().value_or(""),
-                                    error)) {
-      time_ns = record.time_ns;
-      origin = record.origin;
-    }
+  return publication;
+}
+
+PublicationRecord SourceScanner::LoadMirrorRecord() const {
+  return PublicationRecord::Load(mirror_->config, config_->state_directory)
+      .value_or(PublicationRecord());
+}
+
+Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& record,
+                                                      Publication local,
+                                                      const std::stop_token& stop) const {
+  const MirrorConfig& mirror = mirror_->config;
+  const std::string inner_path =
+      GetRelativePath(NormalizePath(request_.path), mirror_->path).value_or("");
+  const Publication* forwarded = record.GetUpperBound();
+  if (record.update && forwarded->identity != local.identity) {
+    const std::optional<Sha256Digest>& old_digest = record.update->old_metadata_digest;
+    const bool is_unchanged =
+        record.publication && old_digest &&
+        old_digest == LocalCopy(mirror, config_->state_directory, stop).ComputeMetadataDigest();
+    forwarded = is_unchanged ? &*record.publication : nullptr;
   }
-  const uint64_t now_ns = GetNativeFileSystem().GetTime().time_since_epoch().count();
-  return Publication{identity, time_ns,
-                     identity == publication_.identity ? publication_.scan_time_ns : now_ns, origin,
-                     storage_id_};
+  if (forwarded == nullptr || forwarded->origin_node.empty()) {
+    // A member must not learn this node's paths, which the mirror's own status has.
+    return MakeError(ErrorCode::kOverloaded,
+                     "the mirror in share {} has yet to compare its copy with its source",
+                     request_.share);
+  }
+  if (inner_path.empty() && forwarded->identity.version == local.identity.version) {
+    const SourceIdentity identity = local.identity;
+    local = *forwarded;
+    local.identity = identity;
+    return local;
+  }
+  // The origin had this part at the same instant as the whole.
+  local.origin_node = forwarded->origin_node;
+  local.origin_path = JoinPath(forwarded->origin_path, inner_path);
+  local.scan_time_ns = forwarded->scan_time_ns;
+  local.storage_id = forwarded->storage_id;
+  return local;
 }
 
 Result<Source> SourceScanner::OpenWatchedSource() {
@@ -152,6 +200,12 @@ Result<Source> SourceScanner::OpenWatchedSource() {
     return OpenShareRoot(share, *config, context->path_inspector);
   };
   ASSIGN_OR_RETURN(const ShareRoot root, open_root());
+  mirror_.reset();
+  for (const OfferedMirror& mirror : root.layout.mirrors) {
+    if (GetRelativePath(NormalizePath(request_.path), mirror.path)) {
+      mirror_ = mirror;
+    }
+  }
   storage_id_ = 0;
   if (ResolveSharePath(*root.directory, request_.path)
           .map(std::bind_front(&ShareLayout::IsMirrored, &root.layout)) != true) {

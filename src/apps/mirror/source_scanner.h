@@ -5,8 +5,11 @@
 #include <stop_token>
 
 #include "config/config.h"
-#include "mirror/source_state.h"
+#include "mirror/publication_history.h"
+#include "mirror/publication_record.h"
+#include "mirror/work_pacer.h"
 #include "transfer/path_inspector.h"
+#include "transfer/share_root.h"
 #include "transfer/source.h"
 
 namespace vantage::transfer {
@@ -18,6 +21,7 @@ class SourceScanner {
   // What the scanners of one daemon share.
   struct Context {
     TransferCache cache;
+    PublicationHistory history;
     PathInspector path_inspector;
   };
 
@@ -31,9 +35,15 @@ class SourceScanner {
  private:
   // Returns nothing if the source is unchanged, or is still being written.
   Result<std::optional<Publication>> Poll(const std::stop_token& stop);
-  // Also sets `symlink_time_ns_` and `storage_id_`.
+  // Also sets `symlink_time_ns_`, `storage_id_` and `mirror_`.
   Result<Source> OpenWatchedSource();
-  Result<Publication> DescribePublication(const Source& source, const SourceSnapshot& snapshot);
+  // Leaves the ancestors and the scan time empty.
+  Result<Publication> DescribeSnapshot(const Source& source, const SourceSnapshot& snapshot) const;
+  // That of `mirror_`. It is empty if it cannot be read.
+  PublicationRecord LoadMirrorRecord() const;
+  // Returns `local` with the origin and the scan time that `record` has for the copy.
+  Result<Publication> ForwardPublication(const PublicationRecord& record, Publication local,
+                                         const std::stop_token& stop) const;
 
   const std::shared_ptr<Context> context_;
   const std::shared_ptr<const Config> config_;
@@ -50,7 +60,13 @@ class SourceScanner {
   // The latest modification of a symlink on the path.
   uint64_t symlink_time_ns_ = 0;
   uint64_t storage_id_ = 0;
-  Publication publication_;
+  // Set if the path is at or below the copy of a mirror.
+  std::optional<OfferedMirror> mirror_;
+  std::optional<PublicationRecord> forwarded_record_;
+  // As this node has seen the path, even if that is mirrored.
+  std::optional<Publication> publication_;
+  WorkPacer walk_pacer_;
+  WorkPacer scan_pacer_;
   // Set while a change is not yet published.
   std::optional<Instant> change_time_;
 };

@@ -1,5 +1,8 @@
 #include "mirror/source_state.h"
 
+#include <algorithm>
+
+#include "file_system/native_file_system.h"
 #include "transfer/field_codec.h"
 
 namespace vantage::transfer {
@@ -16,10 +19,38 @@ Result<SourceIdentity> SourceIdentity::FromManifest(const Version& version,
       [&] { return SourceIdentity{version, hasher.Finish()}; });
 }
 
+bool Publication::IsValid() const {
+  return origin_node.size() <= kMaxNameSize && origin_path.size() <= 2 * kMaxPathSize &&
+         ancestors.size() <= kMaxAncestorCount;
+}
+
+void Publication::IncludeTimes(const FileStatus& status) {
+  // A directory's time changes as soon as a transfer into it begins.
+  if (status.type == FileType::kFile) {
+    file_time_ns = std::max(file_time_ns, GetModificationTimeNs(status));
+  }
+  if (status.type == FileType::kFile || status.type == FileType::kSymlink) {
+    change_time_ns = std::max(change_time_ns, GetModificationTimeNs(status));
+  }
+}
+
+void Publication::DropOldestAncestors() {
+  if (ancestors.size() > kMaxAncestorCount) {
+    ancestors.erase(ancestors.begin(), ancestors.end() - kMaxAncestorCount);
+  }
+}
+
+uint64_t GetModificationTimeNs(const FileStatus& status) {
+  const FileTime time = std::min(status.modification_time, status.change_time);
+  return time.seconds < 0 ? 0 : (time.seconds * uint64_t{std::nano::den}) + time.nanoseconds;
+}
+
+uint64_t ReadWallClockNs() { return GetNativeFileSystem().GetTime().time_since_epoch().count(); }
+
 Result<SourceState> SourceState::Decode(ByteView payload) {
   std::optional<SourceState> state = DecodeFields<SourceState>(payload);
   if (!state || state->problem.size() > kMaxPathSize ||
-      (state->publication && state->publication->origin.size() > kMaxNameSize)) {
+      (state->publication && !state->publication->IsValid())) {
     return MakeProtocolError("malformed source state");
   }
   return *std::move(state);

@@ -6,12 +6,15 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "file_system/file_system.h"
 #include "transfer/messages.h"
 
 namespace vantage::transfer {
 
 inline constexpr std::string_view kWatchServiceName = "vantage-watch";
+inline constexpr size_t kMaxPublicationFileSize = 16 * kMaxPathSize;
 
 // Equal on every node that has the same content.
 struct SourceIdentity {
@@ -24,21 +27,39 @@ struct SourceIdentity {
   bool operator==(const SourceIdentity&) const = default;
 };
 
-// What a path has at one node. The times count from 1970.
+// One state of a path at its origin, which is the node where somebody has put it. A node that
+// offers its own mirror passes the publication on. The times count from 1970.
 struct Publication {
+  static constexpr size_t kMaxAncestorCount = 64;
+
   SourceIdentity identity;
-  // The latest modification of a file or symlink in the source or on its path. A copy keeps these
-  // times, so a version that reaches an office late does not appear new.
-  uint64_t time_ns = 0;
-  // When the node first found `identity`, which is after the change that produced it.
+  // Empty in a SourceState that the origin itself sends.
+  std::string origin_node;
+  // SHARE/PATH.
+  std::string origin_path;
+  // The versions that the path had before, oldest first.
+  std::vector<Version> ancestors;
+  // When the origin found this state. It increases even if the clock does not, and is zero for a
+  // publication from release 0.3.0.
   uint64_t scan_time_ns = 0;
-  // The node that published it, if this node offers its own mirror. Otherwise empty.
-  std::string origin;
-  // See LoadStorageId(). Zero for a part of a mirror, which is offered only once it is filled.
+  // The latest modification of a file in the source.
+  uint64_t file_time_ns = 0;
+  // As that, but also of the symlinks in the source and on its path.
+  uint64_t change_time_ns = 0;
+  // That of the origin's share, or zero if it is unknown. See LoadStorageId().
   uint64_t storage_id = 0;
+
+  bool IsValid() const;
+  // Raises the times to those of an entry of the source.
+  void IncludeTimes(const FileStatus& status);
+  void DropOldestAncestors();
 
   bool operator==(const Publication&) const = default;
 };
+
+// Limited by the change time, because a modification time can be set to the future.
+uint64_t GetModificationTimeNs(const FileStatus& status);
+uint64_t ReadWallClockNs();
 
 // The payload of kSourceState. It has neither field during the first scan.
 struct SourceState {

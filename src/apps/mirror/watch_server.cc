@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "file_system/activity.h"
 #include "transfer/result_macros.h"
 #include "transfer/share_server.h"
 
@@ -19,6 +20,9 @@ constexpr size_t kMaxMemberStreamCount = 128;
 constexpr Duration kRequestTimeout = 30s;
 // Finds the streams that have ended, and reads their keepalives.
 constexpr Duration kSweepInterval = 5s;
+// A scanner without file I/O in this many intervals has stalled. Unlike a time, the count does not
+// include a pause of the process.
+constexpr int kMaxIdleSweepCount = 2;
 
 void RefuseStream(MessageStream& messages, const Error& error) {
   messages.QueueError(error);
@@ -39,7 +43,8 @@ void WatchServer::Mailbox::Post(const std::function<void()>& change) {
 WatchServer::WatchServer(const Config& config, ThreadGroup scanner_threads)
     : socket_path_(config.socket_path),
       scanner_threads_(std::move(scanner_threads)),
-      context_(new SourceScanner::Context{TransferCache(config.state_directory)}) {}
+      context_(new SourceScanner::Context{TransferCache(config.state_directory),
+                                          PublicationHistory(config.state_directory)}) {}
 
 void WatchServer::Reconfigure(const Config& config) {
   mailbox_->Post([&] {
@@ -76,8 +81,12 @@ void WatchServer::Run(const std::stop_token& stop) {
     }
     config_ = mailbox_->config;
     lock.unlock();
-    if (const Instant now = ReadMonotonicClock(); needs_sweep || now >= sweep_time) {
-      sweep_time = now + kSweepInterval;
+    const bool is_sweep_due = ReadMonotonicClock() >= sweep_time;
+    if (is_sweep_due) {
+      sweep_time = ReadMonotonicClock() + kSweepInterval;
+      DetectStalls();
+    }
+    if (needs_sweep || is_sweep_due) {
       UpdateSubscribers(subscribers_);
       std::erase_if(watches_, [](const auto& item) { return item.second.expired(); });
     }
@@ -88,6 +97,16 @@ void WatchServer::Run(const std::stop_token& stop) {
   }
   new_subscribers_.clear();
   subscribers_.clear();
+}
+
+void WatchServer::DetectStalls() {
+  for (const auto& [key, weak_watch] : watches_) {
+    if (const std::shared_ptr<Watch> watch = weak_watch.lock()) {
+      watch->idle_sweep_count = watch->is_active->exchange(false)
+                                    ? 0
+                                    : std::min(watch->idle_sweep_count + 1, kMaxIdleSweepCount);
+    }
+  }
 }
 
 void WatchServer::AcceptStreams(client::Listener& listener) {
@@ -141,8 +160,13 @@ Result<> WatchServer::UpdateSubscriber(Subscriber& subscriber) {
   }
   RETURN_IF_ERROR(subscriber.watch ? Result<>() : Subscribe(subscriber));
   std::unique_lock lock(mailbox_->mutex);
-  const SourceState state = *subscriber.watch->state;
+  SourceState state = *subscriber.watch->state;
   lock.unlock();
+  // A scanner that has a problem sleeps for longer.
+  if (subscriber.watch->idle_sweep_count == kMaxIdleSweepCount && state.problem.empty()) {
+    state = {.problem = fmt::format("the file system of share {} has stalled",
+                                    QuoteText(subscriber.request.share))};
+  }
   // A mirror that does not read has at most one state queued here.
   if (messages.TryFlush(/*is_complete=*/true) &&
       std::exchange(subscriber.sent_state, state) != state) {
@@ -162,7 +186,8 @@ Result<> WatchServer::Subscribe(Subscriber& subscriber) {
   const auto watch = std::make_shared<Watch>();
   const auto scan = [scanner = SourceScanner(context_, config_, subscriber.request),
                      stop = watch->stop.get_token(), state = watch->state,
-                     mailbox = mailbox_]() mutable {
+                     is_active = watch->is_active, mailbox = mailbox_]() mutable {
+    const ActivityObserver observer([&] { *is_active = true; });
     scanner.Run(stop, [&](const SourceState& next_state) {
       mailbox->Post(
           [&] { mailbox->needs_sweep |= std::exchange(*state, next_state) != next_state; });

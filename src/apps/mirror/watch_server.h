@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <map>
@@ -42,6 +43,9 @@ class WatchServer {
     // Guarded by Mailbox::mutex, and written by the scanner.
     std::shared_ptr<SourceState> state = std::make_shared<SourceState>();
     std::stop_source stop;
+    // The scanner sets it at each step of file I/O, and DetectStalls() clears it.
+    std::shared_ptr<std::atomic<bool>> is_active = std::make_shared<std::atomic<bool>>(true);
+    int idle_sweep_count = 0;
 
     ~Watch() { stop.request_stop(); }
   };
@@ -57,6 +61,7 @@ class WatchServer {
 
   // These run on `thread_`.
   void Run(const std::stop_token& stop);
+  void DetectStalls();
   void AcceptStreams(client::Listener& listener);
   // Updates `subscribers`, and removes those that have failed.
   void UpdateSubscribers(std::list<Subscriber>& subscribers);

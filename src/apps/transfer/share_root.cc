@@ -35,8 +35,10 @@ Result<std::vector<OfferedMirror>> ListOfferedMirrors(const Config& config, cons
       }
     }
     for (const std::string& path : paths) {
-      mirrors.push_back({path, std::bind_front(CheckCopyIsFilled, mirror, config.state_directory,
-                                               root.GetDisplayPath(path))});
+      mirrors.push_back({path,
+                         std::bind_front(CheckCopyIsFilled, mirror, config.state_directory,
+                                         root.GetDisplayPath(path)),
+                         mirror});
     }
   }
   return mirrors;

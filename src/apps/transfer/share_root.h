@@ -14,6 +14,7 @@ struct OfferedMirror {
   std::string path;
   // Runs CheckCopyIsFilled().
   std::function<Result<>()> check_is_filled;
+  MirrorConfig config;
 };
 
 // The parts of a share whose emptiness may not mean that their entries have been deleted.

@@ -1,0 +1,86 @@
+#include "mirror/publication_history.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "io/durable_file.h"
+#include "transfer/field_codec.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+// Members choose the paths and patterns. This is four times as many as they can watch at once.
+constexpr size_t kMaxFileCount = 4096;
+
+}  // namespace
+
+std::optional<Publication> PublicationHistory::LoadLatest(const Request& request) {
+  const std::lock_guard lock(mutex_);
+  const Bytes content =
+      ReadBoundedFile(GetFilePath(request), kMaxPublicationFileSize).value_or(Bytes());
+  ByteReader reader(content);
+  const uint8_t format_version = reader.ReadU8();
+  auto publication = ReadFields<Publication>(reader);
+  return reader.IsValid() && format_version == kFormatVersion && publication.IsValid()
+             ? std::optional(std::move(publication))
+             : std::nullopt;
+}
+
+void PublicationHistory::StoreLatest(const Request& request, const Publication& publication,
+                                     const std::stop_token& stop) {
+  const std::lock_guard lock(mutex_);
+  if (stop.stop_requested()) {
+    return;
+  }
+  const std::filesystem::path path = GetFilePath(request);
+  if (IsMissingPath(path)) {
+    EvictOldestFile();
+  }
+  // Mirrors still get the publication. After a restart, it is announced as a new one.
+  if (const Result<> status =
+          WriteDurableFile(path, EncodeFields(kFormatVersion, publication), ExistingFile::kReplace);
+      !status) {
+    spdlog::warn("cannot record a publication: {}", status.error().message);
+  }
+}
+
+std::filesystem::path PublicationHistory::GetFilePath(const Request& request) const {
+  return directory_ / EncodeHex(ComputeSha256(EncodeFields(
+                          request.share, NormalizePath(request.path), request.exclude_patterns)));
+}
+
+void PublicationHistory::EvictOldestFile() const {
+  std::vector<std::pair<std::filesystem::file_time_type, std::filesystem::path>> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
+       entry.increment(error)) {
+    files.emplace_back(entry->last_write_time(error), entry->path());
+  }
+  if (files.size() >= kMaxFileCount) {
+    std::filesystem::remove(std::ranges::min(files).second, error);
+  }
+}
+
+Publication AppendPublication(const std::optional<Publication>& latest, Publication scanned) {
+  if (!latest) {
+    return scanned;
+  }
+  // A backup keeps the times, or rounds them down.
+  if (scanned.identity == latest->identity && scanned.change_time_ns <= latest->change_time_ns) {
+    Publication unchanged = *latest;
+    unchanged.storage_id = scanned.storage_id;
+    return unchanged;
+  }
+  scanned.scan_time_ns = std::max(scanned.scan_time_ns, latest->scan_time_ns + 1);
+  scanned.ancestors = latest->ancestors;
+  // Repetitions of one version must not displace the others.
+  if (scanned.ancestors.empty() || scanned.ancestors.back() != latest->identity.version) {
+    scanned.ancestors.push_back(latest->identity.version);
+  }
+  scanned.DropOldestAncestors();
+  return scanned;
+}
+
+}  // namespace vantage::transfer

@@ -1,0 +1,22 @@
+#pragma once
+
+// Decides whether a mirror may replace its copy. docs/internals/transfer-protocol.md has the rules.
+
+#include "mirror/source_state.h"
+
+namespace vantage::transfer {
+
+struct OrderContext {
+  // The mirror names its source, so that no other origin competes with the offered one.
+  bool has_named_source = false;
+  // Since 1970.
+  uint64_t now_ns = 0;
+};
+
+// Returns what a mirror that has `current` records when it takes `offered`, or nothing unless
+// `offered` is known to be at least as recent. Both name their origins, unless `current` describes
+// a copy whose origin is unknown.
+std::optional<Publication> ComputeSuccessor(const Publication& current, const Publication& offered,
+                                            const OrderContext& context);
+
+}  // namespace vantage::transfer

@@ -1,0 +1,116 @@
+#include "mirror/publication_order.h"
+
+#include <gtest/gtest.h>
+
+#include "mirror/publication_history.h"
+#include "mirror/publication_record.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr uint64_t kNowNs = 1'000'000;
+constexpr uint64_t kFutureNs = uint64_t{1} << 62;
+
+// Publishes one version for each character of `builds` at `origin`, one nanosecond apart. The files
+// of all builds have the same time.
+Publication Publish(const std::string& origin, std::string_view builds, uint64_t time_ns = 100) {
+  std::optional<Publication> latest;
+  for (const char build : builds) {
+    ++time_ns;
+    latest = AppendPublication(latest, {.identity = {Version{static_cast<uint8_t>(build)}},
+                                        .origin_node = origin,
+                                        .scan_time_ns = time_ns,
+                                        .change_time_ns = time_ns,
+                                        .storage_id = 1});
+  }
+  return latest.value_or(Publication());
+}
+
+Publication Follow(const Publication& current, const Publication& offered) {
+  return ComputeSuccessor(current, offered, {.now_ns = kNowNs}).value_or(current);
+}
+
+bool IsTaken(const Publication& current, const Publication& offered) {
+  return Follow(current, offered).identity == offered.identity;
+}
+
+TEST(PublicationOrderTest, OneOriginIsOrderedBeyondItsListOfAncestors) {
+  std::string builds;
+  for (size_t index = 0; index < Publication::kMaxAncestorCount; ++index) {
+    builds += "12";
+  }
+  const Publication earlier = Publish("london", builds);
+  const Publication later = Publish("london", builds + "1");
+  EXPECT_EQ(later.ancestors.size(), Publication::kMaxAncestorCount);
+  EXPECT_TRUE(IsTaken(earlier, later));
+  EXPECT_FALSE(IsTaken(later, earlier));
+}
+
+TEST(PublicationOrderTest, IndependentOriginsAreOrderedByTheirAncestors) {
+  struct Case {
+    std::string_view current;
+    std::string_view offered;
+    bool is_taken;
+  };
+  for (const auto& [current, offered, is_taken] :
+       {Case{"12", "123", true}, Case{"12", "23", true}, Case{"12", "121", true},
+        Case{"121", "13", true}, Case{"12", "1", false}, Case{"12", "21", false},
+        Case{"121", "12", false}, Case{"121", "2", false}, Case{"12", "13", false},
+        Case{"2", "1", false}}) {
+    EXPECT_EQ(IsTaken(Publish("london", current), Publish("paris", offered, 200)), is_taken)
+        << current << " " << offered;
+  }
+}
+
+TEST(PublicationOrderTest, UnwatchedRollbackOutranksTheBuildThatItWithdrew) {
+  EXPECT_FALSE(IsTaken(Publish("london", "1", 200), Publish("paris", "12")));
+  EXPECT_FALSE(IsTaken(Publish("london", "011", 200), Publish("paris", "012")));
+  EXPECT_TRUE(IsTaken(Publish("london", "01", 200), Publish("paris", "012")));
+}
+
+TEST(PublicationOrderTest, UnrelatedVersionNeedsNewerFilesAndALaterPublication) {
+  Publication offered = Publish("paris", "3", 200);
+  offered.file_time_ns = 1;
+  EXPECT_TRUE(IsTaken(Publish("london", "2"), offered));
+  EXPECT_FALSE(IsTaken(Publish("london", "2", 300), offered));
+  EXPECT_FALSE(IsTaken(Publish("london", "32"), offered));
+}
+
+TEST(PublicationOrderTest, OriginWithTheSameVersionTakesOverUnlessItLacksARollback) {
+  const Publication adopted = Follow(Publish("london", "12"), Publish("paris", "2", 200));
+  EXPECT_TRUE(IsTaken(adopted, Publish("paris", "21", 200)));
+  EXPECT_FALSE(IsTaken(adopted, Publish("tokyo", "21", 200)));
+  const Publication kept = Follow(Publish("london", "121"), Publish("paris", "1", 200));
+  EXPECT_FALSE(IsTaken(kept, Publish("paris", "12", 200)));
+}
+
+TEST(PublicationOrderTest, WrongClockAtAnOriginBarsNoLaterBuild) {
+  const Publication wrong = Publish("london", "12", kFutureNs);
+  const Publication later = Publish("london", "23");
+  const OrderContext context{.has_named_source = true, .now_ns = kNowNs};
+  EXPECT_TRUE(ComputeSuccessor(wrong, later, context));
+  EXPECT_TRUE(IsTaken(wrong, later));
+  EXPECT_FALSE(ComputeSuccessor(later, wrong, context));
+  EXPECT_FALSE(IsTaken(later, wrong));
+}
+
+TEST(PublicationOrderTest, OldBuildAtAReinstalledOriginIsNoRollback) {
+  Publication restored = Publish("london", "1", 200);
+  Publication republished = Publish("london", "11", 200);
+  restored.storage_id = republished.storage_id = 2;
+  EXPECT_FALSE(IsTaken(Publish("london", "12"), restored));
+  EXPECT_TRUE(IsTaken(Publish("london", "12"), republished));
+}
+
+TEST(PublicationRecordTest, DetectsEachChangedByte) {
+  const PublicationRecord record{"builds/latest", Publish("london", "12")};
+  EXPECT_EQ(PublicationRecord::Decode(record.Encode()).value(), record);
+  for (size_t index = 0; index < record.Encode().size(); ++index) {
+    Bytes damaged = record.Encode();
+    damaged[index] ^= 0x10;
+    EXPECT_FALSE(PublicationRecord::Decode(damaged)) << index;
+  }
+}
+
+}  // namespace
+}  // namespace vantage::transfer
