@@ -119,7 +119,8 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
   const Candidate& best = candidates.front();
   const bool is_usable = best.rank < (is_refused ? Rank::kUnverified : Rank::kUnavailable);
   bool is_waiting =
-      !is_usable && (!is_refused || request.is_closed || best.rank == Rank::kUnverified);
+      !is_usable && (!is_refused || request.is_closed || best.rank == Rank::kUnverified ||
+                     MayReturnSoon(request, candidates));
   for (const Candidate& candidate : candidates) {
     if (best.rank == Rank::kServing && candidate.cost > best.cost) {
       continue;
@@ -147,6 +148,21 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
   }
   StartTrial(best.office, service);
   return best.office;
+}
+
+// If an office that refused has itself only just answered again, the outage may have been this
+// node's, and the others' failed checks say nothing. An overload must be reported at once.
+bool OfficeSelector::MayReturnSoon(const DispatchRequest& request,
+                                   const std::vector<Candidate>& candidates) const {
+  const auto has_just_returned = [this](const Refusal& refusal) {
+    return context_.GetNow() < health_.GetReturnTime(refusal.peer) + kMaxResumeTime;
+  };
+  const auto is_restarting = [this](const Candidate& candidate) {
+    return health_.IsRestarting(candidate.office);
+  };
+  return std::ranges::count(request.refusals, ErrorCode::kOverloaded, &Refusal::code) == 0 &&
+         (std::ranges::any_of(request.refusals, has_just_returned) ||
+          std::ranges::any_of(candidates, is_restarting));
 }
 
 void OfficeSelector::AvoidRefusingOffices(const DispatchRequest& request,

@@ -155,8 +155,10 @@ void PeerHealth::HandleCheckResult(NodeId peer, const Result<Bytes>& response) {
       response && !response->empty()
           ? std::min(ServingState{response->front()}, ServingState::kUnreachable)
           : ServingState::kUnreachable;
+  const bool has_returned = response && GetState(peer) == ServingState::kUnreachable;
   SetState(peer, state);
   if (Entry* entry = AcquireEntry(peer)) {
+    entry->return_time = has_returned ? context_.GetNow() : entry->return_time;
     const ErrorCode code = response ? ErrorCode{} : response.error().code;
     const bool has_restarted =
         code == ErrorCode::kPeerRestarted || code == ErrorCode::kOutcomeUnknown;

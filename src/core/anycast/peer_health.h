@@ -46,6 +46,8 @@ class PeerHealth {
   bool IsAwaitingListeners(NodeId peer) const;
   // True for about a second after `peer` has passed a check that follows a failed one.
   bool IsRecovering(NodeId peer) const;
+  // When `peer` last passed a check after it had counted as unreachable.
+  Instant GetReturnTime(NodeId peer) const { return GetEntry(peer).return_time; }
   bool HasAnsweredRecently(NodeId peer) const;
   // When `peer` last answered a check, or kDistantPast.
   Instant GetCheckAnswerTime(NodeId peer) const { return GetEntry(peer).check_answer_time; }
@@ -64,6 +66,7 @@ class PeerHealth {
     Instant check_answer_time = kDistantPast;
     Instant new_process_time = kDistantPast;
     Instant recovery_end_time = kDistantPast;
+    Instant return_time = kDistantPast;
     // When the latest check began and ended.
     Instant check_start_time = kDistantPast;
     Instant check_time = kDistantPast;

@@ -314,7 +314,9 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
   DispatchState& state = states_.at(stream.handle);
   const Instant open_time = stream.attempt->open_time;
   state.request.is_closed = stream.is_released;
+  table_.SetReplacing(true);
   Result<Stream*> opened = OpenAtSelectedPeer(state, stream.service);
+  table_.SetReplacing(false);
   // A stream that waits for a restart needs the session too, for its health check.
   const bool lacks_session =
       opened ? *opened == nullptr : opened.error().code == ErrorCode::kOverloaded;

@@ -122,7 +122,7 @@ Result<> StreamTable::CheckAdmission(NodeId peer, bool is_internal) const {
   const StreamLimits& limits = memory_.GetLimits();
   const size_t count = is_internal ? statistics_.internal_stream_count : statistics_.stream_count;
   const size_t max_count = is_internal ? limits.max_internal_streams : limits.max_streams;
-  if (count >= max_count) {
+  if (count >= max_count && (is_internal || !is_replacing_)) {
     return MakeError(ErrorCode::kOverloaded, "stream refused: stream_count={}, {}={}", count,
                      is_internal ? "max_internal_streams" : "max_streams", max_count);
   }

@@ -67,6 +67,8 @@ class StreamTable {
   StreamDispatcher* GetDispatcher() const { return dispatcher_; }
 
   Result<> CheckAdmission(NodeId peer, bool is_internal) const;
+  // While set, a new stream replaces an admitted one, and so needs no room under `max_streams`.
+  void SetReplacing(bool is_replacing) { is_replacing_ = is_replacing; }
   // Fails with kOverloaded at a limit, or with the error of `admission`. The caller attaches the
   // stream to its multiplexer.
   Result<Stream*> CreateStream(NodeId peer, std::string_view service, bool is_opener,
@@ -154,6 +156,7 @@ class StreamTable {
   ServiceResolver resolve_service_ = ServiceRequest::Parse;
   bool is_holding_ = false;
   bool is_stopping_ = false;
+  bool is_replacing_ = false;
   RequesterCheck check_requester_;
   GroupResolver resolve_groups_;
   // The openers of the incoming streams that are not accepted yet, which can outlive their session.
