@@ -35,14 +35,17 @@ times down to seconds, which would look like a lag and cause false conflicts.
 | Adopt nothing | The wait is useless, and scripts that start transfers in turn break |
 | The commit writes what it changed into each later transaction's directory | Chosen. `confirmed-*` already does that for earlier ones |
 
-A transaction that registered over 1 s after the waiting command's start is not adopted. Otherwise a delayed put would still replace a later one that
+A command that started over 1 s after the waiting one is not adopted. Otherwise a delayed put would still replace a later one that
 it finds running. The bound cannot be 0, because commands that start together arrive in any order (`bug_briefly_delayed_put_overwrote_later_put.md`).
-No queue is ordered by start time.
+No queue is ordered by start time. The first version compared the awaited transaction's *arrival* with the start. After two restarts of the office, a delayed
+earlier put then got ahead of a later one, which failed although it had only waited its turn.
 
 ## What remains
 
 - A change within one message's delay after the start precedes the command as far as a server can know. Two runs, with the start just before and just after that
-  change, can deliver the same messages at the same times. The share retains what the put displaces.
+  change, can deliver the same messages at the same times. The share retains what the put displaces. With a one-way delay of 100 ms, a put
+  replaced one that started 20 or 50 ms later in 8 of 8 runs, and one that started 100 to 500 ms later in 0 of 20.
+- A put through a symlink changes only the symlink's target. An earlier, delayed `put --delete` may still replace the symlink, and the target keeps that data.
 - A file keeps its change time when its directory is moved. If that happens before the observation, deleting the directory is a conflict, but replacing a file in it is not.
 - A waiting transfer whose directory does not exist yet cannot be told, so it conflicts with different content that its predecessor puts there.
 

@@ -89,6 +89,22 @@ def test_delayed_put_waits_for_a_later_one_but_does_not_replace_its_file(upload)
     assert read_texts(upload.destination) == read_texts(upload.source)
 
 
+def test_put_that_waits_for_a_delayed_earlier_one_replaces_its_file(upload):
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    write_texts(upload.source_directory, {"later/asset": "later"})
+    with upload.start_paused(0, "--quiet") as earlier:
+        earlier.wait_for_connection()
+        with upload.start_paused(0, paths=["later"]) as later:
+            later.wait_for_connection()
+            time.sleep(1 + MAX_MESSAGE_DELAY_S)
+            earlier.advance(1_000_000)
+            later.remove_limit()
+            assert any("another transfer is writing" in line for line in later.process.stderr)
+            earlier.finish()
+            later.finish()
+    assert read_texts(upload.destination) == {"asset": "later"}
+
+
 def test_edit_while_a_get_is_suspended_before_its_observation_is_a_conflict(download):
     write_texts(download.source, {"asset": "source"})
     write_texts(download.destination, {"asset": "old"})

@@ -61,6 +61,15 @@ def test_interrupted_put_of_a_new_tree_does_not_replace_a_later_put_of_its_file(
     assert read_texts(upload.destination) == later_texts
 
 
+def test_put_resumes_after_a_reload_that_lets_it_read_too(office, upload):
+    update_share(office, allow=["node:london"])
+    write_random_file(upload.source / "asset", LARGE_SIZE)
+    with upload.start_staging() as command:
+        update_share(office, allow=["*"])
+        command.finish()
+    upload.assert_copied()
+
+
 def interrupt_commit(office, upload, options, is_expected):
     """Kills the office and the command in a commit, at the first rename after `is_expected()`."""
     old_texts = read_texts(upload.destination)

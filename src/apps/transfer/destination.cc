@@ -12,9 +12,6 @@
 namespace vantage::transfer {
 namespace {
 
-// In an observation, the change time under this path, which no entry has, is when it ended.
-constexpr std::string_view kObservationTimePath = kReservedPrefix;
-
 struct TreeVisitor {
   // Precedes the listing of a directory.
   std::function<Result<>(const Directory& directory, const std::string& path)> enter_directory =
@@ -210,7 +207,7 @@ Result<> Destination::Observe() {
   if (!root) {
     return {};
   }
-  return observed.PutSnapshot(kObservationTimePath,
+  return observed.PutSnapshot(kTimePath,
                               Snapshot{.change_time = ToFileTime(options.file_system.GetTime())});
 }
 
@@ -228,7 +225,7 @@ Result<> Destination::FindNestedHomes() {
 // A later change time is one that a validation has accepted, or that of a clock which has been set
 // back. No repetition of the command could get past that.
 Result<> Destination::DistrustChangesSince(FileSystem::Time start_time, Duration clock_lead) {
-  ASSIGN_OR_RETURN(const auto end, observed.FindSnapshot(kObservationTimePath));
+  ASSIGN_OR_RETURN(const auto end, observed.FindSnapshot(kTimePath));
   if (!end) {
     return {};
   }
@@ -236,8 +233,7 @@ Result<> Destination::DistrustChangesSince(FileSystem::Time start_time, Duration
   const FileTime max_time = ToFileTime(FromFileTime(end->change_time) + clock_lead);
   SnapshotTable changed;
   RETURN_IF_ERROR(observed.VisitSnapshots([&](const std::string& path, const Snapshot& snapshot) {
-    return path != kObservationTimePath && snapshot.change_time > min_time &&
-                   snapshot.change_time <= max_time
+    return path != kTimePath && snapshot.change_time > min_time && snapshot.change_time <= max_time
                ? changed.PutSnapshot(path, kUnmatchedSnapshot)
                : Result<>();
   }));

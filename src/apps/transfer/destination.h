@@ -11,6 +11,9 @@ namespace vantage::transfer {
 
 // In an upload's directory: Destination::observed.
 inline constexpr const char* kObservedName = "observed";
+// No entry has this path. In an observation, its change time is when that ended, and in the
+// announcement of a commit when the command started.
+inline constexpr std::string_view kTimePath = kReservedPrefix;
 // In an observation, it makes any replacement of the entry a conflict.
 inline constexpr Snapshot kUnmatchedSnapshot{.type = FileType::kSpecial};
 

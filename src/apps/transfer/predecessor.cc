@@ -9,8 +9,8 @@ namespace {
 
 // With the predecessor's ID, the name of a SnapshotTable in a transaction's directory.
 constexpr std::string_view kAnnouncementPrefix = "predecessor-";
-// Commands that start together arrive in any order.
-constexpr Duration kMaxArrivalDelay = 1s;
+// Commands that start together arrive in any order, and their starts are only estimated.
+constexpr Duration kSimultaneousStartInterval = 1s;
 // No commit creates a special file.
 constexpr FileType kDeletedType = FileType::kSpecial;
 
@@ -49,7 +49,8 @@ Result<> VisitChanges(const Destination& destination, const TransactionDirectory
 }  // namespace
 
 Result<> AnnounceCommit(const Destination& destination, const TransactionDirectory& transaction,
-                        const Manifest& manifest, const CommitPlan& plan) {
+                        const Manifest& manifest, const CommitPlan& plan,
+                        FileSystem::Time start_time) {
   const auto announce = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
     if (overlap == Overlap::kNone || other.GetId() < transaction.GetId() || !other.HasRecord() ||
         other.GetRecord().state != TransactionState::kOpen) {
@@ -58,6 +59,8 @@ Result<> AnnounceCommit(const Destination& destination, const TransactionDirecto
     ASSIGN_OR_RETURN(const std::string home_path, destination.home->ResolvePath());
     ASSIGN_OR_RETURN(const std::string other_path, other.GetParent()->ResolvePath());
     SnapshotTable changes;
+    RETURN_IF_ERROR(
+        changes.PutSnapshot(kTimePath, Snapshot{.change_time = ToFileTime(start_time)}));
     const auto add_change = [&](const std::string& path, const Snapshot& snapshot) {
       const auto found = GetRelativePath(JoinPath(home_path, path), other_path);
       return found && GetRelativePath(*found, other.GetRecord().name)
@@ -84,22 +87,25 @@ Result<> AnnounceCommit(const Destination& destination, const TransactionDirecto
 
 Result<> AdoptAnnouncedCommits(Destination& destination, const TransactionDirectory& transaction,
                                FileSystem::Time start_time) {
-  const std::string max_id =
-      GenerateTransactionId(destination.options.file_system, start_time + kMaxArrivalDelay);
   const auto adopt = [&](const std::string& path, const Snapshot& snapshot) {
-    return destination.observed.PutSnapshot(
-        path, snapshot.type == kDeletedType ? std::nullopt : std::optional(snapshot));
+    return path == kTimePath
+               ? Result<>()
+               : destination.observed.PutSnapshot(
+                     path, snapshot.type == kDeletedType ? std::nullopt : std::optional(snapshot));
   };
   // The names are sorted, so the commits come in the order in which they have waited.
   ASSIGN_OR_RETURN(const auto children, transaction.GetDirectory().ListChildren());
   for (const auto& [name, is_directory] : children) {
-    const std::string id =
-        name.starts_with(kAnnouncementPrefix) ? name.substr(kAnnouncementPrefix.size()) : "";
-    if (IsTransactionId(id) && id <= max_id) {
-      ASSIGN_OR_RETURN(const Bytes content, ReadFile(transaction.GetDirectory(), name));
-      SnapshotTable changes;
-      RETURN_IF_ERROR(
-          changes.Decode(content).and_then([&] { return changes.VisitSnapshots(adopt); }));
+    if (!name.starts_with(kAnnouncementPrefix) ||
+        !IsTransactionId(name.substr(kAnnouncementPrefix.size()))) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(const Bytes content, ReadFile(transaction.GetDirectory(), name));
+    SnapshotTable changes;
+    RETURN_IF_ERROR(changes.Decode(content));
+    ASSIGN_OR_RETURN(const std::optional<Snapshot> start, changes.FindSnapshot(kTimePath));
+    if (start && FromFileTime(start->change_time) <= start_time + kSimultaneousStartInterval) {
+      RETURN_IF_ERROR(changes.VisitSnapshots(adopt));
     }
   }
   return {};

@@ -8,12 +8,14 @@
 
 namespace vantage::transfer {
 
-// Tells the later transactions that overlap `destination` what `transaction` has changed.
+// Tells the later transactions that overlap `destination` what `transaction` has changed, and the
+// `start_time` of its command.
 Result<> AnnounceCommit(const Destination& destination, const TransactionDirectory& transaction,
-                        const Manifest& manifest, const CommitPlan& plan);
+                        const Manifest& manifest, const CommitPlan& plan,
+                        FileSystem::Time start_time);
 
-// Adds the announced changes to the observation, except those of a transaction that began clearly
-// after `start_time`, which is that of this one's command.
+// Adds the announced changes to the observation, except those of a command that started clearly
+// after `start_time`, which is that of this one.
 Result<> AdoptAnnouncedCommits(Destination& destination, const TransactionDirectory& transaction,
                                FileSystem::Time start_time);
 

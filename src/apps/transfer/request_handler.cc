@@ -179,7 +179,9 @@ Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& auth
     RETURN_IF_ERROR(CheckIsMounted(share, request, path, request.is_tree));
   }
   return ReceiveUpload(messages, request, receiver).or_else([&](const Error& error) {
-    if (IsPermanentError(error)) {
+    // A client that has only lost its stream, as by a reload, never learns of this error and
+    // resumes.
+    if (IsPermanentError(error) && (messages.HasPeerFailed() || !messages.GetStream().GetError())) {
       receiver.GetTransaction().Abort();
     }
   });

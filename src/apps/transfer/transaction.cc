@@ -508,7 +508,7 @@ class FileTransaction final : public Transaction {
       }
     }
     RETURN_IF_ERROR(ApplyAttributes(destination_, *manifest_, plan));
-    static_cast<void>(AnnounceCommit(destination_, *directory_, *manifest_, plan));
+    static_cast<void>(AnnounceCommit(destination_, *directory_, *manifest_, plan, start_time_));
     record.state = TransactionState::kCommitted;
     record.summary = plan.summary;
     RETURN_IF_ERROR(options_.retention ? FinishUpload(record) : FinishDownload(record));
