@@ -77,6 +77,7 @@ std::vector<Bytes> ListSeedInputs() {
 
 void RunInput(ByteView input) {
   CheckCodec<swarm::Announcement>(input);
+  CheckCodec<swarm::Denial>(input);
   CheckCodec<swarm::TrackerReply>(input);
   CheckCodec<swarm::Subscription>(input);
   CheckCodec<HoldingRecord>(input);

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from cluster import connect, format_address, run_vantage, wait_until
-from members import (add_joined_node, copy_disk, invite, is_ready_after_startup, join, open_stream,
+from members import (add_joined_node, copy_disk, invite, join, open_stream,
                      restart_with_disk, revoke, wait_until_voting)
 from policies import apply_policy, format_forward, get_policy_state, wait_for_policy
 from servers import echo, receive_until_end
@@ -96,6 +96,7 @@ def test_policy_of_a_restored_office_outranks_the_versions_that_it_has_lost(clus
     wait_for_policy(2, home)
     home.stop()
     restart_with_disk(office, backup)
+    assert "has not caught up" in office.run("policy", "show").stderr
     office.run("force-ready")
     version = apply_policy(office, "# latest\n")["version"]
     home.start()

@@ -464,6 +464,24 @@ def test_removed_reader_gets_no_further_piece(cluster, office, home, reader, bui
     assert get_served_bytes(home) + get_served_bytes(office) < BUILD_SIZE
 
 
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_removal_from_allow_outlasts_the_origins_process(cluster, office, home, reader, build,
+                                                         is_restart):
+    cluster.start()
+    run_get(home, build)
+    with start_get(reader, "--max-rate-mbit", "1", "--retry-timeout", "1") as process:
+        wait_until(lambda: get_served_bytes(home) > 0, "the holder serves")
+        office.config["share"][0]["allow"] = ["node:home-17"]
+        if not is_restart:
+            office.reload()
+            office.get_status()
+        office.stop(signal.SIGKILL)
+        if is_restart:
+            office.start()
+        assert process.wait(2 * TIMEOUT) == 1
+    assert get_served_bytes(home) < BUILD_SIZE / 2
+
+
 def test_share_can_disable_peers(cluster, office, home, reader, build):
     office.config["share"][0]["peer_distribution"] = False
     cluster.start()

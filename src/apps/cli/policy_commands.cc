@@ -65,6 +65,11 @@ void PrintCommittedPolicy(const json::object& report) {
 // Prints only the document to stdout, so that it can be saved, edited and applied.
 void PrintPolicy(const json::object& object) {
   const json::value report = object;
+  if (report.at("complete") != true) {
+    fmt::print(
+        stderr,
+        "Warning: this node has not caught up with the mesh, which may have a later policy.\n");
+  }
   if (report.at("version") == 0) {
     fmt::print(stderr, "This node has no policy.\n");
     return;

@@ -48,7 +48,9 @@ PolicyService::PolicyService(const DaemonView& daemon, LocalApiServer& server,
   server.AddCommand("apply_policy", std::bind_front(&PolicyService::CommitPolicy, this),
                     Privilege::kAdministrator);
   server.AddCommand("policy", [this](const json::object&, const ControlReply& reply) {
-    reply(DescribePolicy());
+    json::object report = DescribePolicy();
+    report["complete"] = directory_.IsReady();
+    reply(report);
   });
 }
 

@@ -123,12 +123,14 @@ Result<> Holding::Join(const transfer::JoinRequest& request) {
   layout_.emplace(total_size_);
   is_manifest_ = request.is_manifest;
   participant_.emplace(
-      context_.host, membership_.swarm, membership_.origin, [this](swarm::MemberCounts counts) {
+      context_.host, membership_.swarm, membership_.origin,
+      [this](swarm::MemberCounts counts) {
         if (is_join_confirmed_ && output_.IsEmpty()) {
           SendFrame(PeerFrame::kCounts,
                     transfer::EncodeNumbers({counts.reader_count, counts.holder_count}));
         }
-      });
+      },
+      membership_.share);
   // The download may need the space of a build that its user has just deleted.
   RunDetached([other_files = std::exchange(membership_.other_files, {}), mailbox = context_.mailbox,
                self = std::weak_ptr(self_)] {

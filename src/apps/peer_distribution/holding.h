@@ -21,6 +21,7 @@ class Holding final : private swarm::DownloadObserver {
     size_t max_file_count = 0;
     // Those of the other holdings, also of the ones that have just ended.
     std::vector<std::shared_ptr<PassedFiles>> other_files;
+    std::string share;
   };
 
   struct Context {

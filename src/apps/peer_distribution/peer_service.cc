@@ -128,7 +128,7 @@ Result<Holding::Membership> PeerService::AdmitCommand(const transfer::JoinReques
     holdings_.erase(earlier);
   }
   const size_t max_file_count = EvictHoldings(config_.relay.enabled ? request.file_count : 0);
-  return Holding::Membership{swarm, origin, max_file_count, std::move(other_files)};
+  return Holding::Membership{swarm, origin, max_file_count, std::move(other_files), share};
 }
 
 size_t PeerService::EvictHoldings(uint64_t file_count) {

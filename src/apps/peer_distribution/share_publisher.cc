@@ -37,6 +37,22 @@ Result<std::shared_ptr<FilePieceStore>> LoadManifest(const transfer::PublishedSn
 
 }  // namespace
 
+SharePublisher::SharePublisher(swarm::SwarmHost& host, NodeId own_id, const Config& config,
+                               std::shared_ptr<LoopMailbox> mailbox)
+    : host_(host), own_id_(own_id), config_(config), mailbox_(std::move(mailbox)) {
+  host_.SetShareCheck([this](const std::string& share, const Certificate& reader) {
+    return FindAllowedShare(share, reader) != nullptr;
+  });
+}
+
+const ShareConfig* SharePublisher::FindAllowedShare(const std::string& name,
+                                                    const Certificate& reader) const {
+  const auto share = std::ranges::find(config_.shares, name, &ShareConfig::name);
+  return share != config_.shares.end() && share->allows_peers && IsAllowed(share->allow, reader)
+             ? &*share
+             : nullptr;
+}
+
 transfer::SnapshotPublisher SharePublisher::GetCallback() {
   return [this, mailbox = mailbox_](transfer::PublishedSnapshot snapshot,
                                     const std::string& reader) -> transfer::HeaderCompleter {
@@ -94,9 +110,8 @@ swarm::MemberCounts SharePublisher::PublishSwarm(const PublishedPointer& publish
   const swarm::SwarmId swarm = swarm::ComputeSwarmId(own_id_, published->share.name, digest);
   const auto is_reader_allowed = [this, name = published->share.name,
                                   path = published->share.path](const Certificate& member) {
-    const auto share = std::ranges::find(config_.shares, name, &ShareConfig::name);
-    return share != config_.shares.end() && share->path == path && share->allows_peers &&
-           IsAllowed(share->allow, member);
+    const ShareConfig* share = FindAllowedShare(name, member);
+    return share != nullptr && share->path == path;
   };
   return host_.Publish(
       swarm, reader, is_reader_allowed, [this, swarm, load_store, weak = std::weak_ptr(published)] {

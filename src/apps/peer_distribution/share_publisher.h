@@ -15,8 +15,7 @@ class SharePublisher {
  public:
   // The references must outlive it, and `mailbox` must be closed before its end.
   SharePublisher(swarm::SwarmHost& host, NodeId own_id, const Config& config,
-                 std::shared_ptr<LoopMailbox> mailbox)
-      : host_(host), own_id_(own_id), config_(config), mailbox_(std::move(mailbox)) {}
+                 std::shared_ptr<LoopMailbox> mailbox);
 
   // The result may run on any other thread, also after this object's end.
   transfer::SnapshotPublisher GetCallback();
@@ -26,6 +25,8 @@ class SharePublisher {
   using StoreLoader = Result<std::shared_ptr<FilePieceStore>> (*)(
       const transfer::PublishedSnapshot& published, const std::shared_ptr<LoopMailbox>& mailbox);
 
+  // Returns null unless `reader` may fetch the share `name` from peers.
+  const ShareConfig* FindAllowedShare(const std::string& name, const Certificate& reader) const;
   // Returns `published`, or an equal one that other readers still hold.
   PublishedPointer PublishSnapshot(PublishedPointer published, NodeId reader,
                                    transfer::Header& header);

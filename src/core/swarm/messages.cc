@@ -109,7 +109,8 @@ Result<Announcement> Announcement::Decode(ByteView payload) {
       .missing_size = reader.ReadUnsigned(5),
       .vacancy_count = reader.ReadBoundedU8(kMaxCandidateCount),
       .known_sources = ReadIds(reader),
-      .failed_sources = ReadIds(reader)};
+      .failed_sources = ReadIds(reader),
+      .share = std::string(reader.ReadText())};
   return CheckDecoding(reader, "announcement", std::move(result));
 }
 
@@ -128,6 +129,22 @@ Bytes Announcement::Encode() const {
   writer.WriteU8(vacancy_count);
   WriteIds(known_sources, writer);
   WriteIds(failed_sources, writer);
+  writer.WriteText(share);
+  return payload;
+}
+
+Result<Denial> Denial::Decode(ByteView payload) {
+  ByteReader reader(payload);
+  Denial result{reader.ReadArray<sizeof(SwarmId)>(), ReadTime(reader), ReadIds(reader)};
+  return CheckDecoding(reader, "denial", std::move(result));
+}
+
+Bytes Denial::Encode() const {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer.WriteBytes(swarm);
+  WriteTime(origin_time, writer);
+  WriteIds(readers, writer);
   return payload;
 }
 

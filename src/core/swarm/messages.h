@@ -4,6 +4,7 @@
 // ignores the bytes after the fields that it knows.
 
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -18,6 +19,7 @@
 namespace vantage::swarm {
 
 inline constexpr std::string_view kTrackerService = "_tracker";
+inline constexpr std::string_view kDenialService = "_denial";
 // Not internal, so that its streams need the checks of any application's. No record lists it.
 inline constexpr std::string_view kPieceService = "vantage-pieces";
 
@@ -83,6 +85,8 @@ struct Announcement {
   std::vector<NodeId> known_sources;
   // Those that it could not reach since its last announcement.
   std::vector<NodeId> failed_sources;
+  // From a reader, so that an origin that has restarted can still check its access.
+  std::string share;
 
   static Result<Announcement> Decode(ByteView payload);
   Bytes Encode() const;
@@ -131,6 +135,20 @@ struct TrackerReply {
   Bytes Encode() const;
 
   bool operator==(const TrackerReply&) const = default;
+};
+
+// The origin's request to kDenialService, at the readers that have lost access and at their
+// sources.
+struct Denial {
+  SwarmId swarm{};
+  // Ends the grants of `readers` that were issued until then.
+  WallTime origin_time;
+  std::vector<NodeId> readers;
+
+  static Result<Denial> Decode(ByteView payload);
+  Bytes Encode() const;
+
+  bool operator==(const Denial&) const = default;
 };
 
 // The frames of a stream to kPieceService. A peer skips a type that it does not know.

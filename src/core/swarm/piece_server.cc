@@ -8,6 +8,8 @@
 namespace vantage::swarm {
 namespace {
 
+// For each swarm. Further grants end by their age.
+constexpr size_t kMaxDenialCount = 65'536;
 constexpr size_t kMaxReaderCount = 256;
 constexpr size_t kMaxMemberStreamCount = 8;
 constexpr size_t kMaxInputFrameSize = kMaxSelectionSize + 256;
@@ -102,6 +104,24 @@ void PieceServer::SetOriginState(const SwarmId& swarm, const VerifyingKey& key, 
   }
 }
 
+void PieceServer::AddDenial(const Denial& denial) {
+  const auto offer = offers_.find(denial.swarm);
+  if (offer == offers_.end()) {
+    return;
+  }
+  std::map<NodeId, WallTime>& denial_times = offer->second.denial_times;
+  std::erase_if(denial_times, [&](const auto& entry) {
+    return offer->second.origin_time - entry.second >
+           std::chrono::floor<std::chrono::seconds>(kMaxGrantAge);
+  });
+  for (const NodeId reader : denial.readers) {
+    if (denial_times.size() < kMaxDenialCount) {
+      denial_times[reader] = denial.origin_time;
+    }
+  }
+  RecheckReaders();
+}
+
 void PieceServer::RecheckReaders() {
   std::erase_if(readers_, [this](const auto& entry) { return !Advance(*entry.second); });
 }
@@ -193,7 +213,9 @@ Result<bool> PieceServer::Authorize(Reader& reader, OfferState& offer) {
   } else {
     reader.is_grant_verified = reader.is_grant_verified ||
                                grant.IsSignedFor(*offer.origin_key, swarm, *reader.certificate);
+    const auto denial = offer.denial_times.find(reader.certificate->GetId());
     is_allowed = reader.is_grant_verified && limiter_.IsWilling() &&
+                 (denial == offer.denial_times.end() || grant.issued_at > denial->second) &&
                  offer.origin_time - grant.issued_at <=
                      std::chrono::floor<std::chrono::seconds>(kMaxGrantAge);
   }

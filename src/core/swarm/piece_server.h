@@ -53,9 +53,10 @@ class PieceServer final : private StreamListener, private StreamHandler {
   void RemoveOffer(const SwarmId& swarm);
   // Returns null if there is none.
   const Offer* FindOffer(const SwarmId& swarm) const;
-  // These two do nothing without an offer.
+  // These three do nothing without an offer.
   void AddPiece(const SwarmId& swarm, PieceIndex index);
   void SetOriginState(const SwarmId& swarm, const VerifyingKey& key, WallTime time);
+  void AddDenial(const Denial& denial);
   // Ends the streams of the readers that are no longer allowed.
   void RecheckReaders();
 
@@ -68,6 +69,8 @@ class PieceServer final : private StreamListener, private StreamHandler {
   struct OfferState : Offer {
     uint64_t generation = 0;
     size_t running_read_count = 0;
+    // Denial::origin_time by reader, until its earlier grants have expired.
+    std::map<NodeId, WallTime> denial_times;
   };
 
   void HandleIncomingStream(const IncomingStream& stream) override;

@@ -39,17 +39,20 @@ std::optional<TrackerReply> ParseReply(const Result<Bytes>& response) {
 }  // namespace
 
 Participant::Participant(SwarmHost& host, const SwarmId& swarm, NodeId origin,
-                         CountCallback count_callback)
+                         CountCallback count_callback, std::string share)
     : host_(host),
       swarm_(swarm),
       origin_(origin),
+      share_(std::move(share)),
       count_callback_(std::move(count_callback)),
       timer_(host.runtime_, [this] { Announce(); }),
       candidate_timer_(host.runtime_, [this] { CheckCandidates(); }) {
+  host_.participants_[swarm_] = this;
   RequestAnnouncement(kJoinDelay);
 }
 
 Participant::~Participant() {
+  host_.participants_.erase(swarm_);
   host_.server_.RemoveOffer(swarm_);
   host_.rpc_.Call(origin_, kTrackerService, Announcement{swarm_}.Encode(), kAnnouncementTimeout,
                   [](const Result<Bytes>&) {});
@@ -121,7 +124,8 @@ void Participant::Announce() {
                             .is_serving = offer != nullptr && host_.limiter_.IsWilling() &&
                                           (is_reading_ || !offer->pieces.IsEmpty()),
                             .profile = host_.GetProfile(),
-                            .reader_count = host_.server_.CountReaders(swarm_)};
+                            .reader_count = host_.server_.CountReaders(swarm_),
+                            .share = is_reading_ ? share_ : std::string()};
   if (download_) {
     download_->FillAnnouncement(announcement);
   }
@@ -177,6 +181,20 @@ void Participant::HandleReply(const std::optional<TrackerReply>& reply) {
   }
 }
 
+void Participant::HandleDenial(const Denial& denial) {
+  host_.server_.AddDenial(denial);
+  if (!Contains(denial.readers, host_.node_.GetRouter().GetContext().self)) {
+    return;
+  }
+  is_denied_ = true;
+  timer_.Cancel();
+  host_.server_.RemoveOffer(swarm_);
+  last_reply_ = TrackerReply{.status = TrackerReply::Status::kDenied};
+  if (download_) {
+    download_->HandleTrackerReply(last_reply_);
+  }
+}
+
 SwarmHost::SwarmHost(Runtime& runtime, Node& node, const SigningKey& key)
     : runtime_(runtime),
       node_(node),
@@ -189,13 +207,45 @@ SwarmHost::SwarmHost(Runtime& runtime, Node& node, const SigningKey& key)
       [this](const IncomingStream& stream, ByteView request, const Rpc::ResponseCallback& respond) {
         respond(HandleAnnouncement(*stream.peer_certificate, request));
       });
+  rpc_.Serve(std::string(kDenialService), std::bind_front(&SwarmHost::HandleDenial, this));
 }
 
-SwarmHost::~SwarmHost() { node_.GetStreams().StopListening(kTrackerService); }
+SwarmHost::~SwarmHost() {
+  node_.GetStreams().StopListening(kTrackerService);
+  node_.GetStreams().StopListening(kDenialService);
+}
 
 void SwarmHost::SetLimits(const OwnerLimits& limits) {
   limiter_.SetLimits(limits);
   server_.RecheckReaders();
+  for (auto& [swarm, publication] : publications_) {
+    WithdrawGrants(swarm, publication);
+  }
+}
+
+// This node may be down by the readers' next announcements, and their grants would then last.
+void SwarmHost::WithdrawGrants(const SwarmId& swarm, Publication& publication) {
+  const auto is_reader_allowed = [&](Certificate reader) {
+    reader.groups = node_.GetMembers().GetRevocations().GetGroups(reader);
+    return publication.is_reader_allowed(reader);
+  };
+  for (auto& [member, readers] : publication.grants.WithdrawGrants(is_reader_allowed)) {
+    if (member != node_.GetRouter().GetContext().self) {
+      rpc_.Call(member, kDenialService,
+                Denial{swarm, runtime_.GetWallTime(), std::move(readers)}.Encode(),
+                kAnnouncementTimeout, [](const Result<Bytes>&) {});
+    }
+  }
+}
+
+Result<Bytes> SwarmHost::HandleDenial(NodeId origin, ByteView request) {
+  return Denial::Decode(request).map([&](const Denial& denial) {
+    if (const auto participant = participants_.find(denial.swarm);
+        participant != participants_.end() && participant->second->origin_ == origin) {
+      participant->second->HandleDenial(denial);
+    }
+    return Bytes(1);
+  });
 }
 
 MemberCounts SwarmHost::Publish(const SwarmId& swarm, NodeId reader,
@@ -251,7 +301,9 @@ Result<Bytes> SwarmHost::HandleAnnouncement(const Certificate& member, ByteView 
   const auto publication = publications_.find(swarm);
   TrackerReply reply;
   if (publication == publications_.end()) {
-    reply.status = TrackerReply::Status::kUnknownSwarm;
+    const bool is_denied = is_share_allowed_ && !announcement->share.empty() &&
+                           !is_share_allowed_(announcement->share, member);
+    reply.status = is_denied ? TrackerReply::Status::kDenied : TrackerReply::Status::kUnknownSwarm;
   } else if (!publication->second.is_reader_allowed(member)) {
     publication->second.tracker.RemoveMember(id);
     reply.status = TrackerReply::Status::kDenied;
@@ -264,6 +316,7 @@ Result<Bytes> SwarmHost::HandleAnnouncement(const Certificate& member, ByteView 
           !HasContent(swarm)) {
         publication->second.content_callback();
       }
+      publication->second.grants.AddGrant(member, *announcement, reply, runtime_.GetNow());
       reply.origin_state = InviteReader(swarm, publication->second, id, *announcement);
     }
   }
@@ -300,6 +353,7 @@ void SwarmHost::RunMaintenance() {
     auto& [swarm, publication] = *entry;
     publication.tracker.RemoveExpiredMembers();
     publication.invited_readers.clear();
+    publication.grants.RemoveExpiredGrants(now);
     max_reader_count = std::max(max_reader_count, publication.tracker.CountReaders());
     if (publication.tracker.CountReaders() > 0) {
       publication.use_time = now;

@@ -6,6 +6,7 @@
 
 #include "directory/rpc.h"
 #include "swarm/download.h"
+#include "swarm/grant_table.h"
 #include "swarm/piece_server.h"
 #include "swarm/tracker.h"
 
@@ -20,7 +21,9 @@ class Participant {
   using CountCallback = std::function<void(const MemberCounts& counts)>;
 
   // `count_callback` gets each answer of the tracker, and must not destroy the participant.
-  Participant(SwarmHost& host, const SwarmId& swarm, NodeId origin, CountCallback count_callback);
+  // A reader names the swarm's `share`.
+  Participant(SwarmHost& host, const SwarmId& swarm, NodeId origin, CountCallback count_callback,
+              std::string share = {});
   Participant(const Participant&) = delete;
   Participant& operator=(const Participant&) = delete;
   ~Participant();
@@ -39,9 +42,12 @@ class Participant {
   bool IsDenied() const { return is_denied_; }
 
  private:
+  friend class SwarmHost;
+
   void CheckCandidates();
   void Announce();
   void HandleReply(const std::optional<TrackerReply>& reply);
+  void HandleDenial(const Denial& denial);
   // Announces within `delay`, or right after an outstanding announcement.
   void RequestAnnouncement(Duration delay = {});
   // For a change that no reader waits for. It is zero in a small swarm, and in a large one usually
@@ -51,6 +57,7 @@ class Participant {
   SwarmHost& host_;
   const SwarmId swarm_;
   const NodeId origin_;
+  const std::string share_;
   CountCallback count_callback_;
   std::optional<Download> download_;
   // Until there is a download.
@@ -75,14 +82,18 @@ class Participant {
 // common. It performs no I/O. It must outlive the participants, of which a swarm has at most one.
 class SwarmHost {
  public:
+  using ShareCheck = std::function<bool(const std::string& share, const Certificate& reader)>;
+
   // `key` signs the grants. `runtime` and `node` must outlive the host.
   SwarmHost(Runtime& runtime, Node& node, const SigningKey& key);
   SwarmHost(const SwarmHost&) = delete;
   SwarmHost& operator=(const SwarmHost&) = delete;
   ~SwarmHost();
 
-  // Also ends the streams of the readers that a ReaderCheck no longer allows.
+  // Also ends the streams and the grants of the readers that a ReaderCheck no longer allows.
   void SetLimits(const OwnerLimits& limits);
+  // Decides on the readers of the swarms that are not published, as after a restart.
+  void SetShareCheck(ShareCheck check) { is_share_allowed_ = std::move(check); }
   uint64_t GetServedSize() const { return server_.GetServedSize(); }
 
   // Call when `reader` learns of `swarm`. Starts or continues to track its members, for as long as
@@ -106,9 +117,12 @@ class SwarmHost {
     Instant use_time;
     // The readers that were recently told that the origin has room for them.
     std::set<NodeId> invited_readers;
+    GrantTable grants;
   };
 
   Result<Bytes> HandleAnnouncement(const Certificate& member, ByteView request);
+  void WithdrawGrants(const SwarmId& swarm, Publication& publication);
+  Result<Bytes> HandleDenial(NodeId origin, ByteView request);
   TrackerReply::OriginState InviteReader(const SwarmId& swarm, Publication& publication, NodeId id,
                                          const Announcement& announcement);
   bool HasContent(const SwarmId& swarm) const { return server_.FindOffer(swarm) != nullptr; }
@@ -122,6 +136,8 @@ class SwarmHost {
   UploadLimiter limiter_;
   PieceServer server_;
   std::map<SwarmId, Publication> publications_;
+  std::map<SwarmId, Participant*> participants_;
+  ShareCheck is_share_allowed_;
   Timer maintenance_timer_{runtime_, [this] { RunMaintenance(); }};
 };
 
