@@ -132,3 +132,17 @@ def test_replacement_of_the_only_office_continues_from_its_homes(cluster, office
     wait_for_policy(version, colleague)
     home.start()
     assert get_answer(home, "assets.paris") == "denied"
+
+
+def test_reinstalled_only_office_waits_for_its_repair_once_a_joined_home_connects(cluster, office):
+    issued_files = copy_disk(office)
+    office.start()
+    home = add_joined_node(cluster, invite(office), "home-17")
+    restart_with_disk(office, issued_files)
+    office.wait_until_ready()
+    home.start(waits_until_ready=False)
+    wait_until(lambda: not office.get_status()["ready"], "london has undone its founding")
+    assert "force-ready" in office.run("doctor", expected_code=1).stdout
+    assert "has not caught up" in office.run("ca", "invite", expected_code=1).stderr
+    office.run("force-ready")
+    assert "is taken" in join(cluster, invite(office), "home-17", 1, "second")[1]

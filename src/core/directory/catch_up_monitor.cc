@@ -21,10 +21,6 @@ constexpr int kSavesPerLease = 64;
 
 using Stage = OfficeState::Stage;
 
-bool IsEstablishedOffice(const MemberRecord& record) {
-  return record.IsOffice() && record.HasFeature(Feature::kHasBeenReady);
-}
-
 }  // namespace
 
 CatchUpMonitor::CatchUpMonitor(const ControlContext& context, const Certificate& own_certificate,
@@ -65,9 +61,9 @@ void CatchUpMonitor::Start(std::function<void()> startup_callback) {
     }
     RestoreLease();
     context_.members.AddRecordCallback(
-        [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
-          if (!previous) {
-            HandleNewRecord(*current);
+        [this](const MemberRecordPtr&, const MemberRecordPtr& record) {
+          if (record && !record->IsOffice()) {
+            HandleReportedRecord(*record);
           }
         });
     barrier_.Start();
@@ -200,6 +196,7 @@ void CatchUpMonitor::RenewLease(NodeId office, const ReplicaHealth& health,
 }
 
 void CatchUpMonitor::ForceReady() {
+  state_before_founding_.reset();
   lease_.Override();
   if (context_.is_office) {
     MemberLog& log = replica_.GetLog();
@@ -281,19 +278,41 @@ bool CatchUpMonitor::MayReplaceMesh() const {
          });
 }
 
-// Only an office that has been ready gives a home a token.
-bool CatchUpMonitor::HasProofOfMesh() const {
-  return std::ranges::any_of(context_.members.GetRecords(), [](const auto& entry) {
-    return IsEstablishedOffice(*entry.second) || entry.second->GetCertificate().invitation_use;
-  });
+// A first office that is reinstalled from its issued files has the disk of a first start. Another
+// office that has run must therefore be asked, and a token shows that there has been a log.
+bool CatchUpMonitor::SuggestsEarlierMesh(const MemberRecord& record) const {
+  const NodeId id = record.GetId();
+  const Certificate& certificate = record.GetCertificate();
+  const MemberLog& log = replica_.GetLog();
+  if (record.IsOffice()) {
+    return id != context_.self && !compared_offices_.contains(id) && !context_.FindLink(id) &&
+           std::ranges::count(log.GetState().offices, certificate.name, &Voter::name) == 0;
+  }
+  return certificate.invitation_use && certificate.issued_at <= start_time_ &&
+         !log.GetRegistry().FindInvitation(certificate.invitation_use->invitation_id);
+}
+
+void CatchUpMonitor::HandleReportedRecord(const MemberRecord& record) {
+  if (!state_before_founding_ || !lease_.IsOnlyOffice() || !SuggestsEarlierMesh(record)) {
+    return;
+  }
+  is_ready_ = false;
+  ready_homes_.clear();
+  replica_.GetLog().Deactivate();
+  office_state_ = *std::exchange(state_before_founding_, std::nullopt);
+  std::ignore = state_store_.SaveInBackground(OfficeState::kStateName, office_state_.Encode());
 }
 
 // A CA directory that was restored may lack an office. A silent seed may be that one, or a member
 // may hold its record. A name that is issued again can have an `issued_at` that is 1 s ahead.
 bool CatchUpMonitor::MayStartAlone() const {
-  if (!IsNew() || !is_collection_complete_ || !HasIntactRevocations() || HasProofOfMesh() ||
+  if (!IsNew() || !is_collection_complete_ || !HasIntactRevocations() ||
+      lease_.GetOffices().size() > 1 ||
       !std::ranges::all_of(compared_offices_,
-                           [](const auto& office) { return office.second.is_new; })) {
+                           [](const auto& office) { return office.second.is_new; }) ||
+      std::ranges::any_of(context_.members.GetRecords(), [this](const auto& entry) {
+        return SuggestsEarlierMesh(*entry.second);
+      })) {
     return false;
   }
   return office_state_.stage == Stage::kFirst ||
@@ -306,6 +325,7 @@ bool CatchUpMonitor::MayStartAlone() const {
 // The homes of a predecessor that has merely expired are still members, and their names are
 // unknown. The log is then left to ForceReady().
 void CatchUpMonitor::FoundMesh() {
+  state_before_founding_ = office_state_;
   lease_.SetOffices({context_.self});
   if (!office_state_.predecessors.empty()) {
     repair_time_ = context_.runtime.GetWallTime();
@@ -316,23 +336,6 @@ void CatchUpMonitor::FoundMesh() {
     replica_.GetLog().Found();
   }
   BecomeReady(/*has_source=*/false);
-}
-
-// An office that catches up from this one is normally first met while it is new. Otherwise this one
-// was reinstalled from its issued files or rolled back, and has taken itself for the whole mesh.
-void CatchUpMonitor::HandleNewRecord(const MemberRecord& record) {
-  MemberLog& log = replica_.GetLog();
-  if (!is_ready_ || !lease_.IsOnlyOffice() || !IsEstablishedOffice(record) ||
-      record.GetId() == context_.self ||
-      std::ranges::count(log.GetState().offices, record.GetName(), &Voter::name) > 0) {
-    return;
-  }
-  UpdateOffices();
-  lease_.Clear();
-  SaveOfficeState();
-  is_ready_ = false;
-  ready_homes_.clear();
-  log.Deactivate();
 }
 
 // An office that is gone may have been the only one to store the revocation of another. No witness
@@ -354,7 +357,7 @@ bool CatchUpMonitor::MayLackOfflineRevocation() const {
   return unresolved_count > 0 && unresolved_count + revoked_count > 1;
 }
 
-// Counts every office that has run, because a few voters can fail together. One whose
+// Counts every office that the log names, because a few voters can fail together. One whose
 // certificate has expired can hold no link, whether or not it is renewable.
 void CatchUpMonitor::UpdateOffices() {
   const MemberLog& log = replica_.GetLog();
@@ -373,14 +376,9 @@ void CatchUpMonitor::UpdateOffices() {
     std::ranges::transform(log.GetState().voters, std::inserter(offices, offices.end()),
                            &Voter::GetId);
   }
-  if (offices.empty()) {
-    return;
+  if (!offices.empty()) {
+    lease_.SetOffices(std::move(offices));
   }
-  std::ranges::copy_if(
-      replica_.GetOffices(), std::inserter(offices, offices.end()), [&](NodeId id) {
-        return valid_offices.contains(id) && IsEstablishedOffice(*context_.members.FindRecord(id));
-      });
-  lease_.SetOffices(std::move(offices));
 }
 
 void CatchUpMonitor::UpdateState() {

@@ -26,11 +26,9 @@ namespace vantage {
 // - for an office, a majority of those offices that includes itself, if none of them can have been
 //   rolled back.
 //
-// A new office knows no other. It founds the mesh if its CA knew no earlier office, and no record
-// shows one. All but the first case wait for kCollectionTime. No timer makes a node ready by
-// itself.
-//
-// The only office stops being ready if a record shows that another has been ready without it.
+// A new office knows no other. It founds the mesh if its CA knew no earlier office, and no member's
+// record suggests one. It is new again if such a record arrives while it is still the only office.
+// All but the first case wait for kCollectionTime. No timer makes a node ready by itself.
 class CatchUpMonitor {
  public:
   // Gives every reachable member time to report a revocation.
@@ -56,6 +54,7 @@ class CatchUpMonitor {
   // True at an office that has never been ready.
   bool IsNew() const;
   // True at a new office that is not surely its CA's first, once all known earlier ones are gone.
+  // It must then learn of any other from the homes.
   bool MayReplaceMesh() const;
   // Fails with kUnreachable if the node may lack a revocation of `requester`.
   Result<> CheckRequester(NodeId requester) const;
@@ -80,6 +79,8 @@ class CatchUpMonitor {
   // `attested_time`.
   void HandleComparison(NodeId peer, const ReplicaHealth& peer_health,
                         std::optional<Instant> attested_time = std::nullopt);
+  // Call with a stored record that a member other than its owner has sent.
+  void HandleReportedRecord(const MemberRecord& record);
   // The administrator's statement that this node's revocations and membership log are complete.
   void ForceReady();
 
@@ -90,11 +91,10 @@ class CatchUpMonitor {
   size_t CountHomeWitnesses() const;
   bool HasWitnesses() const;
   bool CheckPredecessors(const std::function<bool(const Certificate&)>& predicate) const;
-  bool HasProofOfMesh() const;
+  bool SuggestsEarlierMesh(const MemberRecord& record) const;
   bool MayStartAlone() const;
   bool MayLackOfflineRevocation() const;
   void FoundMesh();
-  void HandleNewRecord(const MemberRecord& record);
   void UpdateOffices();
   void RestoreLease();
   void CountComparison(NodeId peer, const ReplicaHealth& peer_health,
@@ -118,6 +118,9 @@ class CatchUpMonitor {
   std::function<void()> startup_callback_;
   // As last loaded or saved.
   OfficeState office_state_;
+  // Set while the founding by this process can be undone.
+  std::optional<OfficeState> state_before_founding_;
+  WallTime start_time_ = context_.runtime.GetWallTime();
   WallTime repair_time_;
   // Empty once this office has been ready.
   OfflineRevocations offline_revocations_{context_.members};

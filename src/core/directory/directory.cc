@@ -69,11 +69,7 @@ Directory::Directory(const ControlContext& context, SetupKeyRing& setup_keys,
       contact_timer_(context.runtime, kMinContactInterval, kMaxContactInterval,
                      [this] { ContactMembers(); }),
       record_announcement_timer_(context.runtime, [this] { AnnouncePublicRecords(); }),
-      digest_announcement_timer_(context.runtime, [this] { AnnounceDigests(); }) {
-  if (context.is_office && ReadOfficeStage(state_store) == OfficeState::Stage::kEstablished) {
-    own_record_.AddFeature(Feature::kHasBeenReady);
-  }
-}
+      digest_announcement_timer_(context.runtime, [this] { AnnounceDigests(); }) {}
 
 void Directory::Start(std::function<void()> startup_callback) {
   replica_.Load();
@@ -368,7 +364,7 @@ void Directory::CompareStatus(NodeId peer, const StatusMessage& status) {
     scope = context_.is_office ? DirectoryScope::kAllRecords : DirectoryScope::kPublicRecords;
     has_same_records = replica_.GetDigest(scope) ==
                        (context_.is_office ? status.full_digest : status.public_digest);
-  } else if (catch_up_.IsNew()) {
+  } else if (catch_up_.MayReplaceMesh()) {
     scope = DirectoryScope::kPublicRecords;
     has_same_records = replica_.GetDigest(scope) == status.public_digest;
   }
@@ -410,7 +406,6 @@ void Directory::AnnounceReadiness() {
   contact_timer_.Cancel();
   StatusMessage status = CreateStatus();
   if (context_.is_office) {
-    own_record_.AddFeature(Feature::kHasBeenReady);
     log_.Activate();
     // The offices that wait for this one may need its log too.
     status.log_digest = log_.GetHead().GetFingerprint();

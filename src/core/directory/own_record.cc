@@ -32,7 +32,7 @@ OwnRecord::OwnRecord(const ControlContext& context, SetupKeyRing& setup_keys,
       rotation_timer_(context.runtime, [this] { RotateKeysIfDue(); }) {
   content_.software_version = VANTAGE_VERSION;
   if (setup_keys.GetIdentity().issuer) {
-    AddFeature(Feature::kSignsCertificates);
+    content_.features |= GetFeatureMask(Feature::kSignsCertificates);
   }
 }
 
@@ -73,10 +73,6 @@ void OwnRecord::SetOffers(std::vector<std::string> services, bool relay_enabled)
 
 void OwnRecord::SetHostTableDigest(std::optional<HostTableDigest> digest) {
   SetField(content_.host_table_digest, digest);
-}
-
-void OwnRecord::AddFeature(Feature feature) {
-  SetField(content_.features, content_.features | GetFeatureMask(feature));
 }
 
 void OwnRecord::SetTcpPort(uint16_t port) { SetField(content_.tcp_port, port); }

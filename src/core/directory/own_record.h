@@ -35,7 +35,6 @@ class OwnRecord {
   void SetRendezvousOffices(std::vector<NodeId> offices);
   void SetOffers(std::vector<std::string> services, bool relay_enabled);
   void SetHostTableDigest(std::optional<HostTableDigest> digest);
-  void AddFeature(Feature feature);
   void SetTcpPort(uint16_t port);
   void SetCertificate(const Certificate& certificate);
 

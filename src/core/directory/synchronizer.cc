@@ -218,7 +218,12 @@ Result<DirectoryItems> Synchronizer::Respond(const DirectoryItems& request) {
   for (const Bytes& encoded : request.records) {
     const Result<MemberRecordPtr> record =
         context_.members.VerifyRecord(encoded, context_.runtime.GetWallTime());
-    if (record && !context_.members.InsertRecord(*record).value_or(true)) {
+    const Result<bool> is_new = record.and_then([this](const MemberRecordPtr& verified) {
+      return context_.members.InsertRecord(verified);
+    });
+    if (is_new.value_or(false)) {
+      catch_up_.HandleReportedRecord(**record);
+    } else if (is_new) {
       newer.records.push_back(
           CopyBytes(context_.members.FindRecord((*record)->GetId())->GetEncoded()));
     }

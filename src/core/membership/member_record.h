@@ -29,9 +29,6 @@ enum class Feature : uint8_t {
   // An office that holds an intermediate key.
   kSignsCertificates = 0,
   // Release 0.2.1 set bit 1, and saved records may still have it.
-  //
-  // An office that has been ready. Its record proves that a mesh has been founded.
-  kHasBeenReady = 2,
 };
 
 constexpr uint64_t GetFeatureMask(Feature feature) {
