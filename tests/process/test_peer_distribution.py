@@ -183,7 +183,7 @@ def test_reader_in_a_large_crowd_closes_its_stream(cluster, office, home, reader
     cluster.start()
     run_get(home, build)
     sizes = [path.stat().st_size for path in build.rglob("*") if path.is_file()]
-    header_prefix = struct.pack(">QQ??", len(sizes), sum(sizes), False, True)
+    header_prefix = struct.pack(">QQQ?", len(sizes), sum(sizes), 0, True)
     with replace_daemon_output(reader, header_prefix, struct.pack(">Q", reader_count)):
         run_get(reader, build)
     line = wait_until(lambda: re.search("transfer: member=reader .*", office.read_log()),
