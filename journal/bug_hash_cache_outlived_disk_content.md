@@ -14,4 +14,6 @@ untested.
 **Cost.** One sync and one read from the disk per cache miss. A restart of the systemd unit invalidates the
 cache.
 
-**Test.** `test_data_whose_hashes_are_cached_survives_a_disconnection`.
+**Tests.** `test_data_whose_hashes_are_cached_survives_a_disconnection`. The sync makes the first report's loss of
+unwritten pages impossible, so `test_hashes_are_not_trusted_after_a_disk_has_lost_a_write` changes the blocks of the
+unmounted disk instead. It fails if the key lacks the mount ID.

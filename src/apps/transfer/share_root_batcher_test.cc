@@ -15,7 +15,7 @@ TEST(ShareRootBatcherTest, RequestsShareOnlyCallsThatStartAfterThem) {
   const ShareConfig share;
   std::atomic<int> call_count = 0;
   const auto open_root = [&]() -> Result<ShareRoot> {
-    ShareRoot root{.unmounted_paths = {std::to_string(++call_count)}};
+    ShareRoot root{.layout = {.unmounted_paths = {std::to_string(++call_count)}}};
     std::this_thread::sleep_for(1ms);
     return root;
   };
@@ -24,7 +24,8 @@ TEST(ShareRootBatcherTest, RequestsShareOnlyCallsThatStartAfterThem) {
     thread = std::jthread([&] {
       for (int index = 0; index < kRequestCount; ++index) {
         const int earlier_count = call_count;
-        EXPECT_GT(std::stoi(batcher.OpenRoot(share, open_root)->unmounted_paths[0]), earlier_count);
+        EXPECT_GT(std::stoi(batcher.OpenRoot(share, open_root)->layout.unmounted_paths[0]),
+                  earlier_count);
       }
     });
   }
