@@ -63,6 +63,12 @@ CORRECT_HISTORY = {
     "second policy": Operation(Kind.APPLY_POLICY, 2, 3, content="q", policy_version=3),
     "late policy": Operation(Kind.SHOW_POLICY, 4, 5, node="farm", content="p", policy_version=1),
     "new policy": Operation(Kind.SHOW_POLICY, 6, 7, node="farm", content="q", policy_version=3),
+    "failed policy": Operation(Kind.APPLY_POLICY, 4, 5, False, content="s"),
+    "its effect": Operation(Kind.SHOW_POLICY, 10, 11, node="ann", content="s", policy_version=4),
+    "addition": Operation(Kind.ADD_TO_GROUP, 0, 1, member="farm"),
+    "access in an outage": Operation(Kind.GROUP_ACCESS, 2, 3, False, member="farm"),
+    "failed removal": Operation(Kind.REMOVE_FROM_GROUP, 4, 5, False, member="farm"),
+    "access despite it": Operation(Kind.GROUP_ACCESS, 6, 7, member="farm"),
     "recover": Operation(Kind.RECOVER, 20, 21),
 }
 
@@ -107,6 +113,9 @@ def test_full_disk_excuses_no_loss_of_retained_data():
     ("new policy", {"content": "r"}, "policy_version"),
     ("late policy", {"start_time": 8, "end_time": 9}, "old_policy"),
     ("first policy", {"start_time": 4, "end_time": 5}, "old_policy"),
+    ("failed policy", {"start_time": 0, "end_time": 1}, "late_policy"),
+    ("access in an outage", {"message": "denied"}, "lost_group"),
+    ("failed removal", {"succeeded": True}, "removed_access"),
     ("recover", {"succeeded": False}, "recovery")])
 def test_planted_fault_is_found(name, changes, expected_property):
     history = CORRECT_HISTORY | {name: dataclasses.replace(CORRECT_HISTORY[name], **changes)}

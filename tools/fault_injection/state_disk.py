@@ -1,6 +1,8 @@
 """A state directory on a file system of its own, which can be rolled back."""
 
+import contextlib
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 
 from bench.programs import run_checked
@@ -34,6 +36,15 @@ class StateDisk:
         self._remove_image()
         shutil.copy(self._snapshot, self._image)
         self._mount_image()
+
+    @contextlib.contextmanager
+    def fill_disk(self) -> Iterator[None]:
+        filler = self._directory / "filler"
+        with contextlib.suppress(OSError), filler.open("wb", buffering=0) as file:
+            while True:
+                file.write(bytes(1024))
+        yield
+        filler.unlink()
 
     def close(self) -> None:
         self._remove_image()

@@ -1,6 +1,7 @@
 """Checks a history against the promises of transfers and membership.
 
-It knows nothing of the faults. A command that failed may have taken effect, at any later time.
+It knows nothing of the faults. A command that failed may have taken effect, at any later time,
+except that a later, confirmed change of the policy or of a group excludes it.
 """
 
 import itertools
@@ -15,7 +16,8 @@ from fault_injection.commands.transaction_checker import check_tree
 def check_history(operations: list[Operation]) -> list[Violation]:
     violations = [*check_revocations(operations), *check_tokens(operations),
                   *check_names(operations), *check_listings(operations),
-                  *check_policies(operations)]
+                  *check_policies(operations), *check_late_policies(operations),
+                  *check_groups(operations)]
     for group in group_operations(operations, "target").values():
         violations += (check_tree(group) if group[0].kind in (Kind.PUT, Kind.GET_TREE)
                        else check_target(group))
@@ -108,6 +110,36 @@ def check_policies(operations: list[Operation]) -> Iterator[Violation]:
         for first, second in itertools.permutations(sequence, 2):
             if first.end_time < second.start_time and first.policy_version > second.policy_version:
                 yield Violation("old_policy", [first, second])
+
+
+def check_late_policies(operations: list[Operation]) -> Iterator[Violation]:
+    commands = {operation.content: operation for operation in operations
+                if operation.kind == Kind.APPLY_POLICY}
+    confirmations = select_successes(operations, Kind.APPLY_POLICY)
+    for reports in group_operations(select_successes(operations, Kind.SHOW_POLICY),
+                                    "content").values():
+        failure = commands.get(reports[0].content)
+        if failure is None or failure.succeeded:
+            continue
+        for later in confirmations:
+            if (failure.end_time < later.start_time
+                    and later.policy_version < reports[0].policy_version):
+                yield Violation("late_policy", [failure, later, reports[0]])
+                break
+
+
+def check_groups(operations: list[Operation]) -> Iterator[Violation]:
+    """The operations on one member do not overlap."""
+    changes: dict[str, Operation] = {}
+    for operation in sorted(operations, key=lambda operation: operation.start_time):
+        if operation.kind in (Kind.ADD_TO_GROUP, Kind.REMOVE_FROM_GROUP):
+            changes[operation.member] = operation
+        elif operation.kind == Kind.GROUP_ACCESS and (
+                change := changes.get(operation.member)) and change.succeeded:
+            if change.kind == Kind.REMOVE_FROM_GROUP and operation.succeeded:
+                yield Violation("removed_access", [change, operation])
+            if change.kind == Kind.ADD_TO_GROUP and "denied" in operation.message:
+                yield Violation("lost_group", [change, operation])
 
 
 def check_names(operations: list[Operation]) -> Iterator[Violation]:

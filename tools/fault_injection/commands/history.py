@@ -28,6 +28,10 @@ class Kind(enum.StrEnum):
     LIST_TOKENS = enum.auto()
     APPLY_POLICY = enum.auto()
     SHOW_POLICY = enum.auto()
+    # One user changes a member's group, and then lists a share that only this group may read.
+    ADD_TO_GROUP = enum.auto()
+    REMOVE_FROM_GROUP = enum.auto()
+    GROUP_ACCESS = enum.auto()
     # A member that has joined reads a share.
     ACCESS = enum.auto()
     # After faults are repaired, nodes become ready and commands succeed.

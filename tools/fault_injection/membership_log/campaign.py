@@ -1,6 +1,7 @@
 """One run that tests only the membership log, with any number of offices, which all sign."""
 
 import contextlib
+import functools
 import itertools
 import random
 from pathlib import Path
@@ -47,7 +48,8 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path,
         studio.mesh.start()
         with run_users(studio, seed, [
                 *list_membership_steps(studio, membership), workload.cancel_token,
-                workload.apply_policy, workload.apply_policy, workload.show_policy]):
+                workload.apply_policy, workload.apply_policy, workload.show_policy,
+                *(functools.partial(workload.change_group, home) for home in studio.homes)]):
             rounds.run_rounds(round_count)
         workload.require_latest_policy()
         for daemons in network.daemons.values():

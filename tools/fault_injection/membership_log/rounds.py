@@ -35,14 +35,15 @@ class LogRounds:
         self._repairs = contextlib.ExitStack()
 
     def run_rounds(self, round_count: int) -> None:
-        """The first four rounds are one of each short kind. The fifth may start a long outage."""
-        rounds = [self._hide_entry, self._restart_offices, self._fail_minority, self._fail_offices]
+        """The first five rounds are one of each short kind. The sixth may start a long outage."""
+        rounds = [self._hide_entry, self._restart_offices, self._fail_minority, self._fail_offices,
+                  self._fill_disks]
         self._require_joins()
         for office in self._offices:
             self._save_disk(office)
         for index in range(round_count):
             with self._repairs:
-                if index % 20 == 4 and len(self._offices) >= MAX_VOTER_COUNT:
+                if index % 20 == 5 and len(self._offices) >= MAX_VOTER_COUNT:
                     self._drop_voter()
                 else:
                     (rounds[index] if index < len(rounds) else self._random.choice(rounds))()
@@ -97,6 +98,14 @@ class LogRounds:
                                   self._random.choice([self._repairs] * 2 + [immediate_repairs]))
             time.sleep(self._random.uniform(0, 0.5))
         time.sleep(self._random.choice([0.5, 2, 5, 9]))
+
+    def _fill_disks(self) -> None:
+        """The outage outlasts the interval at which a failed save is replaced."""
+        for office in self._random.sample(self._offices,
+                                          self._random.randint(1, len(self._offices))):
+            self._faults.count_fault(office, "full_disk")
+            self._repairs.enter_context(self._disks[office].fill_disk())
+        time.sleep(15)
 
     def _restart_offices(self) -> None:
         """Joins must resume. Of four offices one stays down, and one is rolled back."""

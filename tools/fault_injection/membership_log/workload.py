@@ -1,4 +1,4 @@
-"""The further users of the membership log: cancellations, policies and listings."""
+"""The further users of the membership log: cancellations, groups, policies and listings."""
 
 import json
 import random
@@ -7,15 +7,40 @@ import uuid
 
 from fault_injection.commands.history import Kind, Operation
 from fault_injection.commands.membership_workload import JOIN_TIMEOUT_S, MembershipWorkload
-from fault_injection.commands.studio import Studio
+from fault_injection.commands.studio import COMMAND_TIMEOUT_S, Studio
 
 RECOVERY_TIMEOUT_S = 60
+
+
+def choose_timeout(generator: random.Random) -> float:
+    """A command that is killed early leaves its request to an office that is slow or paused."""
+    return generator.choice([generator.uniform(0, 1), COMMAND_TIMEOUT_S, COMMAND_TIMEOUT_S])
 
 
 class LogWorkload:
     def __init__(self, studio: Studio, membership: MembershipWorkload) -> None:
         self._studio = studio
         self._membership = membership
+        share = studio.network.directory / "leads"
+        share.mkdir()
+        for office in studio.offices:
+            studio.mesh.add_table(office, "[[share]]", name="leads", path=str(share),
+                                  allow=["group:leads"])
+
+    def change_group(self, home: str, generator: random.Random) -> None:
+        """Half of the commands repeat the previous one."""
+        kind, action = generator.choice([(Kind.ADD_TO_GROUP, "add"),
+                                         (Kind.REMOVE_FROM_GROUP, "remove")])
+        change = Operation(kind, node=generator.choice(self._studio.offices), member=home)
+        self._studio.run_command(change, "group", action, "leads", home,
+                                 timeout_s=choose_timeout(generator))
+        self._studio.history.record_operation(change)
+        for _ in range(generator.randint(1, 12) if change.succeeded else 1):
+            access = Operation(Kind.GROUP_ACCESS, node=home, member=home)
+            office = generator.choice(self._studio.offices)
+            self._studio.run_command(access, "ls", f"{office}:leads", timeout_s=JOIN_TIMEOUT_S)
+            self._studio.history.record_operation(access)
+            self._studio.stop_event.wait(0.5)
 
     def cancel_token(self, generator: random.Random) -> None:
         """The token has uses left, which other users then try."""
@@ -37,7 +62,8 @@ class LogWorkload:
         path.write_text(document)
         operation = Operation(Kind.APPLY_POLICY, node=generator.choice(self._studio.offices),
                               content=document)
-        output = self._studio.run_command(operation, "policy", "apply", path, "--json")
+        output = self._studio.run_command(operation, "policy", "apply", path, "--json",
+                                          timeout_s=choose_timeout(generator))
         operation.policy_version = json.loads(output)["version"] if operation.succeeded else 0
         self._studio.history.record_operation(operation)
         path.unlink()
