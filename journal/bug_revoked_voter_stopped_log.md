@@ -6,6 +6,6 @@
 
 **Fix.** `ca revoke` [has the log remove the voter first](office_removal.md#the-vote).
 
-**Cost.** In that situation the revocation starts about 3 s later.
+**Cost.** While any office is down, the revocation of a running voter starts two queries of 1.5 s later.
 
 **Tests.** `VoterIsRemovedBeforeARevocationThatWouldEndTheMajority`, `test_two_of_three_offices_commit_after_the_revocation_of_a_fourth`.

@@ -29,5 +29,5 @@ The obvious rule, a majority of the valid voters if it is at least half of all, 
 revocation, are three of four intact disks, and choose another entry. `AgreesIfOneOfFourIsRevokedAndAnotherIsRolledBack` finds this with one rollback, and finds no conflict with the present rule. Those three
 cannot tell this state from a restart with B down, so no rule allows both.
 
-So the quorum rule stays, and `ca revoke` first shows the signed revocation to the offices, which remove the voter while it can still vote. It does so only if that vote is needed for the majority, and for at most
-4 s and one more query. If the voter is down too, two of four are up, which was no quorum before the revocation either. Revoking both ends that.
+So the quorum rule stays, and `ca revoke` first shows the signed revocation to the offices, which remove the voter while it can still vote. It does so only if another office is silent, and for at most
+4 s and one more query. The first version asked the offices whether the majority needed that vote. They count a voter as up for seconds after it has stopped, so the process test failed in one of two runs. If the voter is down too, two of four are up, which was no quorum before the revocation either. Revoking both ends that.

@@ -46,6 +46,10 @@ Result<json::value> InspectName(const Config& config, const std::string& name,
   });
 }
 
+bool IsSilent(const json::value& inspection, const std::string& office) {
+  return std::ranges::count(inspection.at("silent_offices").as_array(), json::value(office)) > 0;
+}
+
 double CountDependentChanges(const json::value& inspection) {
   return GetNumber(inspection, "dependent_addition_count") +
          (inspection.at("dependent_policy") == true ? 1 : 0);
@@ -94,10 +98,8 @@ Result<> CheckDependentChanges(const RevocationOptions& options, const Revocatio
       GetNumber(inspection, "dependent_addition_count"),
       inspection.at("dependent_policy") == true ? " and the policy" : "", revocation.name);
   const bool is_adoptable = revocation.keeps_changes && inspection.at("retired") == true;
-  const bool is_silent = std::ranges::count(inspection.at("silent_offices").as_array(),
-                                            json::value(revocation.name)) > 0;
   // The revocation of an office that is down may be what restores the quorum for the adoption.
-  if (is_adoptable && (is_silent || options.revokes_homes)) {
+  if (is_adoptable && (IsSilent(inspection, revocation.name) || options.revokes_homes)) {
     fmt::print(stderr,
                "vantage: warning: another signing office adopts {} once it has a quorum. Until "
                "then the additions do not apply\n",
@@ -212,26 +214,30 @@ Result<> CheckCoverage(const Config& config, const Revocation& revocation,
       });
 }
 
-// A revoked voter still counts towards the majority, and cannot vote for its own removal. The
-// revocation is more urgent than the log, so it follows even if this fails.
+// A revoked voter still counts towards the majority, and cannot vote for its own removal, which
+// matters if another one is down. The revocation is more urgent than the log, so it follows even if
+// this fails.
 void RemoveVoter(const Config& config, const Revocation& revocation) {
   const json::object request = {
       {"name", revocation.name}, {"quick", true}, {"revocation", EncodeHex(revocation.Encode())}};
   for (const Instant deadline = ReadMonotonicClock() + kVoterRemovalTimeout;
        ReadMonotonicClock() < deadline; std::this_thread::sleep_for(kPollInterval)) {
     const Result<json::object> inspection = CallDaemon(config.socket_path, "inspect_name", request);
-    if (!inspection || inspection->at("needed_voter") != true) {
+    if (!inspection || inspection->at("voter") != true) {
       return;
     }
   }
-  fmt::print(stderr,
-             "vantage: warning: {} is still a voter, so joins wait until another office is up\n",
-             revocation.name);
+  fmt::print(
+      stderr,
+      "vantage: warning: {} is still a voter, so joins may wait until another office is up\n",
+      revocation.name);
 }
 
 Result<> DistributeRevocation(const RevocationOptions& options, const Config& config,
                               const Revocation& revocation, const json::value& inspection) {
-  if (!revocation.is_retirement && inspection.at("needed_voter") == true) {
+  if (!revocation.is_retirement && inspection.at("voter") == true &&
+      !inspection.at("silent_offices").as_array().empty() &&
+      !IsSilent(inspection, revocation.name)) {
     RemoveVoter(config, revocation);
   }
   return CallDaemon(config.socket_path, "revoke", {{"revocation", EncodeHex(revocation.Encode())}})

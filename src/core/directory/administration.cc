@@ -245,8 +245,9 @@ NameResponse Administration::Respond(const NameRequest& request) const {
     response.has_dependent_policy = policy != nullptr && policy->signer.name == request.name &&
                                     !revocations.IsDistrusted(policy->signer);
   }
-  response.is_needed_voter = request.revocation.empty() ? log.NeedsVoteOf(GetNodeId(request.name))
-                                                        : PrepareRevocation(request.revocation);
+  response.is_voter = request.revocation.empty()
+                          ? std::ranges::count(log.GetVoters(), request.name, &Voter::name) > 0
+                          : PrepareRevocation(request.revocation);
   for (const auto& [id, office] : directory_.GetReplica().ListMeshOffices()) {
     response.offices.push_back(office.Encode());
   }
@@ -301,7 +302,7 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
       std::max<size_t>(report.dependent_home_count, response.dependent_home_count);
   report.dependent_addition_count =
       std::max<size_t>(report.dependent_addition_count, response.dependent_addition_count);
-  report.is_needed_voter |= response.is_needed_voter;
+  report.is_voter |= response.is_voter;
   report.has_dependent_policy |= response.has_dependent_policy;
   const MemberStore& members = context_.members;
   for (const Bytes& encoded :

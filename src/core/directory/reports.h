@@ -57,7 +57,7 @@ struct NameReport {
   bool has_other_signer = false;
   // See NameResponse.
   uint64_t open_invitation_id = 0;
-  bool is_needed_voter = false;
+  bool is_voter = false;
 };
 
 }  // namespace vantage

@@ -74,15 +74,14 @@ TEST(LogProgressTest, VoterIsRemovedBeforeARevocationThatWouldEndTheMajority) {
     ASSERT_TRUE(offices.StartAll());
     const Certificate& certificate = offices.GetIdentity(revoked).certificate;
     const size_t survivor = (revoked + 2) % 4;
-    EXPECT_FALSE(offices.GetLog(survivor).NeedsVoteOf(certificate.GetId()));
     offices.Crash((revoked + 1) % 4);
     offices.RunFor(10s);
-    EXPECT_TRUE(offices.GetLog(survivor).NeedsVoteOf(certificate.GetId()));
     for (const size_t office : {revoked, survivor, (revoked + 3) % 4}) {
       EXPECT_TRUE(offices.GetLog(office).RemoveVoter(certificate.GetId()));
     }
     offices.RunFor(3s);
     EXPECT_FALSE(IsVoter(offices, survivor, certificate.name));
+    EXPECT_FALSE(offices.GetLog(survivor).RemoveVoter(certificate.GetId()));
     offices.Revoke(revoked);
     offices.Crash(revoked);
     EXPECT_TRUE(offices.Submit(survivor, std::nullopt));

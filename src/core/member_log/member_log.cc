@@ -77,17 +77,10 @@ std::vector<Voter> MemberLog::GetVoters() const {
   return voters;
 }
 
-bool MemberLog::NeedsVoteOf(NodeId office) const {
-  const std::set<NodeId> voters = log_.GetElectorate().valid_voters;
-  const size_t up_count =
-      std::ranges::count_if(voters, [this](NodeId voter) { return peers_.IsUp(voter); });
-  return voters.contains(office) && peers_.IsUp(office) && up_count < voters.size() &&
-         up_count == (GetState().voters.size() / 2) + 1;
-}
-
 bool MemberLog::RemoveVoter(NodeId office) {
   coordinator_.ExcludeVoter(office);
-  const bool is_pending = is_active_ && NeedsVoteOf(office) && coordinator_.NeedsVoterChange();
+  const bool is_pending = is_active_ && log_.GetElectorate().valid_voters.contains(office) &&
+                          coordinator_.NeedsVoterChange();
   needs_voter_change_ |= is_pending;
   ScheduleBatch();
   return is_pending;

@@ -57,11 +57,8 @@ class MemberLog {
   // True if most voters are revoked or finally expired. They may have continued the log without
   // this office, so only ForceCurrent() or a later head lets it commit.
   bool HasLostMajority() const { return log_.GetElectorate().HasLostMajority(); }
-  // True if the log has a majority only with the vote of `office`, as with three of four voters up.
-  // Its revocation would then stop the log.
-  bool NeedsVoteOf(NodeId office) const;
-  // Call before the revocation of such a voter, which can then vote for its own removal. Returns
-  // false if it is removed, or if no other voters have a majority.
+  // Call before the revocation of `office`, which can then vote for its own removal. Returns false
+  // if it is no voter, or if no other voters have a majority.
   bool RemoveVoter(NodeId office);
   // `callback` runs soon after each change of GetHead() or IsCurrent().
   void AddChangeCallback(std::function<void()> callback) {

@@ -140,8 +140,8 @@ struct NameResponse {
   // The additions to groups, and the policy, that rest on the signature of the name's intermediate.
   uint32_t dependent_addition_count = 0;
   bool has_dependent_policy = false;
-  // MemberLog::NeedsVoteOf() or, after a `revocation`, MemberLog::RemoveVoter().
-  bool is_needed_voter = false;
+  // The name is a voter of the log. After a `revocation`: one that the log is about to remove.
+  bool is_voter = false;
 
   bool operator==(const NameResponse&) const = default;
 };
