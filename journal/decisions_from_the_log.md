@@ -22,6 +22,7 @@ and the office decides again from the log that it now has. A key that has enroll
 
 A command that finds nothing to change commits `ConfirmSetting`. That entry is refused if the setting has changed, and records its index. Each change names the
 index from which it was decided, and is refused if a confirmation of its setting lies after it. So once a command has succeeded, none that was decided earlier takes effect.
+An office decides only [while the command's client is connected](bug_abandoned_command_undid_later_one.md).
 
 | Option | Verdict |
 |---|---|

@@ -4,6 +4,7 @@ import json
 import signal
 
 import pytest
+import vantage
 from cluster import connect, wait_until
 from members import open_stream, revoke, wait_until_voting
 from policies import apply_policy, format_forward, get_policy_state, wait_for_echo
@@ -11,7 +12,7 @@ from servers import assert_echoes, echo
 
 
 class Mesh:
-    """paris has added home-17 to the group "leads", and given it a forward to a service of those."""
+    """paris has added home-17 to the group "leads", and has applied a policy with a forward."""
 
     def __init__(self, cluster, office, home, target, other_names):
         self.office, self.home = office, home
@@ -101,6 +102,26 @@ def test_repetition_at_another_office_outlasts_the_first_office(office, start_me
     mesh.apply_changes(office)
     revoke(office, "paris", "--revoke-homes")
     mesh.assert_changes_apply()
+
+
+def test_command_that_timed_out_at_a_paused_office_does_not_undo_a_later_one(office, start_mesh):
+    mesh = start_mesh("rome")
+    mesh.paris.send_signal(signal.SIGSTOP)
+    with vantage.Client(mesh.paris.socket_path) as client:
+        for command, request in (("apply_policy", {"document": ""}),
+                                 ("change_group", {"member": "home-17", "group": "leads"})):
+            with pytest.raises(vantage.VantageError, match="timed out"):
+                client.call(command, request, timeout=0.2)
+    wait_until(lambda: office.run("ca", "invite", expected_code=None).returncode == 0, "a quorum")
+    office.run("group", "add", "leads", "home-17", expected_code=None)
+    version = apply_policy(office, format_forward("node:home-17", mesh.address))["version"]
+    mesh.paris.send_signal(signal.SIGCONT)
+    # These entries follow whatever paris has decided for the two commands.
+    for _ in range(3):
+        wait_until(lambda: mesh.paris.run("ca", "invite", expected_code=None).returncode == 0,
+                   "paris commits")
+    assert json.loads(mesh.paris.run("policy", "show", "--json").stdout)["version"] == version
+    assert mesh.list_leads() == ["home-17"]
 
 
 def test_two_of_three_offices_commit_after_the_revocation_of_a_fourth(cluster, office):

@@ -71,7 +71,7 @@ class PolicyMesh {
     WakeRouter(simulator, office);
     dynamic_cast<AdministeredNode&>(*simulator.FindApplication(GetIndex(simulator, office)))
         .editor.value()
-        .CommitDocument(std::move(document), std::move(callback));
+        .CommitDocument(std::move(document), [] { return true; }, std::move(callback));
   }
   Result<SignedPolicy> Commit(std::string_view office, const std::string& document) {
     return AwaitResult<SignedPolicy>(

@@ -58,7 +58,8 @@ void GroupService::ChangeMembership(const json::object& request, const ControlRe
                         {"not_stored", ToJsonArray(report.not_stored)}};
   };
   editor_->ChangeMembership(
-      *member, *group, is_addition, [this, reply, describe](const Result<Revocation>& change) {
+      *member, *group, is_addition, reply.has_client,
+      [this, reply, describe](const Result<Revocation>& change) {
         if (!change) {
           reply(tl::unexpected(change.error()));
           return;

@@ -182,7 +182,7 @@ void PolicyService::CommitPolicy(const json::object& request, const ControlReply
     return;
   }
   editor_.value().CommitDocument(
-      document, [this, reply, rules](const Result<SignedPolicy>& committed) {
+      document, reply.has_client, [this, reply, rules](const Result<SignedPolicy>& committed) {
         reply(committed.map([&](const SignedPolicy& policy) {
           spdlog::info("committed policy {}", policy.version);
           return json::object{{"version", policy.version}, {"rules", CountRuleMembers(*rules)}};

@@ -193,9 +193,11 @@ TEST_F(EnrolmentTest, CommandThatChangesNothingIsNotOvertakenByAnEarlierOne) {
   PolicyEditor policies(runtime, office, members, GetDirectory());
   GroupEditor groups(runtime, office, members, GetDirectory());
   PublishRecord(CreateHome("home"));
+  const ClientCheck has_client = [] { return true; };
   const auto run_commands = [&] {
-    policies.CommitDocument("", [](const Result<SignedPolicy>& policy) { EXPECT_TRUE(policy); });
-    groups.ChangeMembership("home", "artists", /*is_addition=*/false,
+    policies.CommitDocument("", has_client,
+                            [](const Result<SignedPolicy>& policy) { EXPECT_TRUE(policy); });
+    groups.ChangeMembership("home", "artists", /*is_addition=*/false, has_client,
                             [](const Result<Revocation>& change) { EXPECT_TRUE(change); });
     AdvanceTime(1s);
   };

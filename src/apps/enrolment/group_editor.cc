@@ -28,11 +28,9 @@ GroupEditor::GroupEditor(Runtime& runtime, const Identity& identity, MemberStore
       adoption_timer_(runtime, members, [this] { AdoptRetiredAdditions(); }) {}
 
 void GroupEditor::ChangeMembership(std::string member, std::string group, bool is_addition,
-                                   Callback callback) {
-  log_.Submit(std::nullopt, [this, member = std::move(member), group = std::move(group),
-                             is_addition, callback = std::move(callback)](const Result<>& current) {
-    const Result<> signer =
-        current.and_then([this] { return CheckSigner(identity_, members_.GetRevocations()); });
+                                   ClientCheck has_client, Callback callback) {
+  auto decide = [this, member = std::move(member), group = std::move(group), is_addition,
+                 callback = std::move(callback)](const Result<>& signer) {
     const Result<Revocation> change =
         signer.and_then([&] { return CreateChange(member, group, is_addition); });
     if (signer && !change && !is_addition && directory_.GetMinChangeVersion() > 0) {
@@ -49,9 +47,11 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
                     ? Operation(ChangeGroup{{*change}, log_.GetHead().index})
                     : ConfirmSetting{{member, group}, registry.GetGroupVersion(member, group)},
                 [change, callback](const Result<>& committed) {
-                  callback(committed.and_then([&] { return change; }));
+                  callback(committed ? change : tl::unexpected(committed.error()));
                 });
-  });
+  };
+  AwaitCommandBarrier(log_, identity_, members_.GetRevocations(), std::move(has_client),
+                      std::move(decide));
 }
 
 // A repaired log may lack the member or its addition. The command still fails, because the names

@@ -7,6 +7,7 @@
 
 #include "directory/directory.h"
 #include "enrolment/adoption_timer.h"
+#include "enrolment/command_barrier.h"
 
 namespace vantage {
 
@@ -25,7 +26,8 @@ class GroupEditor {
               Directory& directory);
 
   // `member` and `group` are normalized. Repeating a change of this office adds no further one.
-  void ChangeMembership(std::string member, std::string group, bool is_addition, Callback callback);
+  void ChangeMembership(std::string member, std::string group, bool is_addition,
+                        ClientCheck has_client, Callback callback);
 
  private:
   void CommitUnknownRemoval(const std::string& member, const std::string& group, Error error,

@@ -15,10 +15,9 @@ PolicyEditor::PolicyEditor(Runtime& runtime, const Identity& identity, MemberSto
       directory_(directory),
       adoption_timer_(runtime, members, [this] { AdoptRetiredPolicy(); }) {}
 
-void PolicyEditor::CommitDocument(std::string document, Callback callback) {
-  directory_.GetLog().Submit(std::nullopt, [this, document = std::move(document),
-                                            callback = std::move(callback)](Result<> current) {
-    current = current.and_then([this] { return CheckSigner(identity_, revocations_); });
+void PolicyEditor::CommitDocument(std::string document, ClientCheck has_client, Callback callback) {
+  auto decide = [this, document = std::move(document),
+                 callback = std::move(callback)](const Result<>& current) {
     const SignedPolicy* latest = directory_.GetLog().GetRegistry().FindPolicy();
     if (!current) {
       callback(tl::unexpected(current.error()));
@@ -32,7 +31,9 @@ void PolicyEditor::CommitDocument(std::string document, Callback callback) {
     } else {
       CommitSuccessor(document, callback);
     }
-  });
+  };
+  AwaitCommandBarrier(directory_.GetLog(), identity_, revocations_, std::move(has_client),
+                      std::move(decide));
 }
 
 // The policy leaves the log only once it is committed, so no node sees one that was refused.

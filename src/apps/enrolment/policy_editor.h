@@ -5,6 +5,7 @@
 
 #include "directory/directory.h"
 #include "enrolment/adoption_timer.h"
+#include "enrolment/command_barrier.h"
 
 namespace vantage {
 
@@ -19,7 +20,7 @@ class PolicyEditor {
                Directory& directory);
 
   // `document` is valid. Repeating the latest one, if this office signed it, adds no version.
-  void CommitDocument(std::string document, Callback callback);
+  void CommitDocument(std::string document, ClientCheck has_client, Callback callback);
 
  private:
   void CommitSuccessor(std::string document, const Callback& callback);

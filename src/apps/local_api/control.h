@@ -14,7 +14,13 @@ namespace vantage {
 
 // Completes one control request. Call it once, on the event loop, now or later. It does nothing if
 // the client has disconnected.
-using ControlReply = std::function<void(const Result<boost::json::object>& response)>;
+struct ControlReply {
+  std::function<void(const Result<boost::json::object>& response)> send_response;
+  // False once the client has disconnected.
+  std::function<bool()> has_client;
+
+  void operator()(const Result<boost::json::object>& response) const { send_response(response); }
+};
 // `request` is untrusted and valid only during the call.
 using ControlHandler = std::function<void(const boost::json::object& request, ControlReply reply)>;
 

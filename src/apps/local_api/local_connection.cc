@@ -260,8 +260,8 @@ Result<> LocalConnection::StartCall(ChannelId channel, std::string_view command,
     return status;
   }
   ++pending_call_count_;
-  const auto reply = [weak_self = weak_from_this(),
-                      channel](const Result<boost::json::object>& response) {
+  const auto send_response = [weak_self = weak_from_this(),
+                              channel](const Result<boost::json::object>& response) {
     const std::shared_ptr<LocalConnection> self = weak_self.lock();
     if (!self) {
       return;
@@ -279,7 +279,8 @@ Result<> LocalConnection::StartCall(ChannelId channel, std::string_view command,
   };
   context_.commands.RunCommand(
       command, request_json,
-      IsPeerAdministrator(socket_->Get()) ? Privilege::kAdministrator : Privilege::kUser, reply);
+      IsPeerAdministrator(socket_->Get()) ? Privilege::kAdministrator : Privilege::kUser,
+      {send_response, [weak_self = weak_from_this()] { return !weak_self.expired(); }});
   return {};
 }
 
