@@ -1,0 +1,100 @@
+"""The manual's procedures for offices that are stolen, or lost for good."""
+
+import signal
+import subprocess
+
+import pytest
+from cluster import format_address, wait_until
+from members import (add_joined_node, copy_disk, invite, is_ready_after_startup, join, open_stream,
+                     restart_with_disk, revoke, wait_until_voting)
+from servers import echo
+
+
+def make_clock_wrapper(offset):
+    """The program `faketime` would not pass signals on to a daemon."""
+    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
+                                      text=True).strip()
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+
+
+def test_revocation_needs_confirmation_if_a_lost_office_may_have_renewed_a_home(cluster, office):
+    paris, tokyo = (cluster.add_node(name, "office") for name in ("paris", "tokyo"))
+    cluster.start()
+    wait_until_voting(office, paris, tokyo)
+    token = invite(office)
+    for node in (paris, tokyo):
+        node.stop()
+    assert "no quorum" in join(cluster, token, "member", expected_code=1)[1]
+    home = cluster.add_node("home-17", "home", ["--lifetime", "10d", "--renewable"])
+    home.start()
+    home.wait_for_log("certificate renewed")
+    for node in (home, office):
+        node.stop(signal.SIGKILL)
+    for node in (paris, tokyo):
+        node.start(waits_until_ready=False)
+    wait_until_voting(paris, tokyo)
+
+    assert "unknown number" in revoke(paris, "london", expected_code=1).stderr
+    home.config["seeds"] = [format_address(paris.address)]
+    home.start()
+    wait_until(lambda: "home-17" in paris.run("members").stdout, "paris knows the home")
+    revoke(paris, "london", "--revoke-homes")
+    wait_until(lambda: "revoked" in home.get_status()["health"], "the home is revoked with london")
+
+
+def test_home_of_a_stolen_office_is_revoked_although_another_has_renewed_it(cluster, office,
+                                                                            start_server):
+    office.add_service("payroll", start_server(echo), ["group:finance"])
+    paris = cluster.add_node("paris", "office", ["--intermediate"])
+    cluster.start()
+    wait_until_voting(office, paris)
+    office.stop()
+    restart_with_disk(paris, copy_disk(paris, "identity.key"))
+    paris.run("force-ready")
+    token = invite(paris, "--group", "finance", "--address", format_address(paris.address))
+    home = add_joined_node(cluster, token, "home-6001")
+    paris.stop(signal.SIGKILL)
+
+    office.start(waits_until_ready=False)
+    office.run("force-ready")
+    home.start(make_clock_wrapper("+320d"))
+    home.wait_for_log("certificate renewed")
+    home.stop()
+    home.start()
+    assert open_stream(home, "payroll.london").stdout == "ping"
+    revoke(office, "paris", "--revoke-homes")
+    wait_until(lambda: "revoked" in home.get_status()["health"], "the home is revoked with paris")
+    assert open_stream(home, "payroll.london").stdout == ""
+
+
+@pytest.mark.parametrize("office_count, is_restarted", [(3, False), (3, True), (5, True)])
+def test_minority_continues_after_the_revocation_of_the_others_and_an_override(
+        cluster, office, home, start_server, office_count, is_restarted):
+    office.add_service("echo", start_server(echo))
+    others = [cluster.add_node(f"office-{index}", "office") for index in range(1, office_count)]
+    cluster.start()
+    wait_until_voting(office, *others)
+    lost_offices = others[-(office_count // 2 + 1):]
+    survivors = [office, *others[:-len(lost_offices)]]
+    for node in lost_offices:
+        node.stop(signal.SIGKILL)
+    for node in lost_offices:
+        revoke(office, node.name, "--revoke-homes", expected_code=None)
+    if is_restarted:
+        for node in survivors:
+            node.stop()
+        for node in survivors:
+            node.start(waits_until_ready=False)
+        assert not is_ready_after_startup(office)
+    assert "force-ready" in office.run("ca", "invite", expected_code=1).stderr
+    assert "most of the voting offices" in office.run("doctor", expected_code=1).stdout
+
+    office.run("force-ready")
+    wait_until_voting(*survivors)
+    join(cluster, invite(office), "member")
+    for node in survivors:
+        node.stop()
+    for node in survivors:
+        node.start(waits_until_ready=False)
+    wait_until(lambda: open_stream(home).stdout == "ping", "london serves")
+    assert office.get_status()["health"] == "ok"
