@@ -251,6 +251,7 @@ TEST_F(ClientTest, KilledDaemonIsNeverACleanEnd) {
   EXPECT_EQ(error.code, ErrorCode::kReset);
   EXPECT_TRUE(error.peer_may_have_data);
   EXPECT_FALSE(stream.WaitCommitted(1, kTimeout));
+  EXPECT_FALSE(stream.Close());
   EXPECT_EQ(home.Connect(kAddress).error().code, ErrorCode::kUnreachable);
 }
 

@@ -6,7 +6,7 @@ Cancelling a call loses no data and leaves the object usable.
 import asyncio
 import contextlib
 import json
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
 from vantage._connection import ChannelRequest, Connection, Deadline
@@ -44,9 +44,8 @@ async def _wait_for(connection: Connection, channel: Channel, operation: Callabl
         raise
 
 
-async def _wait_until_drained(connection: Connection) -> None:
-    """As Connection.drain_output(), but lets other tasks run."""
-    for interval in connection.poll_drain():
+async def _sleep_intervals(intervals: Iterator[float]) -> None:
+    for interval in intervals:
         await asyncio.sleep(interval)
 
 
@@ -81,8 +80,7 @@ class AsyncStream(StreamBase):
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         if exception_type is None:
-            self._connection.release(self._channel.close)
-            await _wait_until_drained(self._connection)
+            await _sleep_intervals(self._connection.poll_close(self._channel))
         else:
             self.reset()
 
@@ -155,7 +153,7 @@ class AsyncClient(contextlib.AbstractAsyncContextManager["AsyncClient"]):
         self._connection.release(self._connection.protocol.release_abandoned_channels)
         # Each stream whose frames are still queued has raised this error from its own close().
         with contextlib.suppress(VantageError):
-            await _wait_until_drained(self._connection)
+            await _sleep_intervals(self._connection.poll_drain())
         self._connection.close()
 
     async def __aexit__(self, *_: object) -> None:

@@ -10,6 +10,7 @@ operation or not, and every later call sees the outcome.
 import functools
 import os
 import queue
+import signal
 import socket
 import sys
 import threading
@@ -24,6 +25,7 @@ from vantage._socket import DRAIN_POLL_INTERVAL_S, DaemonSocket
 
 _T = TypeVar("_T")
 _OptionalChannel = TypeVar("_OptionalChannel", bound=Channel | None)
+_SYNCHRONOUS_SIGNALS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
 
 
 class Deadline:
@@ -78,6 +80,9 @@ class _Worker:
         self._daemon_socket.close_after_fork()
 
     def _run_operations(self) -> None:
+        # A signal that this thread took would not end a wait of the main thread, which alone runs
+        # the handlers. The I/O thread inherits the mask.
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _SYNCHRONOUS_SIGNALS)
         while not self._daemon_socket.is_closed:
             self._daemon_socket.run(self._operations.get())
         self.submit = lambda operation: None
@@ -164,6 +169,24 @@ class Connection:
         queued_size = self.run(self.daemon_socket.get_queued_size)
         while not self.run(lambda: self.daemon_socket.try_drain(queued_size)):
             yield DRAIN_POLL_INTERVAL_S
+
+    def poll_close(self, channel: Channel) -> Iterator[float]:
+        """Closes a stream, and continues as poll_drain(). Raises if that has lost its data."""
+        required_size = 0
+
+        def close_channel() -> None:
+            nonlocal required_size
+            # After a disconnection no frame is queued, so any further byte counts as lost.
+            if channel.depends_on_close():
+                required_size = self.daemon_socket.get_queued_size() + 1
+            channel.close()
+            if required_size:
+                required_size = max(required_size, self.daemon_socket.get_queued_size())
+
+        self.release(close_channel)
+        yield from self.poll_drain()
+        if not self._is_library_thread():
+            self.daemon_socket.raise_if_lost(required_size)
 
     def drain_output(self) -> None:
         for interval in self.poll_drain():

@@ -72,11 +72,17 @@ class Channel:
         self._write_credit = _frames.WINDOW_SIZE
         self._has_sent_end = False
         self._peer_commit_offset = 0
+        self._has_raised_error = False
         self._result: bytes | None = None
         self._backlog: collections.deque[Channel] | None = None
 
     def get_error(self) -> VantageError | None:
         return self._errors.get(_READ) or self._errors.get(_WRITE)
+
+    def depends_on_close(self) -> bool:
+        """True if the application knows of neither the arrival nor the loss of the written data."""
+        return (self.id in self._protocol.channels and self.write_offset > self._peer_commit_offset
+                and not self._has_received_end and not self._has_raised_error)
 
     def try_peek(self, max_size: int) -> ReceivedData | None:
         """Returns the bytes at `read_offset`, which stay unread until consume()."""
@@ -227,6 +233,7 @@ class Channel:
 
     def _raise_if_failed(self, operation: int) -> None:
         if operation in self._errors:
+            self._has_raised_error = True
             # A copy, because raising attaches a traceback to the instance.
             raise copy.copy(self._errors[operation])
 

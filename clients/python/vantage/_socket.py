@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 import tomllib
+import weakref
 from collections.abc import Callable
 from pathlib import Path
 
@@ -20,6 +21,21 @@ PathArgument = str | os.PathLike[str]
 DRAIN_TIMEOUT_S = 10.0
 DRAIN_POLL_INTERVAL_S = 0.002
 _RECEIVE_SIZE = 256 << 10
+
+# The sockets that a child process must close, from before they connect. The lock makes the creation
+# atomic for fork().
+_sockets: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+_socket_lock = threading.RLock()
+
+
+def _close_inherited_sockets() -> None:
+    _socket_lock.release()
+    for inherited_socket in _sockets:
+        inherited_socket.close()
+
+
+os.register_at_fork(before=_socket_lock.acquire, after_in_parent=_socket_lock.release,
+                    after_in_child=_close_inherited_sockets)
 
 
 def find_socket_path(config_path: PathArgument | None = None) -> Path:
@@ -40,7 +56,9 @@ def find_socket_path(config_path: PathArgument | None = None) -> Path:
 def connect_to_daemon(socket_path: PathArgument | None) -> socket.socket:
     """Returns a non-blocking socket. `socket_path` defaults to find_socket_path()."""
     path = Path(socket_path or find_socket_path())
-    connection = socket.socket(socket.AF_UNIX)
+    with _socket_lock:
+        connection = socket.socket(socket.AF_UNIX)
+        _sockets.add(connection)
     try:
         # A socket address holds only 107 bytes, so the directory is named through a descriptor.
         directory = os.open(path.parent, os.O_PATH)
@@ -76,6 +94,8 @@ class DaemonSocket:
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
         self._is_wakeup_pending = False
         self._sent_size = 0
+        # The value of `_sent_size` at which the daemon stopped taking frames.
+        self._final_size: int | None = None
         # Since when the socket has taken nothing of the queued output.
         self._blocked_time: float | None = None
 
@@ -99,6 +119,13 @@ class DaemonSocket:
     def get_queued_size(self) -> int:
         """Returns the number of bytes queued since the start, whether sent or not."""
         return self._sent_size + len(self.protocol.output)
+
+    def raise_if_lost(self, queued_size: int) -> None:
+        """Requires try_drain(). Raises unless the daemon's socket has taken all of those bytes."""
+        if queued_size > (self._sent_size if self._final_size is None else self._final_size):
+            raise VantageError(
+                ErrorCode.RESET, "the connection to the local daemon was lost before the close",
+                peer_may_have_data=True)
 
     def try_drain(self, queued_size: int) -> bool:
         """Returns True once the first `queued_size` bytes survive this process, or are lost."""
@@ -168,6 +195,7 @@ class DaemonSocket:
             # No frame may follow the lost ones. The reading side reports the failure, after the
             # daemon's last frames.
             self._socket.shutdown(socket.SHUT_WR)
+            self._final_size = self._sent_size if self._final_size is None else self._final_size
             size = len(output)
         del output[:size]
         self._sent_size += size

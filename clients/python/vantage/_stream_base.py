@@ -1,6 +1,7 @@
 """The stream methods that never wait for the peer, shared by the blocking and asyncio clients."""
 
 import functools
+import time
 from collections.abc import Callable
 from typing import Self
 
@@ -66,10 +67,11 @@ class StreamBase:
         """Delivers the written data, a clean end and the last commit, and discards unread data.
 
         Waits until the daemon's socket has taken the data, so that the process may exit. Raises
-        `timeout` if the daemon reads nothing for 10 s; the data then stays queued.
+        `timeout` if the daemon reads nothing for 10 s; the data then stays queued. Raises `reset`
+        if the daemon has gone, unless an earlier call has shown the fate of the data.
         """
-        self._connection.release(self._channel.close)
-        self._connection.drain_output()
+        for interval in self._connection.poll_close(self._channel):
+            time.sleep(interval)
 
     def reset(self, reason: str = DEFAULT_RESET_REASON) -> None:
         """Discards both directions. The peer's stream fails with `reset` and `reason`."""

@@ -4,16 +4,18 @@
 
 namespace vantage {
 
-void SendQueuedBytes(int socket, ByteQueue& output) {
+bool SendQueuedBytes(int socket, ByteQueue& output) {
   if (output.IsEmpty()) {
-    return;
+    return true;
   }
   const ssize_t size = SendBytes(socket, output.Peek().data(), output.GetSize());
   if (size >= 0) {
     output.Consume(size);
   } else if (errno == EPIPE || errno == ECONNRESET) {
     output.Clear();
+    return false;
   }
+  return true;
 }
 
 }  // namespace vantage

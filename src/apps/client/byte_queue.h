@@ -43,7 +43,8 @@ class ByteQueue {
 };
 
 // Sends and consumes as much of `output` as `socket` takes without blocking. If the peer has
-// closed, discards `output`; the reading side reports that after the peer's last bytes.
-void SendQueuedBytes(int socket, ByteQueue& output);
+// closed, discards `output` and returns false; the reading side reports that after the peer's last
+// bytes.
+bool SendQueuedBytes(int socket, ByteQueue& output);
 
 }  // namespace vantage

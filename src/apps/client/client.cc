@@ -198,9 +198,9 @@ Result<> Stream::WaitCommitted(uint64_t offset, Timeout timeout) {
 }
 
 Result<> Stream::Close() {
-  ReleaseAndFlush(*connection_, *channel_, FrameType::kClose);
+  SetCallback(*connection_, *channel_, nullptr);
   Lock lock = connection_->AcquireLock();
-  return connection_->DrainOutput(lock);
+  return connection_->CloseStream(*channel_, lock);
 }
 
 void Stream::Reset(std::string_view reason) {

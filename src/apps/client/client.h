@@ -64,7 +64,8 @@ class Stream {
   // Orderly release: written data, a clean end of stream and the last commit are still delivered,
   // also after this process exits. Unread data is discarded. Blocked and later calls fail.
   // Waits until the daemon's socket has taken the data, never for the peer. Fails with kTimeout if
-  // the daemon reads nothing for 10 s; the data then stays queued while the client is open.
+  // the daemon reads nothing for 10 s; the data then stays queued while the client is open. Fails
+  // with kReset if the daemon has gone, unless the data is committed or the peer's end has arrived.
   Result<> Close();
   // Abortive release: the peer's stream fails with kReset and `reason`. Blocked and later calls
   // fail.

@@ -190,9 +190,27 @@ Result<> Connection::DrainOutput(Lock& lock) {
   return {};
 }
 
+Result<> Connection::CloseStream(Channel& channel, Lock& lock) {
+  const bool depends_on_close = !channel.is_released && !channel.has_received_end &&
+                                channel.write_offset > channel.peer_commit_offset;
+  ReleaseChannel(channel, FrameType::kClose);
+  const uint64_t required_size = error_ ? UINT64_MAX : sent_size_ + output_.GetSize();
+  Flush();
+  return DrainOutput(lock).and_then([&]() -> Result<> {
+    if (depends_on_close && required_size > std::min(sent_size_, final_size_)) {
+      return tl::unexpected(Error{ErrorCode::kReset,
+                                  "the connection to the local daemon was lost before the close",
+                                  /*peer_may_have_data=*/true});
+    }
+    return {};
+  });
+}
+
 void Connection::SendOutput() {
   const size_t queued_size = output_.GetSize();
-  SendQueuedBytes(socket_.Get(), output_);
+  if (!SendQueuedBytes(socket_.Get(), output_)) {
+    final_size_ = std::min(final_size_, sent_size_);
+  }
   if (output_.GetSize() != queued_size) {
     sent_size_ += queued_size - output_.GetSize();
     last_send_time_ = std::chrono::steady_clock::now();

@@ -74,6 +74,9 @@ class Connection {
   // Blocks until the socket has taken the frames queued so far, which then survive this process, or
   // the connection is lost. Fails with kTimeout once the socket has taken nothing for 10 s.
   Result<> DrainOutput(Lock& lock);
+  // Releases a stream in an orderly way, and drains. Also fails if the daemon has gone without the
+  // close, unless the stream's data is committed or has been answered to the end.
+  Result<> CloseStream(Channel& channel, Lock& lock);
 
  private:
   // Makes fork() close the child's copy of every connection.
@@ -97,6 +100,8 @@ class Connection {
   // True if the I/O thread waits for the socket to become writable.
   bool is_output_blocked_ = false;
   uint64_t sent_size_ = 0;
+  // The value of `sent_size_` at which the daemon stopped taking frames.
+  uint64_t final_size_ = UINT64_MAX;
   std::chrono::steady_clock::time_point last_send_time_;
   local_protocol::FrameDecoder decoder_;
   local_protocol::ChannelId next_channel_id_ = 1;

@@ -46,7 +46,14 @@ LocalApiServer::LocalApiServer(EventLoop& loop, StreamHost& streams, ServiceRegi
       acceptor_(loop, std::move(listener),
                 [this](Descriptor socket) { AddConnection(std::move(socket)); }) {}
 
-LocalApiServer::~LocalApiServer() { RemoveLocalSocket(socket_path_); }
+LocalApiServer::~LocalApiServer() {
+  RemoveLocalSocket(socket_path_);
+  // A client's close has succeeded once its socket has taken the frames.
+  acceptor_.Drain();
+  for (const auto& [id, connection] : connections_) {
+    connection->Stop();
+  }
+}
 
 void LocalApiServer::AddCommand(const std::string& name, ControlHandler handler,
                                 Privilege required_privilege) {

@@ -84,17 +84,26 @@ void LocalConnection::RemoveStream(ChannelId channel) {
   FinishIfIdle();
 }
 
-void LocalConnection::ReceiveFrames() {
+void LocalConnection::Stop() {
+  is_stopping_ = true;
+  if (socket_) {
+    ShutdownReceive(socket_->Get());
+    while (ReceiveFrames()) {
+    }
+  }
+}
+
+bool LocalConnection::ReceiveFrames() {
   Bytes& buffer = context_.receive_buffer;
   Result<> status;
   for (size_t total_size = 0; status && total_size < kMaxTurnInputSize;) {
     const ssize_t size = ReceiveBytes(socket_->Get(), buffer.data(), buffer.size());
     if (size < 0 && errno == EAGAIN) {
-      return;
+      return false;
     }
     if (size <= 0) {
       Disconnect();
-      return;
+      return false;
     }
     status = decoder_.Decode(ByteView(buffer).first(size),
                              [this](const Frame& frame) { return HandleFrame(frame); });
@@ -107,6 +116,7 @@ void LocalConnection::ReceiveFrames() {
     SendQueuedBytes(socket_->Get(), output_);
     Disconnect();
   }
+  return status.has_value();
 }
 
 // Flushing once per turn puts the frames of all of the turn's events into one system call.
@@ -140,6 +150,9 @@ void LocalConnection::Flush() {
 void LocalConnection::Disconnect() {
   socket_.reset();
   output_.Clear();
+  if (is_stopping_) {
+    return;
+  }
   while (!listeners_.empty()) {
     RemoveListener(listeners_.begin()->first);
   }
@@ -216,7 +229,7 @@ Result<> LocalConnection::HandleOpeningFrame(const Frame& frame) {
   } else if (frame.type == FrameType::kConnect && arguments.empty()) {
     status = OpenStream(frame.channel, name, stream_class);
   } else if (frame.type == FrameType::kCall && arguments.size() == 1) {
-    status = StartCall(frame.channel, name, arguments.front());
+    status = is_stopping_ ? Result<>() : StartCall(frame.channel, name, arguments.front());
   } else {
     return MakeFrameError(frame);
   }

@@ -46,6 +46,10 @@ class LocalConnection final : public std::enable_shared_from_this<LocalConnectio
   LocalConnection& operator=(const LocalConnection&) = delete;
   ~LocalConnection() override;
 
+  // Makes the client's later sends fail, and handles the frames that it has sent, except calls.
+  // Only destruction may follow.
+  void Stop();
+
  private:
   using ChannelId = local_protocol::ChannelId;
   using Frame = local_protocol::Frame;
@@ -62,7 +66,8 @@ class LocalConnection final : public std::enable_shared_from_this<LocalConnectio
   void ScheduleRead(ChannelId channel) override;
   void RemoveStream(ChannelId channel) override;
 
-  void ReceiveFrames();
+  // Returns true if more input may wait.
+  bool ReceiveFrames();
   void ScheduleFlush();
   void Flush();
   void Disconnect();
@@ -94,6 +99,7 @@ class LocalConnection final : public std::enable_shared_from_this<LocalConnectio
   local_protocol::FrameDecoder decoder_;
   ByteQueue output_;
   bool has_received_hello_ = false;
+  bool is_stopping_ = false;
   bool is_flush_scheduled_ = false;
 
   ChannelId last_client_channel_ = 0;

@@ -155,7 +155,8 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
 bool OfficeSelector::MayReturnSoon(const DispatchRequest& request,
                                    const std::vector<Candidate>& candidates) const {
   const auto has_just_returned = [this](const Refusal& refusal) {
-    return context_.GetNow() < health_.GetReturnTime(refusal.peer) + kMaxResumeTime;
+    return health_.GetState(refusal.peer) == ServingState::kUnreachable ||
+           context_.GetNow() < health_.GetReturnTime(refusal.peer) + kMaxResumeTime;
   };
   const auto is_restarting = [this](const Candidate& candidate) {
     return health_.IsRestarting(candidate.office);

@@ -95,7 +95,8 @@ class OfficeSelector final : public DestinationPolicy {
                                              const std::string& service);
   // Reorders and filters the sorted `candidates` for a stream that has been refused.
   // True if a refused stream should wait for one of `candidates`, none of which is usable.
-  bool MayReturnSoon(const DispatchRequest& request, const std::vector<Candidate>& candidates) const;
+  bool MayReturnSoon(const DispatchRequest& request,
+                     const std::vector<Candidate>& candidates) const;
   void AvoidRefusingOffices(const DispatchRequest& request, const std::string& service,
                             std::vector<Candidate>& candidates);
   bool HasRefused(NodeId office, const DispatchRequest& request) const;

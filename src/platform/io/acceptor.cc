@@ -3,6 +3,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "io/socket_io.h"
 #include "io/socket_primitives.h"
 
 namespace vantage {
@@ -19,8 +20,15 @@ Acceptor::Acceptor(EventLoop& loop, Descriptor listener, Callback callback)
   listener_.Wait(Readiness::kReadable);
 }
 
-void Acceptor::AcceptConnections() {
-  for (int count = 0; count < kMaxAcceptsPerTurn; ++count) {
+void Acceptor::Drain() {
+  ShutdownReceive(listener_.Get());
+  while (AcceptConnections()) {
+  }
+}
+
+bool Acceptor::AcceptConnections() {
+  int count = 0;
+  for (; count < kMaxAcceptsPerTurn; ++count) {
     Descriptor connection = AcceptConnection(listener_.Get());
     if (connection.IsOpen()) {
       callback_(std::move(connection));
@@ -37,6 +45,7 @@ void Acceptor::AcceptConnections() {
     }
   }
   listener_.Wait(Readiness::kReadable);
+  return count == kMaxAcceptsPerTurn;
 }
 
 }  // namespace vantage

@@ -16,8 +16,12 @@ class Acceptor {
 
   Acceptor(EventLoop& loop, Descriptor listener, Callback callback);
 
+  // Refuses further connections to a local socket, and accepts those that wait.
+  void Drain();
+
  private:
-  void AcceptConnections();
+  // Returns true if more may wait.
+  bool AcceptConnections();
 
   Callback callback_;
   // Closed temporarily to make room for a connection that must be refused.

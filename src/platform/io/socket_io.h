@@ -31,6 +31,9 @@ ssize_t SendBytes(int socket, const void* data, size_t size, bool has_more = fal
 ssize_t SendGathered(int socket, std::span<const ByteView> buffers);
 // Sends an end of file. For TCP only.
 void ShutdownSend(int socket);
+// Makes the peers of a local connection or listener fail to send or connect. What they have sent
+// stays readable. Does nothing on Windows.
+void ShutdownReceive(int socket);
 // Ends both directions of a local connection, and any WaitForSocket() of another thread.
 void ShutdownSocket(int socket);
 

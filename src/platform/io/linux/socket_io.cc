@@ -48,6 +48,8 @@ ssize_t SendGathered(int socket, std::span<const ByteView> buffers) {
 
 void ShutdownSend(int socket) { shutdown(socket, SHUT_WR); }
 
+void ShutdownReceive(int socket) { shutdown(socket, SHUT_RD); }
+
 void ShutdownSocket(int socket) { shutdown(socket, SHUT_RDWR); }
 
 Descriptor CreateWakeupEvent() { return Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)); }

@@ -82,6 +82,8 @@ ssize_t SendGathered(int socket, std::span<const ByteView> buffers) {
 
 void ShutdownSend(int socket) { shutdown(socket, SD_SEND); }
 
+void ShutdownReceive(int /*socket*/) {}
+
 void ShutdownSocket(int socket) { Pipe::Find(socket)->Close(); }
 
 Descriptor CreateWakeupEvent() { return AdoptHandle(CreateEventW(nullptr, FALSE, FALSE, nullptr)); }
