@@ -47,6 +47,9 @@ Swarms without NATs lose nothing by having no standby and no bulk trials. Seeds 
 | `release_day` | 1.28, 1.27, 1.29 | 1.27, 1.23, 1.28 | 1.25, 1.28, 1.29 | 1.26, 1.25, 1.52 |
 | `release_churn` | 1.61, 1.50, 1.50 | 1.50, 1.43, 1.45 | 1.75, 1.27, 1.28 | 1.22, 1.21, 1.24 |
 
+`consumer_release` at a scale of 0.025 (152 homes, a fifth of them symmetric, one office, 30 MB, seed 1) took 25.7 s before and 25.2 s after.
+It was not run with several offices.
+
 Three seeds without a placebo do not establish a gain there. The gains of the single rules were not measured apart.
 
 ## Not solved

@@ -133,11 +133,13 @@ class Node:
         self.process.send_signal(number)
 
     def stop(self, number: int = signal.SIGTERM) -> int:
-        """Returns the exit code."""
+        """Returns the exit code, which must be 0 after SIGTERM."""
         self.send_signal(number)
         assert self.process is not None
         process, self.process = self.process, None
-        return process.wait(TIMEOUT)
+        exit_code = process.wait(TIMEOUT)
+        assert number != signal.SIGTERM or exit_code == 0, f"{exit_code=}\n{self.read_log()}"
+        return exit_code
 
     def run(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         return run_vantage(*arguments, "--config", self.config_path, **options)
