@@ -1,7 +1,7 @@
 # One readiness rule and one lease
 
 The code is `CatchUpMonitor` and `OfficeLease` in `src/core/directory`. [The log](membership_log.md) decides names and tokens. This page is
-about who may admit a member, which depends only on revocations.
+about who may admit a member, which depends only on revocations. [catching_up.md](catching_up.md) later added the policy, and changed the saved lease and the founding.
 
 ## The problem
 
