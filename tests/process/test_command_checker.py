@@ -80,7 +80,8 @@ def test_correct_history_passes():
 def test_full_disk_excuses_no_loss_of_retained_data():
     history = CORRECT_HISTORY | {"full disk": Operation(Kind.FILL_DISK, 10, 11)}
     del history["before slow put"]
-    assert len(check_history(list(history.values()))) == 1
+    violations = check_history(list(history.values()))
+    assert {violation.property_name for violation in violations} == {"retention"}
 
 
 @pytest.mark.parametrize("name, changes, expected_property", [

@@ -31,7 +31,8 @@ def apply_mirror_rule(office, home, path, source="london:builds/game"):
 def wait_for_refusal(home):
     def is_refused():
         problems = [mirror["problem"] for mirror in home.get_status()["mirrors"]]
-        return any("overlaps" in problem for problem in problems + get_policy_state(home)["problems"])
+        problems += get_policy_state(home)["problems"]
+        return any("overlaps" in problem for problem in problems)
     wait_until(is_refused, "the policy's mirror is refused")
 
 
@@ -85,7 +86,8 @@ def test_mirror_of_a_policy_leaves_the_owners_directories_alone(office, home, sh
     if owner == "mirror":
         home.config["mirror"] = [make_mirror(tmp_path / name / "game", exclude=["/work"])]
     else:
-        home.config["share"] = [make_share(tmp_path / name / "game/work", owner == "writable share")]
+        home.config["share"] = [make_share(tmp_path / name / "game/work",
+                                           owner == "writable share")]
     home.reload()
     apply_mirror_rule(office, home, "game")
     wait_for_refusal(home)
@@ -97,7 +99,7 @@ def test_running_mirror_of_a_policy_yields_to_a_new_share(office, home, share, d
     home.config["policy"] = {"mirror_directory": str(disk)}
     home.reload()
     apply_mirror_rule(office, home, "copy")
-    wait_until(lambda: home.get_status()["mirrors"][0]["state"] == "current", "the mirror is filled")
+    wait_until(lambda: home.get_status()["mirrors"][0]["state"] == "current", "it is current")
     home.config["share"] = [make_share(tmp_path / "link/copy")]
     home.reload()
     home.run("put", disk / "game/work", f"{home.name}:work/")
@@ -111,7 +113,8 @@ def test_mirror_of_a_policy_cannot_replace_the_identity(office, home, share, tmp
     home.config["policy"] = {"mirror_directory": str(tmp_path / "link")}
     home.reload()
     identity = (home.state_directory / "identity.key").read_bytes()
-    apply_mirror_rule(office, home, f"{home.state_directory.name}/identity.key", "london:builds/key")
+    apply_mirror_rule(office, home, f"{home.state_directory.name}/identity.key",
+                      "london:builds/key")
     wait_for_refusal(home)
     assert (home.state_directory / "identity.key").read_bytes() == identity
 

@@ -108,7 +108,8 @@ def test_transactions_of_release_0_3_0_continue(share, upload):
     assert upload.run("game", "partial")["transferred_bytes"] <= 900_000
 
 
-def test_get_before_follows_a_symlink_only_to_the_commits_destination(home, share, upload, tmp_path):
+def test_get_before_follows_a_symlink_only_to_the_commits_destination(home, share, upload,
+                                                                      tmp_path):
     write_texts(upload.destination, {"current/a": "old current", "v2/a": "old", "v2/b": "old"})
     write_texts(upload.source, {"v2/a": "new", "v2/b": "new"})
     (upload.source / "current").symlink_to("v2")
