@@ -23,11 +23,13 @@ void CheckHostsFile(std::string_view text) {
   if (const Result<HostEntries> entries = ParseHostEntries(text)) {
     CheckInvariant(ParseHostEntries(FormatHostEntries(*entries)).value() == *entries,
                    "entries round-trip");
-    CheckInvariant(MergeHostEntries(text, {}).empty(), "each accepted line is removed again");
+    CheckInvariant(text.empty() || PlanHostsEdit(text, {}).back().empty(),
+                   "each accepted line is removed again");
   }
   const HostEntries entries = {{"a.example", kAddress}};
-  const std::string merged = MergeHostEntries(text, entries);
-  CheckInvariant(MergeHostEntries(merged, entries) == merged, "merging is idempotent");
+  if (const std::vector<std::string> steps = PlanHostsEdit(text, entries); !steps.empty()) {
+    CheckInvariant(PlanHostsEdit(steps.back(), entries).empty(), "an edit is idempotent");
+  }
 }
 
 }  // namespace

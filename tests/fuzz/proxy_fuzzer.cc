@@ -21,6 +21,10 @@ void RunInput(ByteView input) {
   CheckInvariant(half.is_complete || whole.reply.starts_with(half.reply), "the reply only grows");
   CheckInvariant(!half.destination || half.destination == whole.destination,
                  "the destination does not depend on how the input is split");
+  CheckInvariant(
+      ParseProxyHandshake(text, "127.0.0.1:1080", hosts, HostCoverage::kUnknown).destination ==
+          whole.destination,
+      "a known name is served while others are unknown");
   CheckInvariant(!whole.destination || (whole.is_complete && !whole.error),
                  "only a complete handshake has a destination");
 }

@@ -262,6 +262,59 @@ def test_name_is_omitted_outside_the_domains_and_while_a_local_server_has_its_po
     assert exchange((wait_for_host(home, domain), port)) == (b"ping", "eof")
 
 
+def request_status_code(proxy, request_line):
+    return int(exchange(proxy, f"{request_line} HTTP/1.1\r\n\r\n".encode())[0].split()[1])
+
+
+def test_home_without_an_office_never_takes_a_name_for_unclaimed(cluster, office, home, domain,
+                                                                 start_server):
+    target = start_server(echo)
+    office.add_service("echo", target, hostnames=[domain])
+    proxy = home.add_listener("proxy")
+    home.start(waits_until_ready=False)
+    for request_line in (f"CONNECT {domain}:{target[1]}", "GET /proxy.pac"):
+        assert request_status_code(proxy, request_line) == 502
+    office.start()
+    address = wait_for_host(home, domain)
+    assert request_status_code(proxy, f"CONNECT other.{domain}:80") == 403
+
+    home.stop()
+    office.stop()
+    home.start(waits_until_ready=False)
+    assert home.get_status()["hostnames"] == [{"name": domain, "address": address, "problem": ""}]
+    assert domain.encode() in exchange(proxy, b"GET /proxy.pac HTTP/1.1\r\n\r\n")[0]
+    assert request_status_code(proxy, f"CONNECT other.{domain}:80") == 502
+
+
+def test_start_without_an_office_publishes_no_name_whose_port_is_in_use(cluster, office, home,
+                                                                        domain):
+    hosts_path = home.state_directory / "hosts"
+    with socket.socket() as local_server:
+        local_server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        local_server.bind(("0.0.0.0", 0))
+        office.add_service("web", cluster.allocate_address(), hostnames=[domain],
+                           ports=str(local_server.getsockname()[1]))
+        cluster.start()
+        wait_until(lambda: hosts_path.exists() and domain in hosts_path.read_text(), "it is listed")
+        home.stop()
+        office.stop()
+        local_server.listen()
+        home.start(waits_until_ready=False)
+        wait_until(lambda: domain not in hosts_path.read_text(), "it is omitted")
+
+
+def test_listeners_of_names_count_against_the_descriptor_limit(cluster, office, home, domain):
+    office.start()
+    home.start(["prlimit", "--nofile=1024"])
+    initial_limit = home.get_status()["max_socket_count"]
+    target = cluster.allocate_address()
+    office.add_service("tcp", target, hostnames=[domain, f"www.{domain}"])
+    office.add_service("udp", target, hostnames=[domain], protocol="udp")
+    office.reload()
+    wait_for_host(home, domain)
+    assert home.get_status()["max_socket_count"] == initial_limit - 5
+
+
 def test_home_may_not_claim_a_name(cluster, home):
     home.add_service("echo", cluster.allocate_address(), hostnames=["bank.example"])
     home.write_config()
@@ -292,6 +345,7 @@ def test_proxy_protocol_names_the_member_to_the_server_and_to_haproxy(cluster, o
 
 OWNER_LINE = b"127.0.0.1 caf\xe9\r\n"
 MANAGED_LINE = b"127.128.0.1 a.example # managed by vantage\n"
+OUTPUT_LINES = MANAGED_LINE + b"::ffff:" + MANAGED_LINE
 
 
 @pytest.fixture
@@ -309,12 +363,12 @@ def test_sync_hosts_adds_only_allowed_names_and_keeps_the_rest_of_the_file(home,
     with subprocess.Popen([VANTAGE, "sync-hosts", "--config", home.config_path,
                            "--output", hosts_file]) as process:
         try:
-            wait_until(lambda: hosts_file.read_bytes() == OWNER_LINE + MANAGED_LINE, "it is added")
+            wait_until(lambda: hosts_file.read_bytes() == OWNER_LINE + OUTPUT_LINES, "it is added")
             with hosts_file.open("wb") as writer:
                 # The command polls the truncated file meanwhile.
                 time.sleep(2.5)
                 writer.write(2 * OWNER_LINE)
-            wait_until(lambda: hosts_file.read_bytes() == 2 * OWNER_LINE + MANAGED_LINE,
+            wait_until(lambda: hosts_file.read_bytes() == 2 * OWNER_LINE + OUTPUT_LINES,
                        "it is added again")
         finally:
             process.terminate()
@@ -335,3 +389,8 @@ def test_unit_allows_standard_ports_and_starts_the_hosts_helper():
     assert re.findall("^(.*)=CAP_NET_BIND_SERVICE$", unit, re.MULTILINE) == [
         "AmbientCapabilities", "CapabilityBoundingSet"]
     assert "Wants=vantage-hosts.path" in unit
+
+
+@pytest.mark.parametrize("name", ["vantage.service", "vantage-hosts.service", "vantage-hosts.path"])
+def test_retried_starts_of_the_daemon_reach_no_start_limit(name):
+    assert "\nStartLimitIntervalSec=0\n" in (REPOSITORY / "packaging" / name).read_text()

@@ -85,5 +85,49 @@ TEST_F(HostDirectoryTest, AnotherOfficeServesTheTableOfOneThatIsDown) {
   EXPECT_TRUE(LoadHosts().contains("files.example"));
 }
 
+TEST_F(HostDirectoryTest, RestartedNodesKeepTheTableOfAnOfficeThatIsDown) {
+  Claim("office-0", "files.example", "files");
+  simulator_.RunFor(10s);
+  simulator_.Kill(GetIndex(simulator_, "office-0"));
+  for (const std::string name : {"office-1", "office-2", "office-3", "office-4"}) {
+    simulator_.Restart(GetIndex(simulator_, name));
+  }
+  EXPECT_TRUE(LoadHosts().contains("files.example"));
+}
+
+TEST_F(HostDirectoryTest, RestartedHomeStartsWithItsNamesAndLearnsOfTheirWithdrawal) {
+  Claim("office-0", "files.example", "files");
+  ASSERT_TRUE(LoadHosts().contains("files.example"));
+  simulator_.Kill(GetIndex(simulator_, "home-0"));
+  tables_.clear();
+  simulator_.ReloadConfig(GetIndex(simulator_, "office-0"));
+  // The tables outlast the records.
+  simulator_.GetDisk(GetIndex(simulator_, "home-0")).erase("records");
+  simulator_.Restart(GetIndex(simulator_, "home-0"));
+  HostDirectory& hosts = WakeNode("home-0").GetHosts();
+  hosts.FollowChanges(nullptr);
+  EXPECT_TRUE(hosts.GetHosts().contains("files.example"));
+  simulator_.RunFor(1ms);
+  EXPECT_TRUE(hosts.GetHosts().contains("files.example") && hosts.IsLoading());
+  EXPECT_TRUE(LoadHosts().empty());
+}
+
+TEST_F(HostDirectoryTest, TableThatNoNodeHasIsMissingUntilItsOwnerReturns) {
+  Claim("office-0", "files.example", "files");
+  simulator_.RunFor(10s);
+  simulator_.Kill(GetIndex(simulator_, "office-0"));
+  for (const std::string name : {"office-1", "office-2", "office-3", "office-4"}) {
+    simulator_.Kill(GetIndex(simulator_, name));
+    simulator_.GetDisk(GetIndex(simulator_, name)).erase("host_tables");
+    simulator_.Restart(GetIndex(simulator_, name));
+  }
+  ASSERT_TRUE(LoadHosts().empty());
+  simulator_.RunFor(5min);
+  EXPECT_TRUE(WakeNode("home-0").GetHosts().IsLoading());
+  simulator_.Restart(GetIndex(simulator_, "office-0"));
+  simulator_.RunFor(10s);
+  EXPECT_TRUE(WakeNode("home-0").GetHosts().GetHosts().contains("files.example"));
+}
+
 }  // namespace
 }  // namespace vantage::testbed

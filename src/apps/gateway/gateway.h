@@ -41,7 +41,7 @@ class Gateway {
   void ResetConnections();
 
   size_t GetSocketCount() const { return context_.socket_count; }
-  size_t GetMaxSocketCount() const { return context_.max_socket_count; }
+  size_t GetMaxSocketCount() const { return context_.GetSocketLimit(); }
   const FailureLog& GetFailures() const { return context_.failures; }
   LocalResolver& GetResolver() const { return *resolver_; }
 

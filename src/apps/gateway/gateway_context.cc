@@ -3,12 +3,12 @@
 namespace vantage {
 
 Result<> GatewayContext::CheckSocketLimit() const {
-  if (socket_count < max_socket_count) {
+  if (socket_count < GetSocketLimit()) {
     return {};
   }
   return MakeError(ErrorCode::kOverloaded,
                    "out of descriptors: socket_count={}, max_socket_count={} (from RLIMIT_NOFILE)",
-                   socket_count, max_socket_count);
+                   socket_count, GetSocketLimit());
 }
 
 }  // namespace vantage

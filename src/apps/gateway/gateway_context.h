@@ -17,8 +17,9 @@ class HostDirectory;
 
 // What the forwards, services and the proxy of one daemon share.
 struct GatewayContext {
-  // Fails with kOverloaded if one more socket would exceed `max_socket_count`.
+  // Fails with kOverloaded if one more socket would exceed GetSocketLimit().
   Result<> CheckSocketLimit() const;
+  size_t GetSocketLimit() const { return max_socket_count - resolver_descriptor_count; }
 
   EventLoop& loop;
   StreamHost& streams;
@@ -30,6 +31,8 @@ struct GatewayContext {
   // Those of its names that `resolver.domains` allows, or all without that key.
   HostMap proxy_hosts;
   size_t socket_count = 0;
+  // Of the listeners on the names' ports. At most half of `max_socket_count`.
+  size_t resolver_descriptor_count = 0;
   // Of `readers`.
   size_t pending_read_count = 0;
   // They outlive the forward or service that created them, so a reload does not end them.

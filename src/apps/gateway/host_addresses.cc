@@ -42,6 +42,7 @@ Result<uint32_t> HostAddresses::AssignAddress(const std::string& name) {
     const uint32_t address = kHostNetwork | (index & kHostMask);
     if (used_addresses_.insert(address).second) {
       has_changed_ = true;
+      unsaved_names_.insert(name);
       return addresses_[name] = address;
     }
   }
@@ -57,7 +58,10 @@ bool HostAddresses::TrySave() {
     }
     receipt_ = state_store_.SaveInBackground(kStateName, EncodeStoredValue(kStateVersion, body));
   }
-  return !receipt_ || *receipt_;
+  if (!receipt_ || *receipt_) {
+    unsaved_names_.clear();
+  }
+  return unsaved_names_.empty();
 }
 
 }  // namespace vantage

@@ -20,13 +20,16 @@ class HostAddresses {
 
   // The address derives from the name, so it is the same on most nodes, and after a loss of state.
   Result<uint32_t> AssignAddress(const std::string& name);
-  // Starts to save the new assignments. Their addresses may be published once this returns true.
+  // Starts to save the new assignments. Returns true once all are saved.
   bool TrySave();
+  // True if the address of `name` was saved as of the latest TrySave(), and so may be published.
+  bool IsSaved(const std::string& name) const { return !unsaved_names_.contains(name); }
 
  private:
   StateStore& state_store_;
   std::map<std::string, uint32_t> addresses_;
   std::set<uint32_t> used_addresses_;
+  std::set<std::string> unsaved_names_;
   bool has_changed_ = false;
   SaveReceipt receipt_;
 };

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 
@@ -22,8 +23,11 @@ std::string FormatHostEntries(const HostEntries& entries);
 // Accepts only what the resolver could have written, because root reads what the daemon's user
 // controls. For the same reason, an error quotes nothing.
 Result<HostEntries> ParseHostEntries(std::string_view text);
-// Returns the text of a hosts file with `entries` in place of the lines of an earlier call. All
-// other lines stay, and precede them.
-std::string MergeHostEntries(std::string_view text, const HostEntries& entries);
+
+// Returns the successive contents that lead the system's hosts file from `text` to one with
+// `entries` in place of all lines that have the marker. Other lines stay, and a name that one of
+// them has is omitted. If each step is synced before the next, a power loss in any of them keeps
+// the other lines, and leaves no entry that is damaged or lacks the marker.
+std::vector<std::string> PlanHostsEdit(std::string_view text, HostEntries entries);
 
 }  // namespace vantage

@@ -90,6 +90,11 @@ void LocalResolver::UpdateHosts() {
       host.datagram_forwards.clear();
     }
   }
+  context_.resolver_descriptor_count = 0;
+  for (const Host& host : hosts_ | std::views::values) {
+    context_.resolver_descriptor_count +=
+        (2 * host.tcp_listeners.size()) + host.datagram_forwards.size();
+  }
   PublishHosts();
 }
 
@@ -163,7 +168,7 @@ void LocalResolver::PublishHosts() {
   const bool is_saved = !addresses_ || addresses_->TrySave();
   HostEntries entries;
   for (const auto& [name, host] : hosts_) {
-    if (host.address && (is_saved || published_.contains(name))) {
+    if (host.address && addresses_->IsSaved(name)) {
       entries.emplace(name, *host.address);
     }
   }
@@ -171,9 +176,7 @@ void LocalResolver::PublishHosts() {
   if (!is_saved) {
     publication_timer_.ArmAfter(kSavePollInterval);
   }
-  // A restart does not send the names to the public DNS for a moment.
-  if (written_ != published_ &&
-      (written_ || !config_ || (is_saved && !context_.hosts->IsLoading()))) {
+  if (written_ != published_) {
     WriteHostsFile();
   }
 }

@@ -25,6 +25,13 @@ constexpr Duration kFirstDataTimeout = 1ms;
 constexpr Duration kHostLoadingTimeout = 3s;
 constexpr Duration kHostPollInterval = 20ms;
 
+HostCoverage GetHostCoverage(const HostDirectory& hosts) {
+  if (!hosts.IsLoading()) {
+    return HostCoverage::kComplete;
+  }
+  return hosts.HasSavedTables() ? HostCoverage::kLastKnown : HostCoverage::kUnknown;
+}
+
 // Each method that takes part in the handshake may destroy the object.
 class ProxyConnection final : public GatewayConnection {
  public:
@@ -107,8 +114,9 @@ class ProxyConnection final : public GatewayConnection {
     }
     // Some clients send an empty line after a request's body (RFC 9112, section 2.2).
     input_.erase(0, input_.find_first_not_of("\r\n"));
-    ProxyStep step = ParseProxyHandshake(input_, GetLocalAddress(socket_.Get()).ToString(),
-                                         GetContext().proxy_hosts);
+    ProxyStep step =
+        ParseProxyHandshake(input_, GetLocalAddress(socket_.Get()).ToString(),
+                            GetContext().proxy_hosts, GetHostCoverage(*GetContext().hosts));
     if (step.depends_on_hosts && ShouldWaitForHosts()) {
       timer_.ArmAfter(kHostPollInterval);
       return;

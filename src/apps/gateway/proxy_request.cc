@@ -24,9 +24,14 @@ constexpr char kSocksDomainName = 3;
 enum class SocksStatus : char {
   kSucceeded = 0,
   kNotAllowed = 2,
+  kHostUnreachable = 4,
   kCommandNotSupported = 7,
   kAddressTypeNotSupported = 8,
 };
+
+Error MakeLoadingError() {
+  return {ErrorCode::kUnreachable, "this node has not received the host names of every office yet"};
+}
 
 // The suffix is required, because other two-label names belong to the internet.
 Result<ServiceAddress> FindDestination(std::string_view host, uint16_t port, const HostMap& hosts) {
@@ -64,7 +69,7 @@ ProxyStep FinishSocks(ProxyStep step, SocksStatus status, std::string problem = 
   return step;
 }
 
-ProxyStep ParseSocks(std::string_view input, const HostMap& hosts) {
+ProxyStep ParseSocks(std::string_view input, const HostMap& hosts, HostCoverage coverage) {
   if (input.size() < 2 || input.size() < size_t{2} + static_cast<uint8_t>(input[1])) {
     return {};
   }
@@ -94,6 +99,11 @@ ProxyStep ParseSocks(std::string_view input, const HostMap& hosts) {
   const Result<ServiceAddress> destination =
       FindDestination(request.substr(5, name_size),
                       ByteReader(AsBytes(request.substr(5 + name_size))).ReadU16(), hosts);
+  if (!destination && coverage != HostCoverage::kComplete) {
+    step = FinishSocks(step, SocksStatus::kHostUnreachable);
+    step.error = MakeLoadingError();
+    return MarkDependentOnHosts(step);
+  }
   if (!destination) {
     return MarkDependentOnHosts(
         FinishSocks(step, SocksStatus::kNotAllowed, destination.error().message));
@@ -107,6 +117,14 @@ ProxyStep RejectHttp(std::string_view status, const std::string& problem) {
   return {.reply = FormatHttpResponse(status, "text/plain", problem + "\n"),
           .is_complete = true,
           .error = Error{ErrorCode::kDenied, problem}};
+}
+
+ProxyStep FailHttpWhileLoading() {
+  const Error error = MakeLoadingError();
+  return {.reply = FormatHttpResponse("502 Bad Gateway", "text/plain", error.ToString() + "\n"),
+          .is_complete = true,
+          .error = error,
+          .depends_on_hosts = true};
 }
 
 // A claimed name has no character that JavaScript would need escaped.
@@ -128,11 +146,14 @@ ProxyStep ServePacFile(std::string_view proxy_address, const HostMap& hosts) {
 }
 
 ProxyStep RouteHttpRequest(const http::request_header<>& request, std::string_view remainder,
-                           std::string_view proxy_address, const HostMap& hosts) {
+                           std::string_view proxy_address, const HostMap& hosts,
+                           HostCoverage coverage) {
   const std::string_view target = request.target();
   const bool is_tunnel = request.method() == http::verb::connect;
   if (request.method() == http::verb::get && target == "/proxy.pac") {
-    return MarkDependentOnHosts(ServePacFile(proxy_address, hosts));
+    return coverage == HostCoverage::kUnknown
+               ? FailHttpWhileLoading()
+               : MarkDependentOnHosts(ServePacFile(proxy_address, hosts));
   }
   const Result<HttpUrl> url = is_tunnel ? HttpUrl{.authority = target} : ParseHttpUrl(target);
   if (!url) {
@@ -144,7 +165,9 @@ ProxyStep RouteHttpRequest(const http::request_header<>& request, std::string_vi
                             : ParsePort(url->authority.substr(host.size() + 1));
   const Result<ServiceAddress> destination = FindDestination(host, port, hosts);
   if (!destination) {
-    return MarkDependentOnHosts(RejectHttp("403 Forbidden", destination.error().message));
+    return coverage != HostCoverage::kComplete
+               ? FailHttpWhileLoading()
+               : MarkDependentOnHosts(RejectHttp("403 Forbidden", destination.error().message));
   }
   if (!is_tunnel) {
     return {.is_complete = true, .destination = *destination, .is_http_request = true};
@@ -155,14 +178,16 @@ ProxyStep RouteHttpRequest(const http::request_header<>& request, std::string_vi
           .stream_prefix = std::string(remainder)};
 }
 
-ProxyStep ParseHttp(std::string_view input, std::string_view proxy_address, const HostMap& hosts) {
+ProxyStep ParseHttp(std::string_view input, std::string_view proxy_address, const HostMap& hosts,
+                    HostCoverage coverage) {
   http::request_parser<http::empty_body> parser;
   parser.header_limit(kMaxProxyHandshakeSize);
   parser.body_limit(std::numeric_limits<uint64_t>::max());
   boost::system::error_code error;
   const size_t header_size = parser.put(boost::asio::buffer(input.data(), input.size()), error);
   if (parser.is_header_done()) {
-    return RouteHttpRequest(parser.get(), input.substr(header_size), proxy_address, hosts);
+    return RouteHttpRequest(parser.get(), input.substr(header_size), proxy_address, hosts,
+                            coverage);
   }
   if (input.size() >= kMaxProxyHandshakeSize) {
     return RejectHttp("431 Request Header Fields Too Large",
@@ -178,12 +203,12 @@ ProxyStep ParseHttp(std::string_view input, std::string_view proxy_address, cons
 }  // namespace
 
 ProxyStep ParseProxyHandshake(std::string_view input, std::string_view proxy_address,
-                              const HostMap& hosts) {
+                              const HostMap& hosts, HostCoverage coverage) {
   if (input.empty()) {
     return {};
   }
-  return input.front() == kSocksVersion ? ParseSocks(input, hosts)
-                                        : ParseHttp(input, proxy_address, hosts);
+  return input.front() == kSocksVersion ? ParseSocks(input, hosts, coverage)
+                                        : ParseHttp(input, proxy_address, hosts, coverage);
 }
 
 }  // namespace vantage

@@ -33,11 +33,22 @@ struct ProxyStep {
   bool depends_on_hosts = false;
 };
 
+// How much the `hosts` of ParseProxyHandshake() say about the names that they lack.
+enum class HostCoverage : uint8_t {
+  // No such name is served.
+  kComplete,
+  // They are the last that this node knew, so such a name is a temporary error.
+  kLastKnown,
+  // This node has never known the names, so /proxy.pac is a temporary error too.
+  kUnknown,
+};
+
 // Interprets a SOCKS5 (RFC 1928) or HTTP (RFC 9112) proxy handshake, or a request for /proxy.pac.
 // Success is replied at once, so that the client's data leaves with the stream's open. Only `hosts`
 // and names of the form SERVICE.NODE.vantage are served. `proxy_address` is "HOST:PORT", for the
 // PAC file.
 ProxyStep ParseProxyHandshake(std::string_view input, std::string_view proxy_address,
-                              const HostMap& hosts);
+                              const HostMap& hosts,
+                              HostCoverage coverage = HostCoverage::kComplete);
 
 }  // namespace vantage

@@ -47,6 +47,19 @@ TEST(ProxyRequestTest, RoutesAClaimedNameOnlyAtItsTcpPorts) {
   }
 }
 
+TEST(ProxyRequestTest, UnknownNameIsATemporaryErrorWhileTablesAreMissing) {
+  const auto get_reply = [](const std::string& input, HostCoverage coverage) {
+    return ParseProxyHandshake(input, "127.0.0.1:1080", {}, coverage).reply;
+  };
+  EXPECT_TRUE(get_reply("\x05\x01\0\x05\x01\0\x03\x03x.y\0\x50"s, HostCoverage::kLastKnown)
+                  .starts_with("\x05\0\x05\x04"s));
+  EXPECT_TRUE(get_reply("CONNECT x.y:80 HTTP/1.1\r\n\r\n", HostCoverage::kLastKnown)
+                  .starts_with("HTTP/1.1 502"));
+  const std::string pac_request = "GET /proxy.pac HTTP/1.1\r\n\r\n";
+  EXPECT_TRUE(get_reply(pac_request, HostCoverage::kLastKnown).starts_with("HTTP/1.1 200"));
+  EXPECT_TRUE(get_reply(pac_request, HostCoverage::kUnknown).starts_with("HTTP/1.1 502"));
+}
+
 TEST(ProxyRequestTest, RejectsWhatIsNotAMeshConnection) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"\x05\x01\x02", "\x05\xff"},

@@ -3,18 +3,20 @@
 #include <algorithm>
 #include <ranges>
 
+#include "membership/stored_value.h"
+
 namespace vantage {
 namespace {
 
 constexpr std::string_view kHostService = "_hosts";
+constexpr std::string_view kStateName = "host_tables";
+constexpr uint8_t kStateVersion = 1;
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kReadinessPollInterval = 100ms;
 // Joins the tables that arrive together into one change.
 constexpr Duration kUpdateDelay = 20ms;
 constexpr Duration kRetryInterval = 250ms;
-constexpr int kMaxBackoffExponent = 8;
-// One attempt at another office, and one at the table's owner.
-constexpr int kLoadingAttemptCount = 2;
+constexpr int kMaxBackoffExponent = 4;
 
 }  // namespace
 
@@ -34,21 +36,95 @@ const HostClaim* HostDirectory::Table::FindClaim(const ServiceRequest& request) 
   return nullptr;
 }
 
-HostDirectory::HostDirectory(const ControlContext& context, Directory& directory, Rpc& rpc)
-    : context_(context), directory_(directory), rpc_(rpc) {
+HostDirectory::HostDirectory(const ControlContext& context, Directory& directory, Rpc& rpc,
+                             StateStore& state_store)
+    : context_(context), directory_(directory), rpc_(rpc), state_store_(state_store) {
   rpc_.Serve(std::string(kHostService), [this](NodeId, ByteView request) -> Result<Bytes> {
     if (const auto table = FindTable(ByteReader(request).ReadArray<sizeof(HostTableDigest)>())) {
       return table->encoded;
     }
     return MakeError(ErrorCode::kInvalidArgument, "this node has no host table of that digest");
   });
-  context_.members.AddRecordCallback(
-      [this](const MemberRecordPtr& previous, const MemberRecordPtr& current) {
-        if (is_following_ && (previous ? previous->host_table_digest : std::nullopt) !=
-                                 (current ? current->host_table_digest : std::nullopt)) {
-          update_timer_.ArmNoLaterThan(context_.GetNow());
-        }
-      });
+  context_.members.AddRecordCallback(std::bind_front(&HostDirectory::HandleRecordChange, this));
+}
+
+void HostDirectory::Start() {
+  if (context_.is_office) {
+    StartFollowing();
+  }
+}
+
+void HostDirectory::HandleRecordChange(const MemberRecordPtr& previous,
+                                       const MemberRecordPtr& current) {
+  if (!is_following_) {
+    return;
+  }
+  if ((previous ? previous->host_table_digest : std::nullopt) !=
+      (current ? current->host_table_digest : std::nullopt)) {
+    update_timer_.ArmNoLaterThan(context_.GetNow());
+  } else if (previous && current && previous->incarnation != current->incarnation) {
+    // The owner of a missing table has returned.
+    const auto entry = entries_.find(current->GetId());
+    if (entry != entries_.end() && std::exchange(entry->second.failure_count, 0) > 0 &&
+        entry->second.next_request_time != kDistantFuture) {
+      entry->second.next_request_time = kDistantPast;
+      update_timer_.ArmNoLaterThan(context_.GetNow());
+    }
+  }
+}
+
+void HostDirectory::StartFollowing() {
+  if (std::exchange(is_following_, true)) {
+    return;
+  }
+  std::map<NodeId, Entry> saved_entries;
+  const auto parse = [&](ByteReader& reader) {
+    while (reader.IsValid() && !reader.IsEmpty()) {
+      const NodeId office{reader.ReadU64()};
+      const ByteView encoded = reader.ReadBlob();
+      if (const Result<HostTable> table = DecodeHostTable(encoded)) {
+        saved_entries[office] = {.table = std::make_shared<const Table>(CopyBytes(encoded), *table),
+                                 .is_unconfirmed = true};
+      } else {
+        reader.Invalidate();
+      }
+    }
+  };
+  if (state_store_.Load(kStateName, [&](ByteView value) {
+        return DecodeStoredValue(value, kStateVersion, parse);
+      }) == LoadOutcome::kLoaded) {
+    saved_entries.erase(context_.self);
+    entries_.merge(saved_entries);
+    saved_digests_ = ListHeldDigests();
+  }
+  hosts_ = MergeTables();
+}
+
+HostDirectory::DigestMap HostDirectory::ListHeldDigests() const {
+  DigestMap digests;
+  for (const auto& [office, entry] : entries_) {
+    if (entry.table && office != context_.self) {
+      digests.emplace(office, entry.table->digest);
+    }
+  }
+  return digests;
+}
+
+void HostDirectory::SaveTables() {
+  DigestMap digests = ListHeldDigests();
+  // Only a proxy or a resolver needs to remember that no table exists.
+  if (saved_digests_ ? digests == *saved_digests_
+                     : digests.empty() && (is_loading_ || !change_callback_)) {
+    return;
+  }
+  Bytes body;
+  ByteWriter writer(body);
+  for (const NodeId office : digests | std::views::keys) {
+    writer.WriteU64(static_cast<uint64_t>(office));
+    writer.WriteBlob(entries_.at(office).table->encoded);
+  }
+  state_store_.SaveInBackground(kStateName, EncodeStoredValue(kStateVersion, body));
+  saved_digests_ = std::move(digests);
 }
 
 void HostDirectory::SetOwnTable(const HostTable& table) {
@@ -67,31 +143,28 @@ void HostDirectory::SetOwnTable(const HostTable& table) {
 
 void HostDirectory::FollowChanges(std::function<void()> change_callback) {
   change_callback_ = std::move(change_callback);
-  is_following_ = true;
+  StartFollowing();
   update_timer_.ArmNoLaterThan(context_.GetNow());
 }
 
 void HostDirectory::UpdateTables() {
-  std::map<NodeId, HostTableDigest> digests;
+  DigestMap digests;
   for (const NodeId office : directory_.GetReplica().GetOffices()) {
     if (const auto& digest = context_.members.FindRecord(office)->host_table_digest;
         digest && office != context_.self) {
       digests.emplace(office, *digest);
     }
   }
-  is_outdated_ |= std::erase_if(entries_, [&](const auto& entry) {
-                    return entry.first != context_.self && !digests.contains(entry.first);
-                  }) > 0;
   const bool was_loading = std::exchange(is_loading_, !directory_.IsReady());
   if (is_loading_) {
     update_timer_.ArmAfter(kReadinessPollInterval);
   } else {
     for (const auto& [office, digest] : digests) {
-      Entry& entry = entries_[office];
-      is_loading_ |=
-          !UpdateEntry(office, entry, digest) && entry.failure_count < kLoadingAttemptCount;
+      is_loading_ |= !UpdateEntry(office, entries_[office], digest);
     }
   }
+  RemoveWithdrawnTables(digests);
+  SaveTables();
   const bool has_changed = std::exchange(is_outdated_, false);
   if (has_changed) {
     hosts_ = MergeTables();
@@ -99,6 +172,23 @@ void HostDirectory::UpdateTables() {
   if (change_callback_ && (has_changed || was_loading != is_loading_)) {
     change_callback_();
   }
+}
+
+void HostDirectory::RemoveWithdrawnTables(const DigestMap& digests) {
+  for (auto& [office, entry] : entries_) {
+    if (entry.is_unconfirmed &&
+        (digests.contains(office) || directory_.HasPublicRecords(start_time_))) {
+      entry.is_unconfirmed = false;
+      is_outdated_ = true;
+    } else if (entry.is_unconfirmed) {
+      update_timer_.ArmNoLaterThan(context_.GetNow() + kReadinessPollInterval);
+    }
+  }
+  is_outdated_ |=
+      std::erase_if(entries_, [&](const auto& item) {
+        const auto& [office, entry] = item;
+        return office != context_.self && !entry.is_unconfirmed && !digests.contains(office);
+      }) > 0;
 }
 
 bool HostDirectory::UpdateEntry(NodeId office, Entry& entry, const HostTableDigest& digest) {

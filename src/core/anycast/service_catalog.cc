@@ -19,15 +19,17 @@ constexpr Duration kSettlingTime = 3s;
 
 }  // namespace
 
-ServiceCatalog::ServiceCatalog(const ControlContext& context, Directory& directory, Rpc& rpc)
+ServiceCatalog::ServiceCatalog(const ControlContext& context, Directory& directory, Rpc& rpc,
+                               StateStore& state_store)
     : context_(context),
       directory_(directory),
       rpc_(rpc),
-      hosts_(std::make_unique<HostDirectory>(context, directory, rpc)) {}
+      hosts_(std::make_unique<HostDirectory>(context, directory, rpc, state_store)) {}
 
 ServiceCatalog::~ServiceCatalog() = default;
 
 void ServiceCatalog::Start() {
+  hosts_->Start();
   rpc_.Serve(std::string(kCatalogService), [this](NodeId, ByteView) {
     Bytes response;
     ByteWriter writer(response);

@@ -18,7 +18,8 @@ class ServiceCatalog {
  public:
   enum class Offer : uint8_t { kAbsent, kUnknown, kPresent };
 
-  ServiceCatalog(const ControlContext& context, Directory& directory, Rpc& rpc);
+  ServiceCatalog(const ControlContext& context, Directory& directory, Rpc& rpc,
+                 StateStore& state_store);
   ~ServiceCatalog();
 
   HostDirectory& GetHosts() { return *hosts_; }

@@ -32,7 +32,8 @@ class Router::Components final : public NeighborObserver {
              StateStore& state_store, RouterConfig router_config)
       : context(control_context),
         config(std::move(router_config)),
-        directory(context, setup_keys, state_store, rpc) {}
+        directory(context, setup_keys, state_store, rpc),
+        catalog(context, directory, rpc, state_store) {}
 
   void Start(std::function<void()> startup_callback) {
     ApplyRecordConfig();
@@ -193,7 +194,7 @@ class Router::Components final : public NeighborObserver {
                                }};
   PathEstimator path_estimator{routing};
   PeerHealth health{context, directory, rpc};
-  ServiceCatalog catalog{context, directory, rpc};
+  ServiceCatalog catalog;
   StateAnnouncer announcer{context, directory};
   OfficeMonitor office_monitor{context, directory, [this](NodeId office) {
                                  health.Handle(context.self, {office, ServingState::kUnreachable});

@@ -58,6 +58,18 @@ Result<HostEntries> LoadEntries(const Config& config) {
       });
 }
 
+// Changes the content of `file` from `previous` to `next`, durably. A failure sets errno.
+bool WriteDifference(const Descriptor& file, const std::string& previous, const std::string& next) {
+  const off_t offset = std::ranges::mismatch(previous, next).in1 - previous.begin();
+  const ssize_t size = std::ssize(next) - offset;
+  if (size > 0 && fallocate(file.Get(), FALLOC_FL_KEEP_SIZE, offset, size) != 0 &&
+      errno == ENOSPC) {
+    return false;
+  }
+  return pwrite(file.Get(), &next[offset], size, offset) == size &&
+         ftruncate(file.Get(), std::ssize(next)) == 0 && fsync(file.Get()) == 0;
+}
+
 // Returns false if another program has the file open. The lease keeps others from opening it until
 // this is done. The file is edited in place, so that it keeps its owner, mode, labels and mounts.
 Result<bool> UpdateOutput(const std::string& path, const HostEntries& entries) {
@@ -65,23 +77,15 @@ Result<bool> UpdateOutput(const std::string& path, const HostEntries& entries) {
   if (!file.IsOpen() || fcntl(file.Get(), F_SETLEASE, F_WRLCK) != 0) {
     return errno == EAGAIN ? Result<bool>(false) : MakeSystemError("cannot lock " + path, errno);
   }
-  return ReadOpenFile(file, path, kMaxOutputSize)
-      .and_then([&](const std::string& text) -> Result<bool> {
-        const std::string merged = MergeHostEntries(text, entries);
-        const off_t offset = std::ranges::mismatch(text, merged).in1 - text.begin();
-        const ssize_t size = std::ssize(merged) - offset;
-        if (size > 0 && fallocate(file.Get(), FALLOC_FL_KEEP_SIZE, offset, size) != 0 &&
-            errno == ENOSPC) {
-          return MakeSystemError("cannot extend " + path, errno);
-        }
-        // The other lines reach the disk before the file shrinks.
-        if (merged != text &&
-            (pwrite(file.Get(), &merged[offset], size, offset) != size || fsync(file.Get()) != 0 ||
-             ftruncate(file.Get(), std::ssize(merged)) != 0)) {
-          return MakeSystemError("cannot write " + path, errno);
-        }
-        return true;
-      });
+  return ReadOpenFile(file, path, kMaxOutputSize).and_then([&](std::string text) -> Result<bool> {
+    for (std::string& step : PlanHostsEdit(text, entries)) {
+      if (!WriteDifference(file, text, step)) {
+        return MakeSystemError("cannot write " + path, errno);
+      }
+      text = std::move(step);
+    }
+    return true;
+  });
 }
 
 Result<> RemoveEntries(const std::string& output) {
