@@ -36,4 +36,24 @@ Result<bool> MatchContent(FileSystem& file_system, const Directory& parent, cons
       .map([&](const Sha256Digest& digest) { return digest == expected->digest; });
 }
 
+Result<EntryOrigin> FindEntryOrigin(FileSystem& file_system, const Directory& stage,
+                                    const std::string& stage_name, const Directory& parent,
+                                    const std::string& name, const Snapshot& expected,
+                                    bool has_new_inode) {
+  ASSIGN_OR_RETURN(const FileStatus status, stage.GetChildStatus(stage_name));
+  // Without a digest, only the inode number tells apart two files of one size and time.
+  const bool is_comparable =
+      expected.digest || status.type == FileType::kDirectory || !has_new_inode;
+  ASSIGN_OR_RETURN(
+      const bool is_old,
+      is_comparable ? MatchContent(file_system, stage, stage_name, status, expected) : false);
+  if (is_old || has_new_inode) {
+    return is_old ? EntryOrigin::kOld : EntryOrigin::kNew;
+  }
+  ASSIGN_OR_RETURN(const auto current, AllowMissing(parent.GetChildStatus(name)));
+  ASSIGN_OR_RETURN(const bool is_unchanged,
+                   current ? MatchContent(file_system, parent, name, *current, expected) : false);
+  return is_unchanged ? EntryOrigin::kNew : EntryOrigin::kUnknown;
+}
+
 }  // namespace vantage::transfer

@@ -19,4 +19,13 @@ Result<bool> MatchStamp(const Directory& parent, const std::string& name, const 
 Result<bool> MatchContent(FileSystem& file_system, const Directory& parent, const std::string& name,
                           const FileStatus& status, const std::optional<Snapshot>& expected);
 
+enum class EntryOrigin : uint8_t { kNew, kOld, kUnknown };
+
+// Tells whether an exchange has replaced the new entry `stage_name` by the old entry `name` of
+// `parent`. The stage may be a copy, in which `has_new_inode` is false, or true by chance.
+Result<EntryOrigin> FindEntryOrigin(FileSystem& file_system, const Directory& stage,
+                                    const std::string& stage_name, const Directory& parent,
+                                    const std::string& name, const Snapshot& expected,
+                                    bool has_new_inode);
+
 }  // namespace vantage::transfer

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "transfer/displaced_entry_remover.h"
 #include "transfer/file_operations.h"
 #include "transfer/marker.h"
 #include "transfer/record_age.h"
@@ -26,96 +27,6 @@ constexpr std::string_view kKeptPrefix = "kept-";
 
 bool IsHexadecimal(std::string_view text, size_t size) {
   return text.size() == size && text.find_first_not_of("0123456789abcdef") == std::string::npos;
-}
-
-// Deletes the entries that `owner` has displaced, as far as they match `expected`.
-struct DisplacedEntryRemover {
-  // Returns true if the entry is gone.
-  Result<bool> RemoveExpected(const DirectoryPointer& parent_pointer, const std::string& name,
-                              const std::string& path) const {
-    const Directory& parent = *parent_pointer;
-    RETURN_IF_ERROR(IsReservedName(name) ? RemoveReserved(parent_pointer, name) : Result<>());
-    ASSIGN_OR_RETURN(const auto status, AllowMissing(parent.GetChildStatus(name)));
-    if (!status || IsReservedName(name)) {
-      return !status;
-    }
-    bool is_removable = true;
-    if (status->type == FileType::kDirectory) {
-      ASSIGN_OR_RETURN(const DirectoryPointer directory, parent.OpenDirectory(name));
-      ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
-      for (const DirectoryEntry& child : children) {
-        ASSIGN_OR_RETURN(const bool is_removed,
-                         RemoveExpected(directory, child.name, JoinPath(path, child.name)));
-        is_removable &= is_removed;
-      }
-    } else {
-      ASSIGN_OR_RETURN(const auto snapshot, expected.FindSnapshot(path));
-      ASSIGN_OR_RETURN(is_removable, MatchStamp(parent, name, *status, snapshot, compares_inodes));
-      if (!is_removable && snapshot && snapshot->digest) {
-        ASSIGN_OR_RETURN(is_removable, MatchContent(file_system, parent, name, *status, snapshot));
-      }
-    }
-    RETURN_IF_ERROR(is_removable ? RemoveEntry(parent, name, status->type == FileType::kDirectory)
-                                 : Result<>());
-    return is_removable;
-  }
-
-  // Another transaction's data in a displaced directory is deleted by that transaction's rules.
-  Result<> RemoveReserved(const DirectoryPointer& parent, const std::string& name) const {
-    if (name == kHistoryName) {
-      ASSIGN_OR_RETURN(const DirectoryPointer history, parent->OpenDirectory(name));
-      RETURN_IF_ERROR(TransactionDirectory::VisitAll(
-          file_system, history, [this](auto& other) { return RemoveTransaction(other); }, true));
-      const Result<> result = RemoveEntry(*parent, name, /*is_directory=*/true);
-      return HasFileError(result, FileError::kExists) ? Result<>() : result;
-    }
-    ASSIGN_OR_RETURN(auto other, TransactionDirectory::Open(file_system, parent, name));
-    if (other) {
-      RETURN_IF_ERROR(other->CollectStages(*parent, /*keeps_markers=*/false));
-      return RemoveTransaction(*other);
-    }
-    ASSIGN_OR_RETURN(const auto marker, ReadMarker(*parent, name));
-    return marker && marker->kind != ContainerKind::kOld ? DeleteContainer(*parent, *marker, false)
-                                                         : RemoveTree(*parent, name);
-  }
-
-  // The sweep of a share reaches it there, and applies its own retention.
-  Result<> RemoveTransaction(TransactionDirectory& other) const {
-    ASSIGN_OR_RETURN(const auto displaced,
-                     AllowMissing(other.GetDirectory().GetChildStatus(kDisplacedName)));
-    return owner.is_upload && other.GetRecord().is_upload && displaced
-               ? Result<>()
-               : other.Remove().map([](bool) {});
-  }
-
-  FileSystem& file_system;
-  const TransactionRecord& owner;
-  const SnapshotTable& expected;
-  bool compares_inodes = false;
-};
-
-enum class EntryOrigin : uint8_t { kNew, kOld, kUnknown };
-
-// Tells whether an exchange has replaced the new entry `stage_name` by the old entry `name` of
-// `parent`. The stage may be a copy, in which `has_new_inode` is false, or true by chance.
-Result<EntryOrigin> FindEntryOrigin(FileSystem& file_system, const Directory& stage,
-                                    const std::string& stage_name, const Directory& parent,
-                                    const std::string& name, const Snapshot& expected,
-                                    bool has_new_inode) {
-  ASSIGN_OR_RETURN(const FileStatus status, stage.GetChildStatus(stage_name));
-  // Without a digest, only the inode number tells apart two files of one size and time.
-  const bool is_comparable =
-      expected.digest || status.type == FileType::kDirectory || !has_new_inode;
-  ASSIGN_OR_RETURN(
-      const bool is_old,
-      is_comparable ? MatchContent(file_system, stage, stage_name, status, expected) : false);
-  if (is_old || has_new_inode) {
-    return is_old ? EntryOrigin::kOld : EntryOrigin::kNew;
-  }
-  ASSIGN_OR_RETURN(const auto current, AllowMissing(parent.GetChildStatus(name)));
-  ASSIGN_OR_RETURN(const bool is_unchanged,
-                   current ? MatchContent(file_system, parent, name, *current, expected) : false);
-  return is_unchanged ? EntryOrigin::kNew : EntryOrigin::kUnknown;
 }
 
 }  // namespace
