@@ -107,6 +107,21 @@ def test_restored_origin_rolls_no_mirror_back_until_it_publishes(studio, next_bu
     studio.deliver(next_build)
 
 
+def test_restored_origin_does_not_announce_a_build_that_its_history_lacks_as_new(studio):
+    studio.cluster.start()
+    studio.deliver("1")
+    studio.home.stop()
+    studio.london.stop()
+    studio.publish("2")
+    studio.london.start()
+    restore = back_up(studio.london, studio.share)
+    studio.home.start()
+    studio.deliver("3")
+    restore()
+    studio.london.start()
+    studio.expect_refusal("3", "london lags")
+
+
 def test_origin_without_its_history_is_followed(studio):
     studio.cluster.start()
     studio.deliver("12")
@@ -172,6 +187,41 @@ def test_office_that_missed_a_build_passes_its_rollback_on(studio):
     studio.deliver("1")
 
 
+def test_mirror_leaves_an_office_whose_own_mirror_fails_for_a_newer_build(studio):
+    studio.mirror_at_paris()
+    studio.cluster.start()
+    studio.fail_over()
+    studio.deliver("1")
+    update_share(studio.london, allow=[f"node:{studio.home.name}"])
+    wait_for_state(studio.paris, "failed")
+    studio.deliver("2")
+
+
+def test_builds_with_fixed_times_are_ordered_across_independent_offices(studio):
+    def publish(share, build):
+        write_texts(share, {"next/a": build})
+        os.utime(share / "next/a", (1e9, 1e9))
+        (share / "latest").mkdir(exist_ok=True)
+        (share / "next/a").replace(share / "latest/a")
+
+    def read_histories():
+        return [path.read_bytes() for name in shares for path in
+                studio.cluster.directory.glob(f"{name}-state/share-publications/{64 * '?'}")]
+
+    shares = {"london": studio.share, "paris": studio.paris_share}
+    for share in shares.values():
+        publish(share, "1")
+    studio.paris.config["share"][0]["allow"] = ["*"]
+    studio.cluster.start()
+    studio.wait_for_build("1")
+    wait_until(lambda: len(read_histories()) == 2, "both offices have scanned the path")
+    followed, other = sorted((studio.london, studio.paris),
+                             key=lambda node: node.name != get_mirror(studio.home)["node"])
+    publish(shares[other.name], "2")
+    update_share(followed, allow=["node:other"])
+    studio.wait_for_build("2")
+
+
 def test_change_of_the_node_in_from_keeps_the_order(studio):
     studio.mirror_at_paris()
     set_mirror(studio.home, studio.copy, delete=True)
@@ -233,7 +283,7 @@ def test_mirror_without_its_record_keeps_a_newer_copy(studio, fault):
         studio.expect_refusal("2", f'{record}" is damaged')
         assert record.stat().st_size == size
         record.unlink()
-    studio.expect_refusal("2")
+    studio.expect_refusal("2", "paris lags, or the copy has been edited")
     studio.london.start()
     studio.deliver("3")
 

@@ -162,18 +162,20 @@ std::optional<Publication> LocalCopy::DescribeContent() {
   Publication content;
   Record record;
   const Result<> status = OpenCopy().and_then([&](const Source& copy) {
-    return copy.VisitMetadata(excludes_, [&](const Entry&, const FileStatus& entry_status) {
+    return copy.VisitMetadata(excludes_, [&](const Entry&, FileStatus entry_status) {
       content.IncludeTimes(entry_status);
+      // A rollback has old files, so the copy counts as published when it was last written.
+      entry_status.modification_time = entry_status.change_time;
+      content.change_time_ns =
+          std::max(content.change_time_ns, GetModificationTimeNs(entry_status));
       return Result<>();
     });
   });
   if (!status || !HashCopy(record)) {
     // Whatever cannot be read is no newer than this.
-    content.file_time_ns = ReadWallClockNs();
+    content.change_time_ns = content.file_time_ns = ReadWallClockNs();
   }
   content.identity.version = record.version;
-  // A transfer creates the symlinks anew.
-  content.change_time_ns = content.file_time_ns;
   return content;
 }
 

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "config/path_overlap.h"
 #include "io/system.h"
+#include "mirror/publication_order.h"
 #include "transfer/interruptible_sleep.h"
 #include "transfer/office_selection.h"
 #include "transfer/result_macros.h"
@@ -46,15 +47,19 @@ SourceStorage GetStorage(const Publication& publication) {
 }  // namespace
 
 Mirror::Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<TransferLog> log,
-               std::shared_ptr<std::timed_mutex> path_mutex)
+               std::shared_ptr<MirrorRegistry::Slot> slot)
     : mirror_(std::move(mirror)),
       config_(config),
       log_(std::move(log)),
-      path_mutex_(std::move(path_mutex)),
+      slot_(std::move(slot)),
       check_pacer_(kCheckIntervalFactor, kMaxCheckInterval) {}
 
 void Mirror::Run() {
-  std::unique_lock path_lock(*path_mutex_, std::defer_lock);
+  // It is joined after the lock's release.
+  const std::jthread surveyor = mirror_.from.IsAnycast()
+                                    ? TryStartThread(std::bind_front(&OfficeSurvey::Run, &survey_))
+                                    : std::jthread();
+  std::unique_lock path_lock(slot_->owner_mutex, std::defer_lock);
   while (!path_lock.try_lock_for(kMaxConnectDelay) && !stop_.stop_requested()) {
     RecordFailure("the update from before the reload is still waiting for the disk");
   }
@@ -91,9 +96,7 @@ Error Mirror::FollowAnyNode() {
     const Result<> status =
         SourceWatch::Run(*client, node, mirror_, stop_.get_token(),
                          [&](SourceWatch& watch) { return FollowNode(*client, watch); });
-    if (status.error().code == ErrorCode::kDenied) {
-      tracker_.RecordOffer(node, std::nullopt);
-    }
+    survey_.ForgetOffer(node);
     if (!first_error || status.error().code == ErrorCode::kConflict) {
       first_error = status.error();
     }
@@ -120,10 +123,7 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
     if (!state.publication && state.problem.empty()) {
       continue;
     }
-    const Result<Publication> next =
-        state.problem.empty()
-            ? tracker_.SelectSuccessor(node, *state.publication, list_nodes)
-            : MakeError(ErrorCode::kIo, "{}: {}", node, MaskUnprintable(state.problem));
+    const Result<Publication> next = SelectPublication(watch, list_nodes);
     if (!next) {
       RETURN_IF_ERROR(list_nodes() != std::vector{node} ? tl::unexpected(next.error())
                                                         : Result<>());
@@ -142,6 +142,30 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
       RETURN_IF_ERROR(tracker_.RecordRepetition(*next));
     }
   }
+}
+
+Result<Publication> Mirror::SelectPublication(const SourceWatch& watch,
+                                              const PublicationTracker::NodeLister& list_nodes) {
+  const std::string& node = watch.GetNode();
+  const SourceState& state = watch.GetState();
+  if (!state.problem.empty()) {
+    return MakeError(ErrorCode::kIo, "{}: {}", node, MaskUnprintable(state.problem));
+  }
+  ASSIGN_OR_RETURN(Publication next,
+                   tracker_.SelectSuccessor(node, *state.publication, list_nodes));
+  survey_.SetFollowedNode(node, state.is_stale);
+  // An office whose mirror works is worth the wait, or each build would move all homes to its
+  // origin.
+  if (state.is_stale) {
+    for (const auto& [other_node, offer] : survey_.GetOffers()) {
+      if (other_node != node && IsStrictlyLater(offer, next, ReadWallClockNs()) &&
+          std::ranges::count(list_nodes(), other_node) != 0) {
+        return MakeError(ErrorCode::kIo, "{} lags behind {}, because its mirror is failing", node,
+                         other_node);
+      }
+    }
+  }
+  return next;
 }
 
 Result<> Mirror::CheckCopy(SourceWatch& watch, const Publication& next) {
@@ -303,12 +327,14 @@ bool Mirror::IsWithinHours() const {
 
 void Mirror::SetState(MirrorState state, const std::string& node) {
   const std::lock_guard lock(mutex_);
+  slot_->is_failing = false;
   status_ = {.state = state, .node = node, .version = status_.version};
 }
 
 void Mirror::RecordSuccess(const std::string& node, const Version& version) {
   update_failure_count_ = 0;
   const std::lock_guard lock(mutex_);
+  slot_->is_failing = false;
   status_ = {.state = MirrorState::kCurrent, .node = node, .version = version};
 }
 
@@ -319,6 +345,7 @@ void Mirror::RecordFailure(const std::string& problem, bool is_certain) {
   const std::lock_guard lock(mutex_);
   status_.state = MirrorState::kFailed;
   status_.failure_count = std::min(status_.failure_count + (is_certain ? 2 : 1), kMaxFailureCount);
+  slot_->is_failing = !status_.IsHealthy();
   if (std::exchange(status_.problem, problem) != problem) {
     spdlog::warn("mirror {}: {}", QuoteText(mirror_.path.string(), kMaxPathSize), problem);
   }

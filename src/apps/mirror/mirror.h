@@ -5,6 +5,8 @@
 #include <stop_token>
 
 #include "mirror/local_copy.h"
+#include "mirror/mirror_registry.h"
+#include "mirror/office_survey.h"
 #include "mirror/publication_tracker.h"
 #include "mirror/source_watch.h"
 #include "mirror/work_pacer.h"
@@ -31,9 +33,8 @@ struct MirrorStatus {
 // and runs a `get` whenever the LocalCopy does not match the state that arrives there.
 class Mirror {
  public:
-  // Run() holds `path_mutex`, so that it begins only once its predecessor at that path has ended.
   Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<TransferLog> log,
-         std::shared_ptr<std::timed_mutex> path_mutex);
+         std::shared_ptr<MirrorRegistry::Slot> slot);
 
   // Blocks until Stop().
   void Run();
@@ -50,6 +51,9 @@ class Mirror {
   Error FollowAnyNode();
   // Returns when the stream fails, or when another node should be tried.
   Result<> FollowNode(client::Client& client, SourceWatch& watch);
+  // Returns what to record for the state of `watch`, or why another node would be better.
+  Result<Publication> SelectPublication(const SourceWatch& watch,
+                                        const PublicationTracker::NodeLister& list_nodes);
   // Updates the copy if necessary. Sets `check_time_` and the status.
   Result<> CheckCopy(SourceWatch& watch, const Publication& next);
   Result<> AcceptPublication(SourceWatch& watch, const Publication& next);
@@ -67,10 +71,11 @@ class Mirror {
   const MirrorConfig mirror_;
   const Config config_;
   const std::shared_ptr<TransferLog> log_;
-  const std::shared_ptr<std::timed_mutex> path_mutex_;
+  const std::shared_ptr<MirrorRegistry::Slot> slot_;
   std::stop_source stop_;
   LocalCopy copy_{mirror_, config_.state_directory, stop_.get_token()};
   PublicationTracker tracker_{mirror_, config_.state_directory, copy_};
+  OfficeSurvey survey_{mirror_, config_.socket_path};
   // The copy is compared with the source then, or as soon as that has another identity.
   Instant check_time_ = kDistantPast;
   std::optional<SourceIdentity> checked_identity_;

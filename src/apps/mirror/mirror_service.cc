@@ -12,7 +12,8 @@
 namespace vantage::transfer {
 
 MirrorService::MirrorService(const Config& config, std::shared_ptr<TransferLog> log)
-    : log_(std::move(log)), watch_server_(std::make_unique<WatchServer>(config, threads_)) {}
+    : log_(std::move(log)),
+      watch_server_(std::make_unique<WatchServer>(config, threads_, registry_)) {}
 
 MirrorService::~MirrorService() { Stop(0s); }
 
@@ -25,7 +26,6 @@ void MirrorService::Reconfigure(const Config& config) {
     }
     return is_removed;
   });
-  std::erase_if(path_mutexes_, [](const auto& item) { return item.second.expired(); });
   const auto current_config = std::make_shared<const Config>(config);
   for (const std::shared_ptr<Mirror>& mirror : mirrors_) {
     mirror->SetCurrentConfig(current_config);
@@ -34,11 +34,8 @@ void MirrorService::Reconfigure(const Config& config) {
     if (std::ranges::count(mirrors_, table, &Mirror::GetConfig) != 0) {
       continue;
     }
-    std::shared_ptr<std::timed_mutex> path_mutex = path_mutexes_[table.path].lock();
-    if (!path_mutex) {
-      path_mutexes_[table.path] = path_mutex = std::make_shared<std::timed_mutex>();
-    }
-    const auto mirror = std::make_shared<Mirror>(table, config, log_, std::move(path_mutex));
+    const auto mirror =
+        std::make_shared<Mirror>(table, config, log_, registry_->GetSlot(table.path));
     if (threads_.StartThread([mirror] { mirror->Run(); })) {
       mirrors_.push_back(mirror);
     } else {

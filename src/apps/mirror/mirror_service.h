@@ -1,13 +1,12 @@
 #pragma once
 
 #include <boost/json/array.hpp>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "config/config.h"
+#include "mirror/mirror_registry.h"
 #include "mirror/thread_group.h"
 
 namespace vantage::transfer {
@@ -38,10 +37,9 @@ class MirrorService {
  private:
   const std::shared_ptr<TransferLog> log_;
   const ThreadGroup threads_;
+  const std::shared_ptr<MirrorRegistry> registry_ = std::make_shared<MirrorRegistry>();
   const std::unique_ptr<WatchServer> watch_server_;
   std::vector<std::shared_ptr<Mirror>> mirrors_;
-  // Of the mirrors whose threads still run, even if their tables are gone.
-  std::map<std::filesystem::path, std::weak_ptr<std::timed_mutex>> path_mutexes_;
 };
 
 }  // namespace vantage::transfer

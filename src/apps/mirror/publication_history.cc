@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "io/durable_file.h"
+#include "io/copy_detection.h"
 #include "transfer/field_codec.h"
 
 namespace vantage::transfer {
@@ -26,6 +26,10 @@ std::optional<Publication> PublicationHistory::LoadLatest(const Request& request
   return reader.IsValid() && format_version == kFormatVersion && publication.IsValid()
              ? std::optional(std::move(publication))
              : std::nullopt;
+}
+
+bool PublicationHistory::IsRestored(const Request& request) const {
+  return HasPreservedModificationTime(GetFilePath(request));
 }
 
 void PublicationHistory::StoreLatest(const Request& request, const Publication& publication,

@@ -17,6 +17,8 @@ class PublicationHistory {
 
   // Returns nothing if the file of `request` is missing or damaged.
   std::optional<Publication> LoadLatest(const Request& request);
+  // True if that file is from a backup.
+  bool IsRestored(const Request& request) const;
   // Stores nothing after `stop`, because another scanner may then have taken over.
   void StoreLatest(const Request& request, const Publication& publication,
                    const std::stop_token& stop);

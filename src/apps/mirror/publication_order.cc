@@ -113,4 +113,9 @@ std::optional<Publication> ComputeSuccessor(const Publication& current, const Pu
   return successor;
 }
 
+bool IsStrictlyLater(const Publication& offered, const Publication& current, uint64_t now_ns) {
+  return ComputeSuccessor(current, offered, {.now_ns = now_ns}) &&
+         !ComputeSuccessor(offered, current, {.now_ns = now_ns});
+}
+
 }  // namespace vantage::transfer

@@ -19,4 +19,7 @@ struct OrderContext {
 std::optional<Publication> ComputeSuccessor(const Publication& current, const Publication& offered,
                                             const OrderContext& context);
 
+// True if an `any:` mirror would replace `current` by `offered`, and never the reverse.
+bool IsStrictlyLater(const Publication& offered, const Publication& current, uint64_t now_ns);
+
 }  // namespace vantage::transfer

@@ -37,7 +37,7 @@ Result<> PublicationTracker::Load() {
 Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
                                                         const Publication& offered,
                                                         const NodeLister& list_nodes) {
-  RecordOffer(node, offered.identity.version);
+  offered_versions_[node] = offered.identity.version;
   const Publication* current = record_.GetUpperBound();
   if (current == nullptr) {
     return offered;
@@ -52,26 +52,22 @@ Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
                      "{} lags: its version is not known to follow the one that {} published", node,
                      MaskUnprintable(current->origin_node));
   }
-  // No office has anything newer, so the newer files of the copy are its owner's.
+  // No office has anything newer, so the later changes of the copy are its owner's.
   if (IsUnanimous(offered.identity.version, list_nodes())) {
     return offered;
   }
-  return MakeError(ErrorCode::kConflict,
-                   "{} lags, or the copy has been edited: the copy has newer files, and no record "
-                   "of its version; wait for every office, or name one in `from`",
-                   node);
-}
-
-void PublicationTracker::RecordOffer(const std::string& node,
-                                     const std::optional<Version>& version) {
-  offered_versions_[node] = version;
+  return MakeError(
+      ErrorCode::kConflict,
+      "{} lags, or the copy has been edited: the copy has no record, and may be newer; "
+      "wait for every office, or name one in `from`",
+      node);
 }
 
 bool PublicationTracker::IsUnanimous(const Version& version,
                                      const std::vector<std::string>& nodes) const {
   return std::ranges::all_of(nodes, [&](const std::string& node) {
     const auto offer = offered_versions_.find(node);
-    return offer != offered_versions_.end() && offer->second.value_or(version) == version;
+    return offer != offered_versions_.end() && offer->second == version;
   });
 }
 

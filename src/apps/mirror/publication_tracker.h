@@ -27,8 +27,6 @@ class PublicationTracker {
   // nodes of the source.
   Result<Publication> SelectSuccessor(const std::string& node, const Publication& offered,
                                       const NodeLister& list_nodes);
-  // `version` is absent if `node` denies this member the share.
-  void RecordOffer(const std::string& node, const std::optional<Version>& version);
 
   // These take a result of SelectSuccessor().
   Result<> BeginUpdate(const Publication& next);
@@ -43,7 +41,7 @@ class PublicationTracker {
   Result<> DiscardUnappliedUpdate();
 
  private:
-  // True if the latest offer of each of `nodes` was `version`, or a denial.
+  // True if the latest offer of each of `nodes` was `version`.
   bool IsUnanimous(const Version& version, const std::vector<std::string>& nodes) const;
   Result<> StoreRecord(const PublicationRecord& record);
 
@@ -53,7 +51,7 @@ class PublicationTracker {
   const std::string source_path_ = JoinPath(mirror_.from.share, NormalizePath(mirror_.from.path));
   PublicationRecord record_;
   // By node.
-  std::map<std::string, std::optional<Version>> offered_versions_;
+  std::map<std::string, Version> offered_versions_;
 };
 
 }  // namespace vantage::transfer

@@ -37,12 +37,17 @@ SourceScanner::SourceScanner(std::shared_ptr<Context> context, std::shared_ptr<c
 void SourceScanner::Run(const std::stop_token& stop,
                         const std::function<void(const SourceState&)>& publish) {
   publication_ = context_->history.LoadLatest(request_);
+  is_restored_ = publication_ && context_->history.IsRestored(request_);
+  SourceState state;
   for (Duration delay{}; SleepUnlessStopped(stop, delay);) {
     const Instant start_time = ReadMonotonicClock();
     const Result<> status = CatchThreadFailure([&] {
       return Poll(stop).map([&](const std::optional<Publication>& publication) {
-        if (publication) {
-          publish({.publication = publication});
+        SourceState next = publication ? SourceState{publication} : state;
+        next.is_stale = next.publication && mirror_ &&
+                        context_->registry->GetSlot(mirror_->config.path)->is_failing;
+        if (std::exchange(state, next) != next) {
+          publish(state);
         }
       });
     });
@@ -55,7 +60,8 @@ void SourceScanner::Run(const std::stop_token& stop,
     // A commit in progress, a write during the scan or a symlink that is being replaced ends soon.
     const Duration grace = status.error().code == ErrorCode::kOverloaded ? kMaxSettlingTime : 1s;
     if (start_time >= *change_time_ + grace) {
-      publish({.problem = status.error().message});
+      state = {.problem = status.error().message};
+      publish(state);
       delay = std::clamp(kWalkIntervalFactor * (ReadMonotonicClock() - start_time), kPollInterval,
                          kMaxSettlingTime);
     }
@@ -119,11 +125,14 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
     return tl::unexpected(snapshot.error());
   }
   ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, *snapshot));
-  scanned.scan_time_ns = scan_time_ns;
+  // A backup can have a state that its history lacks, which is no more recent than its files.
+  scanned.scan_time_ns = is_restored_ ? scanned.change_time_ns : scan_time_ns;
   const Publication appended = AppendPublication(publication_, std::move(scanned));
-  if (std::exchange(publication_, appended) != appended) {
+  if (is_restored_ || publication_ != appended) {
     context_->history.StoreLatest(request_, appended, stop);
   }
+  publication_ = appended;
+  is_restored_ = false;
   forwarded_record_.reset();
   ASSIGN_OR_RETURN(std::optional<Publication> publication,
                    mirror_ ? forward_publication() : publication_);

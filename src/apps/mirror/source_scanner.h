@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "config/config.h"
+#include "mirror/mirror_registry.h"
 #include "mirror/publication_history.h"
 #include "mirror/publication_record.h"
 #include "mirror/work_pacer.h"
@@ -22,6 +23,7 @@ class SourceScanner {
   struct Context {
     TransferCache cache;
     PublicationHistory history;
+    std::shared_ptr<MirrorRegistry> registry;
     PathInspector path_inspector;
   };
 
@@ -65,6 +67,8 @@ class SourceScanner {
   std::optional<PublicationRecord> forwarded_record_;
   // As this node has seen the path, even if that is mirrored.
   std::optional<Publication> publication_;
+  // Until the first scan, if `publication_` is from a backup.
+  bool is_restored_ = false;
   WorkPacer walk_pacer_;
   WorkPacer scan_pacer_;
   // Set while a change is not yet published.

@@ -57,7 +57,7 @@ Result<SourceState> SourceState::Decode(ByteView payload) {
 }
 
 Bytes SourceState::Encode() const {
-  return EncodeFields(publication, problem.substr(0, kMaxPathSize));
+  return EncodeFields(publication, problem.substr(0, kMaxPathSize), is_stale);
 }
 
 }  // namespace vantage::transfer

@@ -8,12 +8,15 @@
 #include <string_view>
 #include <vector>
 
+#include "base/units.h"
 #include "file_system/file_system.h"
 #include "transfer/messages.h"
 
 namespace vantage::transfer {
 
 inline constexpr std::string_view kWatchServiceName = "vantage-watch";
+// An `any:` mirror asks each office for its state at least this often.
+inline constexpr Duration kMaxSurveyInterval = 5min;
 inline constexpr size_t kMaxPublicationFileSize = 16 * kMaxPathSize;
 
 // Equal on every node that has the same content.
@@ -66,6 +69,8 @@ struct SourceState {
   std::optional<Publication> publication;
   // Why the source cannot be read.
   std::string problem;
+  // The publication is that of this node's mirror, which is failing.
+  bool is_stale = false;
 
   static Result<SourceState> Decode(ByteView payload);
   Bytes Encode() const;

@@ -14,6 +14,8 @@ namespace {
 
 // Each watch has a thread.
 constexpr size_t kMaxWatchCount = 1024;
+constexpr size_t kMaxRecentWatchCount = 64;
+constexpr Duration kRecentWatchLifetime = 3 * kMaxSurveyInterval;
 constexpr size_t kMaxStreamCount = 65'536;
 // Twice a node's mirrors, because the streams of its previous process can remain for a while.
 constexpr size_t kMaxMemberStreamCount = 128;
@@ -40,11 +42,13 @@ void WatchServer::Mailbox::Post(const std::function<void()>& change) {
   changed.notify_one();
 }
 
-WatchServer::WatchServer(const Config& config, ThreadGroup scanner_threads)
+WatchServer::WatchServer(const Config& config, ThreadGroup scanner_threads,
+                         std::shared_ptr<MirrorRegistry> registry)
     : socket_path_(config.socket_path),
       scanner_threads_(std::move(scanner_threads)),
       context_(new SourceScanner::Context{TransferCache(config.state_directory),
-                                          PublicationHistory(config.state_directory)}) {}
+                                          PublicationHistory(config.state_directory),
+                                          std::move(registry)}) {}
 
 void WatchServer::Reconfigure(const Config& config) {
   mailbox_->Post([&] {
@@ -77,6 +81,7 @@ void WatchServer::Run(const std::stop_token& stop) {
                     config_->mirrors != mailbox_->config->mirrors)) {
       // A scanner keeps the configuration that it began with, so each stream gets a new one.
       watches_.clear();
+      recent_watches_.clear();
       std::ranges::for_each(subscribers_, [](Subscriber& subscriber) { subscriber.watch.reset(); });
     }
     config_ = mailbox_->config;
@@ -85,6 +90,9 @@ void WatchServer::Run(const std::stop_token& stop) {
     if (is_sweep_due) {
       sweep_time = ReadMonotonicClock() + kSweepInterval;
       DetectStalls();
+      recent_watches_.remove_if([&](const std::shared_ptr<Watch>& watch) {
+        return sweep_time >= watch->subscription_time + kRecentWatchLifetime;
+      });
     }
     if (needs_sweep || is_sweep_due) {
       UpdateSubscribers(subscribers_);
@@ -95,6 +103,7 @@ void WatchServer::Run(const std::stop_token& stop) {
     lock.lock();
     mailbox_->changed.wait_for(lock, stop, kSweepInterval, [&] { return mailbox_->has_event; });
   }
+  recent_watches_.clear();
   new_subscribers_.clear();
   subscribers_.clear();
 }
@@ -178,13 +187,23 @@ Result<> WatchServer::UpdateSubscriber(Subscriber& subscriber) {
 
 Result<> WatchServer::Subscribe(Subscriber& subscriber) {
   RETURN_IF_ERROR(AuthorizeRequest(*config_, subscriber.request, subscriber.stream.GetPeer()));
-  const Bytes key = subscriber.request.Encode();
-  if (const auto found = watches_.find(key); found != watches_.end() && !found->second.expired()) {
-    subscriber.watch = found->second.lock();
-    return {};
+  ASSIGN_OR_RETURN(subscriber.watch, FindOrStartWatch(subscriber.request));
+  subscriber.watch->subscription_time = ReadMonotonicClock();
+  recent_watches_.remove(subscriber.watch);
+  recent_watches_.push_back(subscriber.watch);
+  if (recent_watches_.size() > kMaxRecentWatchCount) {
+    recent_watches_.pop_front();
   }
-  const auto watch = std::make_shared<Watch>();
-  const auto scan = [scanner = SourceScanner(context_, config_, subscriber.request),
+  return {};
+}
+
+Result<std::shared_ptr<WatchServer::Watch>> WatchServer::FindOrStartWatch(const Request& request) {
+  const Bytes key = request.Encode();
+  if (const auto found = watches_.find(key); found != watches_.end() && !found->second.expired()) {
+    return found->second.lock();
+  }
+  auto watch = std::make_shared<Watch>();
+  const auto scan = [scanner = SourceScanner(context_, config_, request),
                      stop = watch->stop.get_token(), state = watch->state,
                      is_active = watch->is_active, mailbox = mailbox_]() mutable {
     const ActivityObserver observer([&] { *is_active = true; });
@@ -193,12 +212,13 @@ Result<> WatchServer::Subscribe(Subscriber& subscriber) {
           [&] { mailbox->needs_sweep |= std::exchange(*state, next_state) != next_state; });
     });
   };
-  if (watches_.size() >= kMaxWatchCount || !scanner_threads_.StartThread(scan)) {
+  if (watches_.size() >= kMaxWatchCount + recent_watches_.size() ||
+      !scanner_threads_.StartThread(scan)) {
     return MakeError(ErrorCode::kOverloaded, "too many mirrored paths: max_count={}",
                      kMaxWatchCount);
   }
-  watches_[key] = subscriber.watch = watch;
-  return {};
+  watches_[key] = watch;
+  return watch;
 }
 
 }  // namespace vantage::transfer

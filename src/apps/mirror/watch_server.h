@@ -19,7 +19,8 @@ namespace vantage::transfer {
 class WatchServer {
  public:
   // Destroy the LocalApiServer first, which ends the calls that the thread can be blocked in.
-  WatchServer(const Config& config, ThreadGroup scanner_threads);
+  WatchServer(const Config& config, ThreadGroup scanner_threads,
+              std::shared_ptr<MirrorRegistry> registry);
 
   // Ends the streams that `config` does not allow. The LocalApiServer must already listen.
   void Reconfigure(const Config& config);
@@ -46,6 +47,7 @@ class WatchServer {
     // The scanner sets it at each step of file I/O, and DetectStalls() clears it.
     std::shared_ptr<std::atomic<bool>> is_active = std::make_shared<std::atomic<bool>>(true);
     int idle_sweep_count = 0;
+    Instant subscription_time;
 
     ~Watch() { stop.request_stop(); }
   };
@@ -67,6 +69,7 @@ class WatchServer {
   void UpdateSubscribers(std::list<Subscriber>& subscribers);
   Result<> UpdateSubscriber(Subscriber& subscriber);
   Result<> Subscribe(Subscriber& subscriber);
+  Result<std::shared_ptr<Watch>> FindOrStartWatch(const Request& request);
 
   const std::filesystem::path socket_path_;
   const ThreadGroup scanner_threads_;
@@ -76,6 +79,8 @@ class WatchServer {
   std::shared_ptr<const Config> config_;
   // By the encoded request.
   std::map<Bytes, std::weak_ptr<Watch>> watches_;
+  // The watches with the latest subscriptions, oldest first. They run between two surveys.
+  std::list<std::shared_ptr<Watch>> recent_watches_;
   // Those that have not sent their request, and the others.
   std::list<Subscriber> new_subscribers_;
   std::list<Subscriber> subscribers_;
