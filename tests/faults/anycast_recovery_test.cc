@@ -308,6 +308,20 @@ TEST_F(DatagramServerTest, IdleStreamFailsAtTheStallTimeoutOnlyIfItsOfficeIsRepo
   EXPECT_EQ(host.GetError(stream).value().code, ErrorCode::kTimeout);
 }
 
+TEST_F(DatagramServerTest, IdleStreamForgetsAReportOnceItsOfficeHasRecovered) {
+  Simulator& simulator = harness_.GetSimulator();
+  StreamHost& host = simulator.WakeNode(kHome)->GetStreams();
+  const StreamHandle stream =
+      host.Open(GetNodeId(kAnycastName), ScriptedApplication::kService, {}).value();
+  simulator.RunFor(1s);
+  harness_.InjectFault(kNear, Fault::kCut, 6500ms);
+  simulator.RunFor(40s);
+  ASSERT_FALSE(host.GetError(stream));
+  harness_.InjectFault(kHome, Fault::kCut, 30s);
+  simulator.RunFor(45s);
+  EXPECT_FALSE(host.GetError(stream));
+}
+
 TEST_F(DatagramServerTest, FlowsFindFirstServerToReturn) {
   for (DatagramListener& listener : listeners_) {
     listener.is_server_up = false;

@@ -24,6 +24,7 @@ class Connection final : private StreamListener {
     EXPECT_EQ(GetHost(node).Write(GetHandle(node), Bytes(size)), size);
   }
   void ShutdownWrite(NodeIndex node) { GetHost(node).ShutdownWrite(GetHandle(node)); }
+  void Reset(NodeIndex node) { GetHost(node).Reset(GetHandle(node)); }
   // Returns whether `size` bytes from `node` are read within the 3 s of P2.
   bool Transfer(NodeIndex node, size_t size) {
     Write(node, size);
@@ -140,6 +141,39 @@ TEST(IdleStreamTest, BothEndsFailAfterElevenMinutes) {
   Connection connection(harness);
   ASSERT_TRUE(connection.Echo());
   ExpectTimeout(harness, connection, 11min);
+}
+
+TEST(IdleStreamTest, AcceptorLearnsOfAnEndDuringALongOutage) {
+  for (const Duration outage : {15s, 300s}) {
+    for (const bool has_direct_path : {false, true}) {
+      FaultHarness harness(MakeScenario(has_direct_path));
+      Connection connection(harness);
+      ASSERT_TRUE(connection.Echo());
+      harness.InjectFault(kClient, Fault::kCut, outage);
+      harness.GetSimulator().RunFor(1s);
+      connection.Reset(kClient);
+      harness.GetSimulator().RunFor(outage + 15s);
+      EXPECT_EQ(connection.GetError(kServer), ErrorCode::kReset) << ToSeconds(outage);
+    }
+  }
+}
+
+TEST(IdleStreamTest, HomeLearnsOfItsOpenersRestart) {
+  const std::string homes = FormatNode("home-0", 10, 10, "nat = 'symmetric'\nbuffer_ms = 300") +
+                            FormatNode("home-1", 10, 10, "nat = 'symmetric'\nbuffer_ms = 300");
+  for (const Duration outage : {1s, 60s}) {
+    FaultHarness harness("name = 'homes'\nsettle_s = 10\nduration_s = 1\n" + homes +
+                             FormatNode("office", 100, 100, "count = 2\nbuffer_ms = 100") +
+                             FormatPath("*", "*", 40),
+                         {.configure = [](NodeIndex node, NodeConfig& config) {
+                           config.service_names.resize(node == kServer ? 1 : 0);
+                         }});
+    Connection connection(harness);
+    ASSERT_TRUE(connection.Echo());
+    harness.InjectFault(kClient, Fault::kCrash, outage);
+    harness.GetSimulator().RunFor(outage + 20s);
+    EXPECT_EQ(connection.GetError(kServer), ErrorCode::kPeerRestarted) << ToSeconds(outage);
+  }
 }
 
 TEST(IdleStreamTest, ExplicitStallTimeoutApplies) {

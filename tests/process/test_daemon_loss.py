@@ -59,7 +59,7 @@ def test_stop_counts_the_closed_messages_that_it_has_not_read_yet(cluster, offic
             break
     home.send_signal(signal.SIGINT)
     assert home.stop(signal.SIGCONT) == 0
-    counts = re.findall(r"warning: (?:closed )?stream to.*\((?:count=(\d+), )?total", home.read_log())
+    counts = re.findall(r"warning: .*stream to.*\((?:count=(\d+), )?total", home.read_log())
     assert sum(int(count or 1) for count in counts) == closed_count
 
 

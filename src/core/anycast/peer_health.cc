@@ -5,7 +5,6 @@
 namespace vantage {
 namespace {
 
-constexpr std::string_view kHealthService = "_health";
 // Of a check and of its response, so that a route that drops large packets fails the check.
 constexpr size_t kCheckSize = 900;
 constexpr Duration kCheckTimeout = 3s;

@@ -7,6 +7,8 @@
 
 namespace vantage {
 
+inline constexpr std::string_view kHealthService = "_health";
+
 // Tracks whether the members that offer services take new streams. Any report can take a peer out
 // of service, but only its own answer puts it back, so a false report costs one round trip.
 class PeerHealth {

@@ -3,7 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "anycast/peer_health.h"
+
 namespace vantage {
+namespace {
+
+constexpr Duration kReplacementTimeout = 3s;
+
+}  // namespace
 
 RouteSelector::RouteSelector(const RoutingContext& context, StallNotifier& stall_notifier,
                              std::function<void(NodeId)> stop_callback)
@@ -34,6 +41,12 @@ void RouteSelector::HandleSessionClosed(RoutedSession& session) {
 }
 
 void RouteSelector::HandleStallNotice(NodeId responder, NodeId office) {
+  // The responder's session is that of an earlier process, and any new one ends it.
+  if (!HasSession(responder) && context_.budgets.circuits.TryConsume(context_.GetNow())) {
+    context_.rpc.Call(responder, kHealthService, Bytes(1), kReplacementTimeout,
+                      [](const Result<Bytes>&) {});
+    return;
+  }
   for (auto [entry, end] = sessions_.equal_range(responder); entry != end; ++entry) {
     if (entry->second.router) {
       entry->second.router->HandleStallNotice(office);

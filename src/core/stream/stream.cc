@@ -53,11 +53,8 @@ bool Stream::IsQuiescent() const {
 }
 
 bool Stream::IsExchangeOpen(Instant time) const {
-  if (exchange == Exchange::kRequest || exchange == Exchange::kDownload) {
-    return time - progress_time <
-           (exchange == Exchange::kRequest ? kMaxReplyDelay : kMaxDownloadGap);
-  }
-  return exchange == Exchange::kPeerDown;
+  return exchange != Exchange::kComplete &&
+         time - progress_time < (exchange == Exchange::kRequest ? kMaxReplyDelay : kMaxDownloadGap);
 }
 
 void Stream::RecordInput(size_t frame_size, Instant now) {

@@ -85,8 +85,6 @@ struct Stream {
     kRequest,
     // The acceptor has sent a large frame since the opener's last data, so more may follow.
     kDownload,
-    // The office of an anycast stream has been reported as down since.
-    kPeerDown,
   };
 
   Stream(StreamHandle stream_handle, PeerMemory& peer_memory, const std::string& service_name,

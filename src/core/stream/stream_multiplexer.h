@@ -262,6 +262,8 @@ class StreamMultiplexer {
   // By stream ID, where a service replaces the session's timeout; and the lowest value ever added.
   boost::unordered_flat_map<uint64_t, Duration> stall_timeouts_;
   Duration min_stall_timeout_ = Duration::max();
+  // When a stall last coincided with a report that the peer is down.
+  Instant peer_down_time_ = kDistantPast;
 
   // Openers only. `attempts_` is in order of opening.
   uint64_t next_stream_id_ = 1;

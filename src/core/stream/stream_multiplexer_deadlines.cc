@@ -98,13 +98,13 @@ StreamMultiplexer::Expiry StreamMultiplexer::FailExpiredStreams(
   }
   const StreamDispatcher* dispatcher = table_.GetDispatcher();
   const bool is_peer_down = dispatcher != nullptr && dispatcher->HasFailureReport(peer_);
+  peer_down_time_ = is_peer_down ? now : peer_down_time_;
   Expiry expiry{.are_all_idle = true};
   for (Stream* stream : ListStreams()) {
     // The client of a failed office should reconnect to another before its next request.
-    if (stream->is_anycast && is_peer_down) {
-      stream->exchange = Stream::Exchange::kPeerDown;
-    }
-    StreamWait wait = stream->IsIdle(progress.working_time) ? StreamWait::kNone : StreamWait::kData;
+    const bool has_lost_office = stream->is_anycast && peer_down_time_ >= progress.stall_start_time;
+    StreamWait wait = stream->IsIdle(progress.working_time) && !has_lost_office ? StreamWait::kNone
+                                                                                : StreamWait::kData;
     Duration timeout =
         GetStallTimeout(*stream, wait == StreamWait::kNone ? timeouts.idle : timeouts.stall);
     if (stream->is_anycast && !stream->is_accepted && (stream->IsUnanswered() || is_peer_down)) {

@@ -68,6 +68,8 @@ PeerAvailability OpenerSession::GetAvailability() const {
 
 SessionMetrics OpenerSession::GetMetrics() const {
   SessionMetrics metrics = GetSessionMetrics();
+  // A dormant session without streams remains only to deliver resets, which need a route too.
+  metrics.stream_count = std::max<size_t>(metrics.stream_count, IsDormant() ? 1 : 0);
   metrics.is_peer_overloaded = GetAdmission().IsPeerOverloaded();
   if (const OpenLimitFrame limit = GetAdmission().GetNodeLimit();
       limit.IsLimiting() && limit.bottleneck == Bottleneck::kDownlink &&

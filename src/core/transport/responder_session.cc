@@ -12,6 +12,8 @@ constexpr size_t kMaxUsedRangeCount = 1024;
 // The opener's keepalive is overdue after this much more than its interval.
 constexpr Duration kKeepaliveMargin = 200ms;
 constexpr Duration kStallReportInterval = 500ms;
+// Replaces that while a home's streams only wait for the opener.
+constexpr Duration kIdleStallReportInterval = 8s;
 constexpr int kStopNoticeCount = 3;
 constexpr Duration kStopNoticeInterval = 60ms;
 // An opener retries several times within it, so a longer silence suggests a failed route.
@@ -188,6 +190,12 @@ Instant ResponderSession::RepeatStopNotice() {
   return runtime_.GetNow() + kStopNoticeInterval;
 }
 
+// An office sees an opener's restart in its record, which a home need not hold.
+bool ResponderSession::IsIdleReportDue(Instant now) const {
+  return now >= next_idle_report_time_ && streams_->GetStreamCount() > 0 &&
+         context_.handshakes.GetSetupKeys().GetIdentity().certificate.role != Role::kOffice;
+}
+
 Instant ResponderSession::ReportStall() {
   const Instant now = runtime_.GetNow();
   if (!IsStalled() || IsClosed()) {
@@ -196,7 +204,8 @@ Instant ResponderSession::ReportStall() {
   if (now >= next_stall_report_time_) {
     next_stall_report_time_ = now + runtime_.GetRandom().DrawInterval(kStallReportInterval);
     // The timeouts of an overloaded node are its own doing, and new circuits would add to its load.
-    if (HasWaitingData() && !context_.link_context.load.IsLate(now)) {
+    if ((HasWaitingData() || IsIdleReportDue(now)) && !context_.link_context.load.IsLate(now)) {
+      next_idle_report_time_ = now + runtime_.GetRandom().DrawInterval(kIdleStallReportInterval);
       context_.policy->HandleResponderStall(GetPeerId());
     }
     // If only small packets pass, the opener gets acknowledgments but none of the padded probes.

@@ -43,6 +43,7 @@ class ResponderSession final : public Session {
   void ApplyPlan();
   // Each returns when it is next due.
   Instant PingSilentOpener();
+  bool IsIdleReportDue(Instant now) const;
   Instant ReportStall();
   Instant RepeatStopNotice();
   bool IsClosedByPlan(CircuitNumber number) const;
@@ -60,6 +61,7 @@ class ResponderSession final : public Session {
   bool has_new_plan_ = false;
   int remaining_stop_notice_count_ = 0;
   Instant next_stall_report_time_ = kDistantPast;
+  Instant next_idle_report_time_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -442,7 +442,10 @@ Instant Session::EnforceTimeouts() {
   if (now < start_time + timeouts.stall) {
     return std::min(expiry.next_time, start_time + timeouts.stall);
   }
-  if (streams_->GetStreamCount() == 0) {
+  // An idle stream at the responder would otherwise outlast its end here by minutes.
+  const bool owes_abort = is_opener_ && keys_.final_secret && streams_->GetAbortCount() > 0 &&
+                          now < start_time + timeouts.idle;
+  if (streams_->GetStreamCount() == 0 && !owes_abort) {
     Close(make_error(StreamWait::kData, timeouts.stall));
   }
   is_dormant_ = IsStalled() && expiry.are_all_idle;
