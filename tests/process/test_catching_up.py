@@ -5,8 +5,8 @@ import signal
 import pytest
 from cluster import connect, format_address, run_vantage, wait_until
 from members import (add_joined_node, copy_disk, invite, join, open_stream,
-                     restart_with_disk, revoke, wait_until_voting)
-from policies import apply_policy, format_forward, get_policy_state, wait_for_policy
+                     restart_with_disk, wait_until_voting)
+from policies import apply_policy, wait_for_policy
 from servers import echo, receive_until_end
 
 

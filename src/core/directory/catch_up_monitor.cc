@@ -134,11 +134,13 @@ Result<> CatchUpMonitor::CheckRequester(NodeId requester) const {
 ReplicaHealth CatchUpMonitor::GetHealth() const {
   ReplicaHealth health{.is_ready = is_ready_};
   if (context_.is_office) {
+    // A new office has had no lease, and reports how long it has waited for one.
+    const Duration age = IsNew() ? context_.GetNow() - start_instant_ : lease_.GetAge();
     health = {.is_ready = is_ready_ && lease_.IsValid(),
               .is_intact = is_ready_ || IsIntact(),
               .is_new = IsNew(),
-              .lease_age_seconds = static_cast<uint32_t>(
-                  std::chrono::ceil<std::chrono::seconds>(lease_.GetAge()).count()),
+              .lease_age_seconds =
+                  static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(age).count()),
               .is_continuous = !is_ready_ && IsContinuous()};
   }
   health.policy_version = policy_.GetRank().version;

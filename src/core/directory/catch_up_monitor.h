@@ -120,6 +120,7 @@ class CatchUpMonitor {
   OfficeState office_state_;
   // Set while the founding by this process can be undone.
   std::optional<OfficeState> state_before_founding_;
+  Instant start_instant_ = context_.GetNow();
   WallTime start_time_ = context_.runtime.GetWallTime();
   WallTime repair_time_;
   // Empty once this office has been ready.
