@@ -35,3 +35,15 @@ An office decides only [while the command's client is connected](bug_abandoned_c
 A repetition at another office does sign again, so that what it confirmed does not depend on the first.
 
 **Cost.** A command that changes nothing takes two entries instead of one. An entry of 0.3.0 has neither new field, and is applied as before.
+
+## Checks
+
+The log's campaign now changes groups with an access probe after each, kills a third of those commands and of `policy apply` within 1 s, and fills the offices' disks. Each run had 14 rounds.
+
+| Build | Offices | Confirmed group changes | Probes | Confirmed policies | Violations |
+|---|---|---|---|---|---|
+| With confirmations, but deciding after the client has gone | 3 | 70 | 554 | 72 | 7 of `removed_access` |
+| Final | 3 | 81 | 619 | 70 | 0 |
+| Final | 5 | 105 | 808 | 174 | 0 |
+
+It does not yet retire, revoke or add offices, repeat a join with one key, or offer services through the policy.
