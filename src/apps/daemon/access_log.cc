@@ -42,7 +42,8 @@ void AccessLog::Record(const StreamAccess& access) {
   if (max_size_ == 0) {
     return;
   }
-  if (pending_.text.size() >= kMaxBatchSize) {
+  if (pending_.text.size() >= kMaxBacklogSize &&
+      (is_disk_behind_ || pending_.text.size() >= max_size_ / 2)) {
     ++dropped_count_;
     return;
   }
@@ -75,6 +76,7 @@ AccessLog::Batch AccessLog::TakeBatch() {
 
 void AccessLog::StartWrite() {
   if (in_flight_) {
+    is_disk_behind_ = true;
     timer_.ArmAfter(kWriteInterval);
     return;
   }
@@ -93,6 +95,7 @@ void AccessLog::FinishWrite() {
     }
   }
   is_failing_ = !status;
+  is_disk_behind_ = false;
   in_flight_.reset();
 }
 

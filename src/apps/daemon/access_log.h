@@ -18,7 +18,8 @@ namespace vantage {
 // line.
 class AccessLog {
  public:
-  static constexpr size_t kMaxBatchSize = size_t{4} << 20;
+  // The limit of unwritten lines while the disk is behind. Otherwise a burst may fill a whole file.
+  static constexpr size_t kMaxBacklogSize = size_t{4} << 20;
 
   // The file at `path` becomes "`path`.1" at half of `max_size` bytes. Zero disables the log.
   AccessLog(EventLoop& loop, std::filesystem::path path, uint64_t max_size);
@@ -57,6 +58,8 @@ class AccessLog {
   std::optional<Batch> in_flight_;
   std::optional<Result<>> write_status_;
   bool is_failing_ = false;
+  // The batch in flight has delayed the next one.
+  bool is_disk_behind_ = false;
   Timer timer_;
   std::optional<WorkerPool> writer_;
 };

@@ -48,14 +48,24 @@ TEST_F(AccessLogTest, ServiceNameCannotForgeALineOrAField) {
                                   "sent_bytes=2\n"));
 }
 
-TEST_F(AccessLogTest, CountsTheLinesBeyondAFullBatch) {
-  constexpr int64_t kStreamCount = 100'000;
+constexpr int64_t kStreamCount = 100'000;
+
+TEST_F(AccessLogTest, KeepsEveryLineOfABurstInOneTurn) {
   for (int64_t index = 0; index < kStreamCount; ++index) {
     log->Record(kAccess);
   }
   log.reset();
-  const std::string text = ReadLog();
-  EXPECT_LT(text.size(), AccessLog::kMaxBatchSize + 200);
+  EXPECT_EQ(std::ranges::count(ReadLog(), '\n'), kStreamCount);
+}
+
+TEST_F(AccessLogTest, CountsTheLinesBeyondAFullBatch) {
+  log->SetMaxSize(2 * AccessLog::kMaxBacklogSize);
+  for (int64_t index = 0; index < kStreamCount; ++index) {
+    log->Record(kAccess);
+  }
+  log.reset();
+  const std::string text = ReadLog(".1");
+  EXPECT_LT(text.size(), AccessLog::kMaxBacklogSize + 200);
   const int64_t logged_count = std::ranges::count(text, '\n') - 1;
   EXPECT_THAT(text, EndsWith(fmt::format(" dropped_count={}\n", kStreamCount - logged_count)));
 }
