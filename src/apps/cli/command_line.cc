@@ -4,9 +4,11 @@
 #include <charconv>
 #include <cstdio>
 #include <map>
+#include <stdexcept>
 #include <utility>
 
 #include "base/text.h"
+#include "cli/config_check.h"
 #include "io/descriptor.h"
 #include "io/host_info.h"
 #include "io/standard_streams.h"
@@ -102,8 +104,11 @@ int Command::RunProgram(int argument_count, const char* const* arguments,
   }
   try {
     return ReportResult(invocation.action().and_then(FlushStandardOutput));
+  } catch (const std::logic_error& error) {
+    // A reply lacks a key, or has a value of another type.
+    return ReportResult(tl::unexpected(ExplainException(invocation.config_path, error.what())));
   } catch (const std::exception& error) {
-    // Such as a report from a daemon of another version, or exhausted kernel resources.
+    // Such as exhausted kernel resources.
     return ReportResult(MakeError(ErrorCode::kIo, "{}", error.what()));
   }
 }

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/config_check.h"
 #include "cli/report_format.h"
 #include "crypto/aes_gcm.h"
 #include "daemon/daemon.h"
@@ -11,7 +12,7 @@ namespace vantage {
 namespace {
 
 Result<> CheckConfig(const std::string& path, bool is_json) {
-  const Result<Config> config = LoadConfig(path, ShareCheck::kPerformed);
+  const Result<Config> config = LoadCheckedConfig(path);
   if (is_json) {
     PrintJson(
         {{"file", path},

@@ -1,8 +1,10 @@
 #include <array>
 #include <cmath>
 #include <filesystem>
+#include <functional>
 
 #include "cli/commands.h"
+#include "cli/config_check.h"
 #include "cli/doctor.h"
 #include "cli/report_format.h"
 #include "identity/state_directory.h"
@@ -29,7 +31,7 @@ enum class Severity : uint8_t { kOk, kWarning, kError };
 class Doctor {
  public:
   void RunChecks(const std::string& config_path) {
-    const Result<Config> config = LoadConfig(config_path, ShareCheck::kPerformed);
+    const Result<Config> config = LoadCheckedConfig(config_path);
     if (!config) {
       AddCheck("configuration", Severity::kError, config.error().message,
                "Correct the file, or name another with --config.");
@@ -56,12 +58,15 @@ class Doctor {
              fmt::format("vantage {} is running: {}", GetText(status, "version"), health),
              "See the checks below.");
     for (const json::value& problem : status.at("membership_problems").as_array()) {
-      AddCheck(GetText(problem, "check"), Severity::kError, std::string(GetText(problem, "detail")),
-               std::string(GetText(problem, "fix")));
+      AddProblem(problem);
       // Members refuse this node, so the network checks would report a wrong cause.
       if (problem.at("check") == "certificate") {
         return;
       }
+    }
+    // A daemon of an earlier release lacks the key.
+    if (const json::value* problems = status.as_object().if_contains("service_problems")) {
+      std::ranges::for_each(problems->as_array(), std::bind_front(&Doctor::AddProblem, this));
     }
     // A user who may command the daemon need not be able to read its key.
     CheckCertificate(GetText(status, "certificate_expiry"),
@@ -113,6 +118,11 @@ class Doctor {
                                    {"result", kResultNames.at(static_cast<size_t>(severity))},
                                    {"detail", detail},
                                    {"fix", severity == Severity::kOk ? "" : fix}});
+  }
+
+  void AddProblem(const json::value& problem) {
+    AddCheck(GetText(problem, "check"), Severity::kError, std::string(GetText(problem, "detail")),
+             std::string(GetText(problem, "fix")));
   }
 
   void CheckShares(const Config& config) {
