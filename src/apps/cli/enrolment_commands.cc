@@ -198,11 +198,11 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
             .and_then([&] { return AcquireJoinKey(config.state_directory, random); })
             .and_then([&](const SigningKey& key) { return JoinMesh(*token, *name, key); })
             .and_then([&](const Enrolment& enrolment) {
+              // A referral may have led to an office that is not among the seeds.
               FileStateStore state_store(config.state_directory);
-              return (has_config ? SaveJoinAddress(state_store, enrolment.office_address)
-                                 : Result<>())
-                  .and_then(
-                      [&] { return SaveNewIdentity(config.state_directory, enrolment.identity); });
+              return SaveJoinAddress(state_store, enrolment.office_address).and_then([&] {
+                return SaveNewIdentity(config.state_directory, enrolment.identity);
+              });
             });
       });
   if (joined) {

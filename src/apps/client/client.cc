@@ -203,6 +203,15 @@ Result<> Stream::Close() {
   return connection_->CloseStream(*channel_, lock);
 }
 
+Result<> Stream::CloseWithError(const Error& error) {
+  Bytes payload;
+  ByteWriter writer(payload);
+  local_protocol::WriteError({error.code, error.message.substr(0, kMaxResetReasonSize)}, writer);
+  SetCallback(*connection_, *channel_, nullptr);
+  Lock lock = connection_->AcquireLock();
+  return connection_->CloseStream(*channel_, lock, payload);
+}
+
 void Stream::Reset(std::string_view reason) {
   ReleaseAndFlush(*connection_, *channel_, FrameType::kReset,
                   AsBytes(reason.substr(0, kMaxResetReasonSize)));

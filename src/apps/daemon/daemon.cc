@@ -27,6 +27,7 @@
 #include "daemon/offer_service.h"
 #include "daemon/policy_service.h"
 #include "daemon/seed_list.h"
+#include "daemon/service_monitor.h"
 #include "daemon/state_upgrade.h"
 #include "daemon/status_report.h"
 #include "daemon/stop_watchdog.h"
@@ -93,7 +94,10 @@ class Daemon {
             [this](Instant receive_time, const AddressPair& address, MutableByteView datagram) {
               HandleDatagram(receive_time, address, datagram);
             },
-            [this](const SocketAddress& remote) { return ListTcpPorts(GetView(), remote); }),
+            [this](const SocketAddress& remote) {
+              return ListTcpPorts(GetView(), remote,
+                                  enrolment_ && enrolment_->IsReferredAddress(remote));
+            }),
         local_addresses_(ListLocalAddresses(config_.listen)) {}
 
   Result<> Run() {
@@ -181,15 +185,7 @@ class Daemon {
           local_api_->AddCommand(
               "status", [this](const auto&, const ControlReply& reply) { RequestStatus(reply); });
           local_api_->AddCommand(
-              "reload",
-              [this](const auto&, const ControlReply& reply) {
-                reloader_.RequestReload([this, reply](const Result<>& status) {
-                  reply(status.map([this] {
-                    return boost::json::object{{"file", config_path_.string()},
-                                               {"settings_digest", config_.settings_digest}};
-                  }));
-                });
-              },
+              "reload", [this](const auto&, const ControlReply& reply) { RequestReload(reply); },
               Privilege::kAdministrator);
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           groups_.emplace(GetView(), *local_api_);
@@ -205,7 +201,18 @@ class Daemon {
         });
   }
 
+  void RequestReload(const ControlReply& reply) {
+    reloader_.RequestReload([this, reply](const Result<>& status) {
+      const boost::json::object response{{"file", config_path_.string()},
+                                         {"settings_digest", config_.settings_digest}};
+      service_monitor_->WaitForServers([reply, status, response](const Result<>& server_status) {
+        reply((status ? server_status : status).map([&] { return response; }));
+      });
+    });
+  }
+
   void StartAdministration() {
+    service_monitor_.emplace(GetView(), *share_server_, mirrors_);
     policy_.emplace(GetView(), *local_api_, [this] { HandlePolicyChange(); });
     support_.emplace(GetView(), *policy_, std::bind_front(&Daemon::RequestStatus, this),
                      *local_api_);
@@ -278,7 +285,8 @@ class Daemon {
             .gateway = *gateway_,
             .seeds = seeds_,
             .state_store = state_store_,
-            .mirrors = mirrors_};
+            .mirrors = mirrors_,
+            .service_monitor = service_monitor_};
   }
 
   NodeConfig BuildNodeConfig() const {
@@ -439,6 +447,7 @@ class Daemon {
     return CombineErrors({restart_status, listener_status, CatchThreadFailure([this] {
                             share_server_->Reconfigure(config_);
                             mirrors_.Reconfigure(config_);
+                            service_monitor_->ProbeShares();
                             return Result<>();
                           })});
   }
@@ -461,6 +470,7 @@ class Daemon {
       spdlog::info("draining");
       SystemdNotifier::NotifyStopping();
       phase_ = Phase::kDraining;
+      service_monitor_->Stop();
       mirrors_.Stop(0s);
       gateway_->StopAccepting();
       peer_service_->Stop();
@@ -526,6 +536,7 @@ class Daemon {
   transfer::MirrorService mirrors_{config_, transfer_log_};
   // Destroyed after `local_api_`, whose end fails the calls that its threads are blocked in.
   std::unique_ptr<transfer::ShareServer> share_server_;
+  std::optional<ServiceMonitor> service_monitor_;
   std::unique_ptr<LocalApiServer> local_api_;
   // Destroyed before `local_api_`, which holds the lock on the path of its socket.
   std::optional<PeerService> peer_service_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/timer.h"
@@ -13,6 +14,7 @@ struct Identity;
 class MeshSocket;
 class Node;
 class SeedList;
+class ServiceMonitor;
 namespace transfer {
 class MirrorService;
 }  // namespace transfer
@@ -30,6 +32,8 @@ struct DaemonView {
   const SeedList& seeds;
   FileStateStore& state_store;
   const transfer::MirrorService& mirrors;
+  // Has a value before the loop runs.
+  const std::optional<ServiceMonitor>& service_monitor;
 };
 
 }  // namespace vantage

@@ -150,7 +150,8 @@ void EnrolmentService::SendRenewalRequest(const RenewalRequest& request) {
   }
   const Bytes datagram = SealEnrolmentMessage(cipher_, request);
   const std::vector<SocketAddress> seeds = daemon_.seeds.GetAddresses();
-  std::set<SocketAddress> addresses = std::exchange(referrals_, {});
+  followed_referrals_ = std::exchange(referrals_, {});
+  std::set<SocketAddress> addresses = followed_referrals_;
   addresses.insert(seeds.begin(), seeds.end());
   for (const auto& [id, record] : daemon_.node.GetMembers().GetRecords()) {
     if (record->IsOffice()) {

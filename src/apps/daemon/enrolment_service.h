@@ -21,6 +21,10 @@ class EnrolmentService {
                    LocalApiServer& server);
 
   void HandleDatagram(const AddressPair& address, const SetupDatagram& datagram);
+  // True if a referral has sent the latest renewal request to `address`.
+  bool IsReferredAddress(const SocketAddress& address) const {
+    return followed_referrals_.contains(address);
+  }
 
  private:
   void SendReply(const AddressPair& address, std::string_view action,
@@ -48,6 +52,7 @@ class EnrolmentService {
   CertificateRenewer renewer_;
   // The next renewal request also goes to these addresses.
   std::set<SocketAddress> referrals_;
+  std::set<SocketAddress> followed_referrals_;
   // Carries the datagrams of a renewal where no direct path exists.
   Rpc rpc_;
 };

@@ -17,6 +17,7 @@ constexpr std::array kTracedNames = {kRevocationsStateName, kLogStateName};
 // Hidden like the generation markers, so that the same commands delete both.
 constexpr std::string_view kKeyFileName = ".generation-key";
 constexpr auto kSaveRetryInterval = std::chrono::seconds(5);
+constexpr auto kStalledSaveDuration = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -118,9 +119,11 @@ void FileStateStore::SavePendingValues(const std::stop_token& stop_token) {
         std::erase_if(earlier_receipts,
                       [](const auto& receipt) { return receipt.use_count() == 1; });
       }
+      save_start_time_ = std::chrono::steady_clock::now();
       lock.unlock();
       const Result<> status = WriteValue(entry.key(), entry.mapped().value);
       lock.lock();
+      save_start_time_.reset();
       if (status) {
         save_errors_.erase(entry.key());
         *entry.mapped().receipt = true;
@@ -169,6 +172,12 @@ Result<> FileStateStore::MarkUntracedCopies(std::string_view evidence_name) {
 
 std::optional<Error> FileStateStore::FindSaveError() {
   const std::scoped_lock lock(mutex_);
+  if (save_start_time_ &&
+      std::chrono::steady_clock::now() >= *save_start_time_ + kStalledSaveDuration) {
+    return Error{ErrorCode::kTimeout,
+                 fmt::format("the disk of state_dir {} has not completed a write within {} s",
+                             directory_.string(), kStalledSaveDuration.count())};
+  }
   return save_errors_.empty() ? std::nullopt : std::optional(save_errors_.begin()->second);
 }
 

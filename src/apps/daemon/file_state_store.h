@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <condition_variable>
 #include <filesystem>
 #include <map>
@@ -44,7 +45,7 @@ class FileStateStore final : public StateStore {
   // `evidence_name` has been copied since it was written, marks them and the log as copies.
   Result<> MarkUntracedCopies(std::string_view evidence_name);
 
-  // The error of a background save that has yet to succeed, if there is one.
+  // The error of a background save that has yet to succeed, or that has stalled, if there is one.
   std::optional<Error> FindSaveError();
   // Sets or clears such an error for a file of the directory that the caller writes and retries.
   void RecordSaveResult(const std::string& file_name, const Result<>& result);
@@ -75,6 +76,8 @@ class FileStateStore final : public StateStore {
   std::condition_variable_any condition_;
   std::map<std::string, PendingValue> pending_values_;
   std::map<std::string, Error> save_errors_;
+  // Of the background save in progress.
+  std::optional<std::chrono::steady_clock::time_point> save_start_time_;
   std::jthread thread_;
 };
 

@@ -193,19 +193,23 @@ std::vector<MembershipProblem> ListMembershipProblems(const DaemonView& daemon) 
   return problems;
 }
 
-MembershipProblemLogger::MembershipProblemLogger(const DaemonView& daemon)
-    : daemon_(daemon), timer_(daemon.runtime, [this] { LogNewProblems(); }) {
-  LogNewProblems();
-}
-
-void MembershipProblemLogger::LogNewProblems() {
-  const std::vector<MembershipProblem> previous =
-      std::exchange(problems_, ListMembershipProblems(daemon_));
-  for (const MembershipProblem& problem : problems_) {
-    if (std::ranges::find(previous, problem) == previous.end()) {
+void LogNewProblems(std::vector<MembershipProblem> problems,
+                    std::vector<MembershipProblem>& logged_problems) {
+  for (const MembershipProblem& problem : problems) {
+    if (std::ranges::find(logged_problems, problem) == logged_problems.end()) {
       spdlog::error("{}. {}", problem.detail, problem.fix);
     }
   }
+  logged_problems = std::move(problems);
+}
+
+MembershipProblemLogger::MembershipProblemLogger(const DaemonView& daemon)
+    : daemon_(daemon), timer_(daemon.runtime, [this] { CheckProblems(); }) {
+  CheckProblems();
+}
+
+void MembershipProblemLogger::CheckProblems() {
+  LogNewProblems(ListMembershipProblems(daemon_), problems_);
   timer_.ArmAfter(kLogInterval);
 }
 

@@ -21,13 +21,17 @@ struct MembershipProblem {
 // The root cause comes first.
 std::vector<MembershipProblem> ListMembershipProblems(const DaemonView& daemon);
 
+// Logs those of `problems` that `logged_problems` lacks, and then replaces that list.
+void LogNewProblems(std::vector<MembershipProblem> problems,
+                    std::vector<MembershipProblem>& logged_problems);
+
 // Logs each problem when it appears.
 class MembershipProblemLogger {
  public:
   explicit MembershipProblemLogger(const DaemonView& daemon);
 
  private:
-  void LogNewProblems();
+  void CheckProblems();
 
   DaemonView daemon_;
   std::vector<MembershipProblem> problems_;

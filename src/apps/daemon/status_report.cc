@@ -8,6 +8,7 @@
 #include "daemon/membership_problems.h"
 #include "daemon/policy_service.h"
 #include "daemon/seed_list.h"
+#include "daemon/service_monitor.h"
 #include "gateway/gateway.h"
 #include "gateway/local_resolver.h"
 #include "io/mesh_socket.h"
@@ -196,6 +197,9 @@ std::string DescribeHealth(const DaemonView& daemon, bool is_ready, size_t link_
   if (!is_ready) {
     return "starting";
   }
+  if (const auto problems = daemon.service_monitor->ListProblems(); !problems.empty()) {
+    return problems.front().detail;
+  }
   const std::string problem = daemon.mirrors.DescribeProblem();
   return problem.empty() ? "ok" : problem;
 }
@@ -222,6 +226,7 @@ json::object BuildStatusReport(const DaemonView& daemon, const PolicyService& po
       {"ready", status.ready},
       {"config_problem", DescribeConfigProblem(daemon)},
       {"membership_problems", ToJsonArray(ListMembershipProblems(daemon), DescribeProblem)},
+      {"service_problems", ToJsonArray(daemon.service_monitor->ListProblems(), DescribeProblem)},
       {"policy", policy.DescribeState()},
       {"mirrors", daemon.mirrors.DescribeMirrors()},
       {"member_count", status.member_count},

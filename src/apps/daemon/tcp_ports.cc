@@ -10,7 +10,8 @@
 
 namespace vantage {
 
-std::vector<uint16_t> ListTcpPorts(const DaemonView& daemon, const SocketAddress& remote) {
+std::vector<uint16_t> ListTcpPorts(const DaemonView& daemon, const SocketAddress& remote,
+                                   bool is_referred) {
   const Replica& replica = daemon.node.GetRouter().GetDirectory().GetReplica();
   uint16_t record_port = 0;
   for (const NodeId office : replica.GetOffices()) {
@@ -21,7 +22,8 @@ std::vector<uint16_t> ListTcpPorts(const DaemonView& daemon, const SocketAddress
     }
   }
   // A seed's record may be old. A node without records knows only seeds and its join address.
-  if (Contains(daemon.seeds.GetAddresses(), remote) || replica.GetOffices().empty()) {
+  if (is_referred || Contains(daemon.seeds.GetAddresses(), remote) ||
+      replica.GetOffices().empty()) {
     return GuessTcpPorts(remote, {record_port, daemon.config.seed_tcp_port});
   }
   return record_port != 0 ? std::vector{record_port} : std::vector<uint16_t>();

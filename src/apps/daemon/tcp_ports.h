@@ -8,6 +8,8 @@
 namespace vantage {
 
 // Returns the ports at which the office with the UDP address `remote` may take links over TCP.
-std::vector<uint16_t> ListTcpPorts(const DaemonView& daemon, const SocketAddress& remote);
+// `is_referred` tells that an office has named that address as a signer's.
+std::vector<uint16_t> ListTcpPorts(const DaemonView& daemon, const SocketAddress& remote,
+                                   bool is_referred);
 
 }  // namespace vantage

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace vantage {
 namespace {
 
@@ -11,6 +13,7 @@ using local_protocol::kWindowSize;
 
 // What one stream sends before the next one's turn.
 constexpr size_t kReadQuantum = size_t{32} << 10;
+constexpr size_t kMaxErrorMessageSize = 256;
 
 }  // namespace
 
@@ -70,6 +73,14 @@ Result<> LocalStream::HandleFrame(const local_protocol::Frame& frame) {
       return is_illegal ? MakeFrameError(frame) : Result<>();
     }
     case FrameType::kClose:
+      if (!frame.payload.empty()) {
+        Error error = local_protocol::ReadError(reader);
+        if (!reader.IsComplete() || error.code > ErrorCode::kConflict) {
+          return MakeFrameError(frame);
+        }
+        error.message = MaskUnprintable(error.message.substr(0, kMaxErrorMessageSize));
+        host_.SetApplicationError(handle_, std::move(error));
+      }
       is_closing_ = true;
       // The peer must not wait for a commit while the close waits for the peer to read.
       if (!pending_.IsEmpty()) {

@@ -51,7 +51,7 @@ Result<> MessageStream::Flush() {
 void MessageStream::CloseWithError(const Error& error) {
   QueueError(error);
   if (Flush()) {
-    stream_.Close();
+    stream_.CloseWithError(error);
   } else {
     stream_.Reset();
   }

@@ -82,7 +82,8 @@ bool HasStorage(const MountPoints& mount_points, const std::filesystem::path& mo
 
 Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
                                                     const std::string& key, const std::string& path,
-                                                    const ReplacementPredicate& may_be_replaced) {
+                                                    const ReplacementPredicate& may_be_replaced,
+                                                    RecordAccess access) {
   ASSIGN_OR_RETURN(const MountPoints mount_points, ListMountPoints(path));
   ASSIGN_OR_RETURN(const MountRecord old_record, LoadRecord(record_path, path));
   MountRecord record{key};
@@ -120,7 +121,8 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
     record.identities[mount_point] = identity;
   }
   // What the record lacks is mounted now, and the next call tries again.
-  if (record != old_record && (!old_record.key.empty() || !record.identities.empty())) {
+  if (access == RecordAccess::kUpdate && record != old_record &&
+      (!old_record.key.empty() || !record.identities.empty())) {
     static_cast<void>(WriteDurableFile(record_path, EncodeRecord(record), ExistingFile::kReplace)
                           .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
   }

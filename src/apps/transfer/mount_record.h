@@ -18,13 +18,17 @@ namespace vantage::transfer {
 // True if another whole file system may replace the recorded one at `mount_point`.
 using ReplacementPredicate = std::function<bool(const std::string& mount_point)>;
 
+// With kRead, the result is the same, and the record stays unchanged.
+enum class RecordAccess : uint8_t { kUpdate, kRead };
+
 // Adds the mount points at, above and below the canonical `path` to the file `record_path`, and
 // returns those of earlier calls with the same `key` that are not mounted now. Forgets one below
 // `path` whose directory has been removed from its disk. Fails if the record is damaged; errors
 // name local paths.
 Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
                                                     const std::string& key, const std::string& path,
-                                                    const ReplacementPredicate& may_be_replaced);
+                                                    const ReplacementPredicate& may_be_replaced,
+                                                    RecordAccess access = RecordAccess::kUpdate);
 // Returns a mount point at or above `path` that `record_path` names, and that has no whole file
 // system and not its recorded storage. Writes nothing.
 Result<std::optional<std::string>> FindUnmountedAncestor(const std::filesystem::path& record_path,

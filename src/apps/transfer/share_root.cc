@@ -48,14 +48,16 @@ Result<std::vector<OfferedMirror>> ListOfferedMirrors(const Config& config, cons
 Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                                                       const Config& config,
                                                       const std::string& root_path,
-                                                      const ShareLayout& layout) {
+                                                      const ShareLayout& layout, RootUse use) {
   const std::filesystem::path record_path = config.state_directory / "share-mounts" / share.name;
-  Result<std::vector<std::string>> unmounted_paths =
-      FindUnmountedPaths(record_path, root_path, root_path, [&](const std::string& mount_point) {
+  Result<std::vector<std::string>> unmounted_paths = FindUnmountedPaths(
+      record_path, root_path, root_path,
+      [&](const std::string& mount_point) {
         // A mirror fills a new disk before that is offered.
         return layout.IsMirrored(GetRelativePath(mount_point, root_path).value_or(""));
-      });
-  if (!unmounted_paths) {
+      },
+      use == RootUse::kProbe ? RecordAccess::kRead : RecordAccess::kUpdate);
+  if (!unmounted_paths && use == RootUse::kRequest) {
     // A member must not learn this node's paths.
     spdlog::warn("share {}: {}", QuoteText(share.name), unmounted_paths.error().message);
     return MakeError(unmounted_paths.error().code,
@@ -63,10 +65,15 @@ Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                      "the cause",
                      QuoteText(share.name));
   }
+  RETURN_IF_ERROR(unmounted_paths);
   for (std::string& path : *unmounted_paths) {
-    spdlog::warn(
-        "share {}: {} is not mounted, or has another disk; if that is permanent, delete {}",
-        QuoteText(share.name), QuoteText(path), record_path.string());
+    const std::string problem =
+        fmt::format("{} is not mounted, or has another disk; if that is permanent, delete {}",
+                    QuoteText(path), record_path.string());
+    if (use == RootUse::kProbe) {
+      return MakeError(ErrorCode::kIo, "{}", problem);
+    }
+    spdlog::warn("share {}: {}", QuoteText(share.name), problem);
     path = GetRelativePath(path, root_path).value_or("");
     if (path.empty()) {
       return MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
@@ -169,7 +176,7 @@ Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config,
 }
 
 Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
-                                PathInspector& inspector) {
+                                PathInspector& inspector, RootUse use) {
   FileSystem& file_system = GetNativeFileSystem();
   ASSIGN_OR_RETURN(DirectoryPointer start,
                    file_system.OpenRoot("/", share.name, Confinement::kNone));
@@ -185,7 +192,7 @@ Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
   ASSIGN_OR_RETURN(root.layout.mirrors,
                    ListOfferedMirrors(config, *root.directory, root_path, inspector));
   ASSIGN_OR_RETURN(root.layout.unmounted_paths,
-                   CheckAndRecordMounts(share, config, root_path, root.layout));
+                   CheckAndRecordMounts(share, config, root_path, root.layout, use));
   // The check applies to the opened directory only if no mount has come or gone meanwhile.
   if (const auto status = InspectDirectory(file_system, root_path);
       !status || !status->IsSameInode(resolver.current.status)) {

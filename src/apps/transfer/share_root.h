@@ -32,12 +32,16 @@ struct ShareRoot {
   ShareLayout layout;
 };
 
+// A probe neither records nor logs anything, also fails for a missing mount below the root, and
+// has errors that name local paths.
+enum class RootUse : uint8_t { kRequest, kProbe };
+
 // Opens the directory of `share` for one request. Fails with kDenied if its path passes through a
 // symlink that a member or an unprivileged user could have aimed at another's files, or if the
 // opened directory violates the conditions of CheckShares(). Fails with kIo while the file system
 // that last held the share is not mounted.
 Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
-                                PathInspector& inspector);
+                                PathInspector& inspector, RootUse use = RootUse::kRequest);
 
 // Returns a number other than zero that stays equal while this node keeps either its `state_dir` or
 // the directory `root` of `share`. A node that has lost both has lost the share's files too.

@@ -75,10 +75,10 @@ void RefuseStream(client::Stream& stream, const Error& error) {
 
 ShareServer::ShareServer(const Config& config, std::shared_ptr<TransferLog> log,
                          SnapshotPublisher publisher)
-    : socket_path_(config.socket_path),
-      log_(std::move(log)),
+    : log_(std::move(log)),
       publisher_(std::move(publisher)),
-      cache_(config.state_directory) {
+      cache_(config.state_directory),
+      accept_thread_(config.socket_path, kServiceName, "shares") {
   Reconfigure(config);
 }
 
@@ -87,15 +87,7 @@ ShareServer::~ShareServer() = default;
 void ShareServer::Reconfigure(const Config& config) {
   std::unique_lock lock(mutex_);
   config_ = std::make_shared<const Config>(config);
-  if (!config.shares.empty() && !accept_thread_.joinable()) {
-    accept_thread_ = TryStartThread([this](const std::stop_token& stop) {
-      AcceptTransfers(stop);
-      accept_thread_ended_.release();
-    });
-    if (!accept_thread_.joinable()) {
-      spdlog::error("cannot serve shares until a reload: the process is at its thread limit");
-    }
-  }
+  StartThread();
   StartMaintenance();
   for (Worker& worker : workers_) {
     if (worker.request && AuthorizeRequest(*config_, worker.request->request,
@@ -108,9 +100,16 @@ void ShareServer::Reconfigure(const Config& config) {
   downloads_.Sweep();
 }
 
+void ShareServer::StartThread() {
+  // Only this thread writes `config_`.
+  if (!config_->shares.empty()) {
+    accept_thread_.Start(std::bind_front(&ShareServer::Run, this));
+  }
+}
+
 bool ShareServer::Stop(Duration timeout) {
-  accept_thread_.request_stop();
-  return !accept_thread_.joinable() || accept_thread_ended_.try_acquire_for(timeout);
+  accept_thread_.RequestStop();
+  return !accept_thread_.HasStarted() || accept_thread_ended_.try_acquire_for(timeout);
 }
 
 void ShareServer::StartMaintenance() {
@@ -141,22 +140,26 @@ void ShareServer::StartMaintenance() {
   }
 }
 
-void ShareServer::AcceptTransfers(const std::stop_token& stop) {
-  Result<client::Listener> listener =
-      client::Client::Open(socket_path_).and_then([](client::Client client) {
-        return client.Listen(kServiceName, {"*"});
-      });
-  if (!listener) {
-    spdlog::error("cannot serve shares: {}", listener.error().ToString());
-    return;
-  }
-  const std::stop_callback close_listener(stop, [&] { listener->Close(); });
-  Instant sweep_time = ReadMonotonicClock();
+void ShareServer::Run(const std::stop_token& stop) {
   // AdmitPeer() limits them.
   std::optional<ThreadPool> threads(SIZE_MAX);
+  while (std::optional<client::Listener> listener = accept_thread_.Listen(stop)) {
+    const std::stop_callback close_listener(stop, [&] { listener->Close(); });
+    AcceptTransfers(*listener, *threads);
+  }
+  for (const std::lock_guard lock(mutex_); Worker & worker : workers_) {
+    worker.stream.Reset("the peer's daemon is stopping");
+  }
+  threads.reset();
+  downloads_.Stop();
+  accept_thread_ended_.release();
+}
+
+void ShareServer::AcceptTransfers(client::Listener& listener, ThreadPool& threads) {
+  Instant sweep_time = ReadMonotonicClock();
   const Instant start_time = ReadMonotonicClock();
   for (Instant maintenance_time = start_time + kMinMaintenanceInterval;;) {
-    Result<client::Stream> stream = listener->Accept(kSweepInterval);
+    Result<client::Stream> stream = listener.Accept(kSweepInterval);
     if (!stream && stream.error().code != ErrorCode::kTimeout) {
       break;
     }
@@ -174,14 +177,9 @@ void ShareServer::AcceptTransfers(const std::stop_token& stop) {
       StartMaintenance();
     }
     if (stream) {
-      StartWorker(std::move(*stream), *threads);
+      StartWorker(std::move(*stream), threads);
     }
   }
-  for (const std::lock_guard lock(mutex_); Worker & worker : workers_) {
-    worker.stream.Reset("the peer's daemon is stopping");
-  }
-  threads.reset();
-  downloads_.Stop();
 }
 
 void ShareServer::StartWorker(client::Stream stream, ThreadPool& threads) {
@@ -281,6 +279,11 @@ void ShareServer::Worker::RecordResult(const Result<>& result) const {
   LogAttempt(stream, description, progress, result);
 }
 
+void ShareServer::Worker::Finish(const Result<>& result) {
+  RecordResult(result);
+  std::ignore = result ? stream.Close() : stream.CloseWithError(result.error());
+}
+
 void ShareServer::ServeStream(Worker& worker) {
   worker.description = kUnknownRequest;
   std::optional<Summary> summary;
@@ -296,8 +299,7 @@ void ShareServer::ServeStream(Worker& worker) {
     worker.RecordResult(status);
     worker.messages.CloseWithError(status.error());
   } else if (summary) {
-    worker.RecordResult(CheckFailures(*summary));
-    worker.stream.Close();
+    worker.Finish(CheckFailures(*summary));
   }
 }
 
@@ -333,8 +335,7 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
     return publisher_({share, source, snapshot}, worker.stream.GetPeer().name);
   };
   download.on_end = [this, &worker](const Result<Summary>& result) {
-    worker.RecordResult(result.and_then(CheckFailures));
-    worker.stream.Close();
+    worker.Finish(result.and_then(CheckFailures));
     ReleaseWorker(worker);
   };
   ++worker.user_count;

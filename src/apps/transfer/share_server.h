@@ -16,6 +16,7 @@
 #include "transfer/message_stream.h"
 #include "transfer/path_inspector.h"
 #include "transfer/request_handler.h"
+#include "transfer/server_thread.h"
 #include "transfer/share_root_batcher.h"
 #include "transfer/transfer_log.h"
 
@@ -48,6 +49,9 @@ class ShareServer {
 
   // Resets the running transfers that `config` does not allow.
   void Reconfigure(const Config& config);
+  // Does nothing unless there are shares and the thread has failed to start.
+  void StartThread();
+  const ServerThread& GetThread() const { return accept_thread_; }
   // As the destructor, but returns false after `timeout`. Destruction may then block for ever.
   bool Stop(Duration timeout);
 
@@ -69,6 +73,8 @@ class ShareServer {
 
     // Logs the attempt.
     void RecordResult(const Result<>& result) const;
+    // Does so, and closes the stream, for a request whose peer already has the result.
+    void Finish(const Result<>& result);
     // True if its thread outlives its stream, as when it is blocked in a stalled file system.
     bool IsAbandoned() const { return request && stream.GetError(); }
   };
@@ -81,7 +87,9 @@ class ShareServer {
     std::set<std::pair<std::string, std::filesystem::path>> maintained_shares;
   };
 
-  void AcceptTransfers(const std::stop_token& stop);
+  void Run(const std::stop_token& stop);
+  // Returns once `listener` has failed or been closed.
+  void AcceptTransfers(client::Listener& listener, ThreadPool& threads);
   // Records the mount of each share and deletes its expired data. Requires `mutex_`.
   void StartMaintenance();
   void StartWorker(client::Stream stream, ThreadPool& threads);
@@ -96,7 +104,6 @@ class ShareServer {
   Result<std::optional<Summary>> ServeRequest(Worker& worker, const Request& request);
   Result<> AuthorizeWorker(Worker& worker, const Request& request);
 
-  const std::filesystem::path socket_path_;
   const std::shared_ptr<TransferLog> log_;
   const SnapshotPublisher publisher_;
   TransferCache cache_;
@@ -114,7 +121,7 @@ class ShareServer {
   DownloadServer downloads_{cache_};
   // Released when `accept_thread_` has joined the workers.
   std::binary_semaphore accept_thread_ended_{0};
-  std::jthread accept_thread_;
+  ServerThread accept_thread_;
 };
 
 }  // namespace vantage::transfer

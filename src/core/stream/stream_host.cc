@@ -393,6 +393,12 @@ void StreamHost::Reset(StreamHandle handle, std::string_view reason) {
   Refuse(handle, {ErrorCode::kReset, std::string(reason)});
 }
 
+void StreamHost::SetApplicationError(StreamHandle handle, Error error) {
+  if (const Stream* stream = table_->FindStream(handle)) {
+    table_->SetApplicationError(*stream, std::move(error));
+  }
+}
+
 void StreamHost::FailWithLostOutput(StreamHandle handle, std::string_view reason) {
   if (Stream* stream = table_->FindStream(handle)) {
     stream->has_lost_output = true;

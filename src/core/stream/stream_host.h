@@ -65,6 +65,9 @@ class StreamHost {
   // `observer` runs once for each incoming stream of a service whose name does not start with "_".
   // It must not call the host.
   void SetAccessObserver(AccessObserver observer);
+  // For an application that tells the opener of an error in its own protocol. The AccessObserver
+  // gets `error` however the stream ends from now on, and kDenied as a refusal.
+  void SetApplicationError(StreamHandle handle, Error error);
 
   // The stream is writable at once; data written before the node next sends leaves with the open.
   // `service` has 1 to 63 bytes and is compared without case.

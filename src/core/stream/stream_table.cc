@@ -199,10 +199,15 @@ void StreamTable::ReportEnd(const Stream& stream, const Error* error) const {
   if (stream.is_opener || stream.error) {
     return;
   }
+  bool is_accepted = stream.is_accepted;
+  if (const auto entry = application_errors_.find(&stream); entry != application_errors_.end()) {
+    error = &entry->second;
+    is_accepted = is_accepted && error->code != ErrorCode::kDenied;
+  }
   const DatagramChannel* datagrams = stream.datagrams.get();
   ReportAccess({.member = stream.peer.name,
                 .service = stream.service,
-                .is_accepted = stream.is_accepted,
+                .is_accepted = is_accepted,
                 .error = error,
                 .received_bytes = stream.receive.GetContiguousOffset() +
                                   (datagrams != nullptr ? datagrams->GetReceivedBytes() : 0),
@@ -213,6 +218,7 @@ void StreamTable::ReportEnd(const Stream& stream, const Error* error) const {
 void StreamTable::Destroy(Stream& stream) {
   const Error reset{ErrorCode::kReset};
   ReportEnd(stream, stream.has_reset_end || stream.sends_reset_end ? &reset : nullptr);
+  application_errors_.erase(&stream);
   if (dispatcher_ != nullptr) {
     dispatcher_->HandleDestruction(stream.handle);
   }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 #include <vector>
 
 #include "base/error.h"
@@ -108,6 +109,9 @@ class StreamTable {
 
   void SetAccessObserver(AccessObserver observer) { access_observer_ = std::move(observer); }
   void ReportAccess(const StreamAccess& access) const;
+  void SetApplicationError(const Stream& stream, Error error) {
+    application_errors_.insert_or_assign(&stream, std::move(error));
+  }
   void SetClosedFailureObserver(ClosedFailureObserver observer) {
     closed_failure_observer_ = std::move(observer);
   }
@@ -148,6 +152,8 @@ class StreamTable {
   TransmitObserver transmit_observer_;
   ClosedFailureObserver closed_failure_observer_;
   AccessObserver access_observer_;
+  // Few streams have one, so it is no field of each. It is never iterated.
+  std::unordered_map<const Stream*, Error> application_errors_;
   // The service names in use, with the number of streams that refer to each.
   std::map<std::string, size_t> service_names_;
   boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;

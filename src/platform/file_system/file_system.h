@@ -176,6 +176,9 @@ class Directory : public FileHandle {
   // group and ACL that it would have got there.
   virtual std::string DescribeInheritance() const = 0;
   virtual Result<uint64_t> GetAvailableSize() const = 0;
+  // Fails if it is known that this process cannot open entries here or, with `includes_writing`,
+  // create them.
+  virtual Result<> CheckAccess(bool /*includes_writing*/) const { return {}; }
   // Takes an advisory lock until this handle closes. Returns false if another handle has it.
   virtual Result<bool> TryLock() const = 0;
 };

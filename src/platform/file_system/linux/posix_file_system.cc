@@ -432,6 +432,12 @@ class PosixDirectory final : public PosixHandle<Directory> {
     });
   }
 
+  Result<> CheckAccess(bool includes_writing) const override {
+    return CheckCall(
+        faccessat(GetDescriptor(), ".", includes_writing ? W_OK | X_OK : X_OK, AT_EACCESS) == 0,
+        includes_writing ? "write to" : "open", *this);
+  }
+
   Result<bool> TryLock() const override {
     if (flock(GetDescriptor(), LOCK_EX | LOCK_NB) == 0) {
       return true;

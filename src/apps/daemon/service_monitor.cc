@@ -1,0 +1,113 @@
+#include "daemon/service_monitor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "directory/directory.h"
+#include "node/node.h"
+#include "routing/router.h"
+#include "transfer/share_server.h"
+
+namespace vantage {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kProbeInterval = 5s;
+constexpr Duration kServerPollInterval = 5ms;
+// As for an office that is cut off, so that the restart of a voter raises no alarm.
+constexpr int kNoQuorumAlarmCount = OfficeLease::kAlarmAge / kCheckInterval;
+
+// Fails at a ready office whose log cannot commit.
+Result<> CheckQuorum(const DaemonView& daemon) {
+  Router& router = daemon.node.GetRouter();
+  const ControlContext& context = router.GetContext();
+  if (!context.is_office || !router.GetDirectory().GetCatchUpMonitor().IsReady()) {
+    return {};
+  }
+  const MemberLog& log = router.GetDirectory().GetLog();
+  return log.CheckCurrent().and_then([&]() -> Result<> {
+    const std::vector<Voter> voters = log.GetVoters();
+    std::vector<std::string> missing_names;
+    for (const Voter& voter : voters) {
+      if (voter.GetId() != context.self && !context.FindLink(voter.GetId())) {
+        missing_names.push_back(voter.name);
+      }
+    }
+    if (voters.size() - missing_names.size() > log.GetState().voters.size() / 2) {
+      return {};
+    }
+    return MakeError(ErrorCode::kUnreachable,
+                     "this office has no quorum of the voting offices: no link to {}",
+                     fmt::join(missing_names, ", "));
+  });
+}
+
+}  // namespace
+
+ServiceMonitor::ServiceMonitor(const DaemonView& daemon, transfer::ShareServer& shares,
+                               transfer::MirrorService& mirrors)
+    : daemon_(daemon),
+      shares_(shares),
+      mirrors_(mirrors),
+      timer_(daemon.runtime, [this] { RunChecks(); }),
+      wait_timer_(daemon.runtime, [this] { CompleteWaits(); }) {
+  RunChecks();
+}
+
+Result<> ServiceMonitor::CheckServers() const {
+  return daemon_.config.shares.empty() ? Result<>() : shares_.GetThread().GetStatus();
+}
+
+void ServiceMonitor::WaitForServers(std::function<void(const Result<>& status)> callback) {
+  waits_.push_back(std::move(callback));
+  CompleteWaits();
+}
+
+void ServiceMonitor::CompleteWaits() {
+  if (shares_.GetThread().IsStarting()) {
+    wait_timer_.ArmAfter(kServerPollInterval);
+    return;
+  }
+  const Result<> status = CheckServers();
+  for (const auto& callback : std::exchange(waits_, {})) {
+    callback(status);
+  }
+}
+
+std::vector<MembershipProblem> ServiceMonitor::ListProblems() const {
+  std::vector<MembershipProblem> problems;
+  if (const Result<> status = CheckServers(); !status) {
+    problems.push_back({"daemon", status.error().message,
+                        "Raise the limit that is reached, or end the programs that use it up. The "
+                        "daemon keeps trying."});
+  }
+  for (std::string& detail : share_probe_.ListProblems()) {
+    problems.push_back({"share", std::move(detail),
+                        "Check the share's path and disk. The daemon's user must be able to read "
+                        "it, and with allow_write to write it."});
+  }
+  // A membership problem names the cause more exactly.
+  if (no_quorum_count_ == kNoQuorumAlarmCount && ListMembershipProblems(daemon_).empty()) {
+    if (const Result<> status = CheckQuorum(daemon_); !status) {
+      problems.push_back(
+          {"quorum", "joins and changes of groups and policy fail: " + status.error().message,
+           "Start the voting offices that are down, or revoke those that are gone."});
+    }
+  }
+  return problems;
+}
+
+void ServiceMonitor::RunChecks() {
+  shares_.StartThread();
+  if (const Instant now = daemon_.runtime.GetNow(); now >= next_probe_time_) {
+    next_probe_time_ = now + kProbeInterval;
+    ProbeShares();
+  }
+  no_quorum_count_ = CheckQuorum(daemon_) ? 0 : std::min(no_quorum_count_ + 1, kNoQuorumAlarmCount);
+  LogNewProblems(ListProblems(), logged_problems_);
+  timer_.ArmAfter(kCheckInterval);
+}
+
+}  // namespace vantage

@@ -1,0 +1,102 @@
+#include "transfer/share_probe.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "io/system.h"
+#include "transfer/result_macros.h"
+#include "transfer/share_root.h"
+
+namespace vantage::transfer {
+namespace {
+
+constexpr Duration kStallDuration = 15s;
+// A file system that has less refuses the records of almost every transaction.
+constexpr uint64_t kMinAvailableSize = 64 << 10;
+
+Result<> CheckAcceptsWrites(const Directory& directory) {
+  RETURN_IF_ERROR(directory.CheckAccess(/*includes_writing=*/true));
+  ASSIGN_OR_RETURN(const uint64_t available_size, directory.GetAvailableSize());
+  return available_size >= kMinAvailableSize ? Result<>()
+                                             : MakeError(ErrorCode::kIo, "its disk is full");
+}
+
+// An administrator may own the root, and give the daemon only directories or disks in it.
+Result<> CheckShareAcceptsWrites(const Directory& root) {
+  const Result<> status = CheckAcceptsWrites(root);
+  const auto accepts_writes = [&](const DirectoryEntry& entry) {
+    return entry.is_directory && root.OpenDirectory(entry.name).and_then([](const auto& child) {
+      return CheckAcceptsWrites(*child);
+    });
+  };
+  return status || std::ranges::any_of(root.ListChildren().value_or(std::vector<DirectoryEntry>()),
+                                       accepts_writes)
+             ? Result<>()
+             : status;
+}
+
+Result<> ProbeShare(const ShareConfig& share, const Config& config, PathInspector& inspector) {
+  ASSIGN_OR_RETURN(const ShareRoot root, OpenShareRoot(share, config, inspector, RootUse::kProbe));
+  RETURN_IF_ERROR(root.directory->CheckAccess(/*includes_writing=*/false));
+  return share.allow_write.empty() ? Result<>() : CheckShareAcceptsWrites(*root.directory);
+}
+
+}  // namespace
+
+void ShareProbe::StartProbes(const Config& config) {
+  auto previous_states = std::exchange(states_, {});
+  const auto shared_config =
+      config.shares.empty() ? nullptr : std::make_shared<const Config>(config);
+  for (const ShareConfig& share : config.shares) {
+    std::shared_ptr<State>& previous = previous_states[{share.name, share.path}];
+    const std::shared_ptr<State> state = previous ? previous : std::make_shared<State>();
+    states_[{share.name, share.path}] = state;
+    const std::lock_guard lock(state->mutex);
+    state->next_config = shared_config;
+    if (state->start_time) {
+      continue;
+    }
+    std::jthread thread =
+        TryStartThread([state, name = share.name, inspector = inspector_](const std::stop_token&) {
+          RunProbes(*state, name, *inspector);
+        });
+    if (thread.joinable()) {
+      state->start_time = ReadMonotonicClock();
+      thread.detach();
+    } else {
+      state->status = MakeError(ErrorCode::kOverloaded, "the process is at its thread limit");
+    }
+  }
+}
+
+void ShareProbe::RunProbes(State& state, const std::string& name, PathInspector& inspector) {
+  std::unique_lock lock(state.mutex);
+  while (const std::shared_ptr<const Config> config = std::exchange(state.next_config, nullptr)) {
+    state.start_time = ReadMonotonicClock();
+    lock.unlock();
+    Result<> status = ProbeShare(*std::ranges::find(config->shares, name, &ShareConfig::name),
+                                 *config, inspector);
+    lock.lock();
+    state.status = std::move(status);
+  }
+  state.start_time.reset();
+}
+
+std::vector<std::string> ShareProbe::ListProblems() const {
+  std::vector<std::string> problems;
+  for (const auto& [key, state] : states_) {
+    const std::lock_guard lock(state->mutex);
+    const Result<> status =
+        state->start_time && ReadMonotonicClock() >= *state->start_time + kStallDuration
+            ? MakeError(ErrorCode::kTimeout, "its file system has not answered within {} s",
+                        kStallDuration / 1s)
+            : state->status;
+    if (!status) {
+      problems.push_back(fmt::format("share {} at {}: {}", QuoteText(key.first),
+                                     MaskUnprintable(key.second.string()), status.error().message));
+    }
+  }
+  return problems;
+}
+
+}  // namespace vantage::transfer
