@@ -1,6 +1,7 @@
-// DNS queries, host tables, port lists and hosts files.
+// DNS queries, host tables, port lists, hosts files and resolv.conf.
 
 #include "fuzz/fuzz_target.h"
+#include "gateway/dns_forwarder.h"
 #include "gateway/dns_message.h"
 #include "gateway/hosts_file.h"
 #include "membership/host_table.h"
@@ -38,6 +39,7 @@ std::vector<Bytes> ListSeedInputs() {
   using std::string_view_literals::operator""sv;
   return {CopyBytes(AsBytes("id\1\0\0\1\0\0\0\0\0\0\1a\7example\0\0\1\0\1"sv)),
           EncodeHostTable({{"a.example", Protocol::kTcp, {443, 445}, "assets"}}),
+          CopyBytes(AsBytes("nameserver 127.128.1.2\nnameserver ::1 # x\n")),
           CopyBytes(AsBytes("80, 443,27000-27009")),
           CopyBytes(AsBytes("127.128.1.2 b.example # managed by vantage")),
           CopyBytes(AsBytes(FormatHostEntries({{"b.example", kAddress}})))};
@@ -46,6 +48,9 @@ std::vector<Bytes> ListSeedInputs() {
 void RunInput(ByteView input) {
   CheckDnsQuery(input);
   CheckHostsFile(AsText(input));
+  const SocketAddress own_address = SocketAddress::FromIpv4(kAddress, 53);
+  CheckInvariant(FindNextNameServer(AsText(input), own_address) != own_address,
+                 "the resolver never forwards to itself");
   if (const Result<HostTable> table = DecodeHostTable(input)) {
     CheckInvariant(DecodeHostTable(EncodeHostTable(*table)).value() == *table,
                    "a table round-trips");

@@ -8,6 +8,7 @@ import threading
 ADDRESSES = {1: (socket.AF_INET, "127.0.0.1"), 28: (socket.AF_INET6, "::1")}
 RESPONSE_FLAGS = 0x8180
 SERVER_FAILURE = 2
+NAME_ERROR = 3
 
 
 class NameServer:
@@ -16,6 +17,8 @@ class NameServer:
     def __init__(self, host: str = "127.0.0.1") -> None:
         self.failing_families: set[int] = set()
         self.failure_count = 0
+        # If false, every answer is NXDOMAIN.
+        self.has_names = True
         family, _, _, _, address = socket.getaddrinfo(host, 53, flags=socket.AI_NUMERICHOST)[0]
         self._socket = socket.socket(family, socket.SOCK_DGRAM)
         self._socket.bind(address)
@@ -43,6 +46,8 @@ class NameServer:
         if family in self.failing_families or b"\6broken\4test" in question:
             self.failure_count += 1
             flags |= SERVER_FAILURE
+        elif not self.has_names:
+            flags |= NAME_ERROR
         else:
             address = socket.inet_pton(family, text)
             # The name is a pointer to the question.

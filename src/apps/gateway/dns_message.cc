@@ -1,5 +1,6 @@
 #include "gateway/dns_message.h"
 
+#include <algorithm>
 #include <string>
 
 #include "membership/name.h"
@@ -15,6 +16,7 @@ constexpr uint16_t kOpcodeMask = 0x7800;
 constexpr uint16_t kAuthoritativeFlag = 0x0400;
 constexpr uint16_t kRecursionDesiredFlag = 0x0100;
 constexpr uint16_t kRecursionAvailableFlag = 0x0080;
+constexpr uint16_t kResponseCodeMask = 0x000f;
 constexpr uint16_t kAddressType = 1;
 constexpr uint16_t kAnyType = 255;
 constexpr uint16_t kInternetClass = 1;
@@ -97,6 +99,16 @@ std::optional<Bytes> AnswerDnsQuery(ByteView query, const AddressLookup& find_ad
   // An empty answer for the other types keeps a client from the name's public IPv6 address.
   return BuildReply(id, flags, address ? ResponseCode::kNoError : ResponseCode::kRefused, question,
                     type == kAddressType || type == kAnyType ? address : std::nullopt);
+}
+
+bool IsDnsRefusal(ByteView reply) {
+  const uint16_t flags = ByteReader(reply.subspan(sizeof(uint16_t))).ReadU16();
+  return (flags & kResponseCodeMask) == static_cast<uint16_t>(ResponseCode::kRefused);
+}
+
+bool HasSameQuestion(ByteView first_refusal, ByteView second_refusal) {
+  return std::ranges::equal(first_refusal.subspan(kHeaderSize),
+                            second_refusal.subspan(kHeaderSize));
 }
 
 }  // namespace vantage

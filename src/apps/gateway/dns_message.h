@@ -13,7 +13,11 @@ namespace vantage {
 using AddressLookup = std::function<std::optional<uint32_t>(std::string_view name)>;
 
 // Returns the reply to a DNS query (RFC 1035), or nothing for a message that is no query. A name
-// without an address is refused, which makes a stub resolver ask its next server.
+// without an address is refused.
 std::optional<Bytes> AnswerDnsQuery(ByteView query, const AddressLookup& find_address);
+// `reply` is a result of AnswerDnsQuery().
+bool IsDnsRefusal(ByteView reply);
+// True if two results of AnswerDnsQuery() refuse the same question.
+bool HasSameQuestion(ByteView first_refusal, ByteView second_refusal);
 
 }  // namespace vantage

@@ -6,6 +6,7 @@
 #include "gateway/failure_log.h"
 #include "gateway/owning_list.h"
 #include "io/event_loop.h"
+#include "io/host_resolver.h"
 #include "io/system.h"
 #include "io/worker_pool.h"
 #include "membership/host_table.h"
@@ -28,6 +29,8 @@ struct GatewayContext {
   size_t max_socket_count = 0;
   // Only the proxy and the resolver need it.
   HostDirectory* hosts = nullptr;
+  // For the lookups of targets. The resolver sets it.
+  HostResolver::OwnAddressHandler own_address_handler;
   // Those of its names that `resolver.domains` allows, or all without that key.
   HostMap proxy_hosts;
   size_t socket_count = 0;

@@ -48,6 +48,15 @@ Result<uint32_t> HostAddresses::AssignAddress(const std::string& name) {
   }
 }
 
+std::optional<std::string> HostAddresses::FindName(const SocketAddress& address) const {
+  for (const auto& [name, ip] : addresses_) {
+    if (SocketAddress::FromIpv4(ip, address.port) == address) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
 bool HostAddresses::TrySave() {
   if (std::exchange(has_changed_, false)) {
     Bytes body;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -20,6 +21,8 @@ class HostAddresses {
 
   // The address derives from the name, so it is the same on most nodes, and after a loss of state.
   Result<uint32_t> AssignAddress(const std::string& name);
+  // Returns the name that has `address`.
+  std::optional<std::string> FindName(const SocketAddress& address) const;
   // Starts to save the new assignments. Returns true once all are saved.
   bool TrySave();
   // True if the address of `name` was saved as of the latest TrySave(), and so may be published.

@@ -11,6 +11,7 @@
 #include "io/durable_file.h"
 #include "io/reply_address.h"
 #include "io/socket.h"
+#include "io/socket_address.h"
 
 namespace vantage {
 namespace {
@@ -18,8 +19,7 @@ namespace {
 constexpr Duration kSavePollInterval = 20ms;
 constexpr Duration kWriteRetryInterval = 10s;
 constexpr int kMaxQueriesPerTurn = 32;
-// The question fits, and what follows it is ignored.
-constexpr size_t kMaxQuerySize = 512;
+constexpr size_t kMaxQuerySize = 4096;
 
 std::set<uint16_t> ListPorts(const HostPorts& ranges, Protocol protocol) {
   std::set<uint16_t> ports;
@@ -34,21 +34,26 @@ std::set<uint16_t> ListPorts(const HostPorts& ranges, Protocol protocol) {
 }  // namespace
 
 LocalResolver::LocalResolver(GatewayContext& context, StateStore& state_store)
-    : context_(context), state_store_(state_store) {}
+    : context_(context), state_store_(state_store) {
+  context_.own_address_handler = std::bind_front(&LocalResolver::WithdrawOwnAddress, this);
+}
 
 Result<> LocalResolver::Configure(const Config& config) {
   if (!config.resolver || !config_ || config.resolver->listen != config_->listen) {
-    dns_socket_.reset();
+    CloseDnsSocket();
   }
   config_ = config.resolver;
   hosts_file_path_ = config.state_directory / kHostsFileName;
-  own_destinations_.clear();
+  const std::set<std::string> previous_destinations = std::exchange(own_destinations_, {});
   for (const HostPort& seed : config.seeds) {
     own_destinations_.insert(NormalizeDomain(seed.host).value_or(""));
   }
   for (const ServiceConfig& service : config.services) {
     own_destinations_.insert(
         NormalizeDomain(service.target.value_or(HostPort()).host).value_or(""));
+  }
+  if (!std::ranges::includes(own_destinations_, previous_destinations)) {
+    destination_aliases_.clear();
   }
   if (config_ && !addresses_) {
     addresses_.emplace(state_store_);
@@ -98,11 +103,20 @@ void LocalResolver::UpdateHosts() {
   PublishHosts();
 }
 
+bool LocalResolver::WithdrawOwnAddress(const SocketAddress& address) {
+  const std::optional<std::string> name =
+      addresses_ && IsLoopback(address) ? addresses_->FindName(address) : std::nullopt;
+  if (name && destination_aliases_.insert(*name).second && hosts_.erase(*name) > 0) {
+    UpdateHosts();
+  }
+  return name.has_value();
+}
+
 Result<> LocalResolver::CheckName(const std::string& name) const {
   if (!config_->AllowsName(name)) {
     return MakeError(ErrorCode::kDenied, "it is outside resolver.domains");
   }
-  if (own_destinations_.contains(name)) {
+  if (own_destinations_.contains(name) || destination_aliases_.contains(name)) {
     return MakeError(ErrorCode::kDenied, "it is a seed or a service's target of this node");
   }
   return {};
@@ -213,16 +227,26 @@ void LocalResolver::AnswerQueries() {
     if (!size) {
       break;
     }
-    if (const auto reply = AnswerDnsQuery(ByteView(buffer).first(*size), find_address)) {
+    const ByteView query = ByteView(buffer).first(*size);
+    const std::optional<Bytes> reply = AnswerDnsQuery(query, find_address);
+    if (reply && IsDnsRefusal(*reply)) {
+      forwarder_.ForwardQuery(
+          {dns_socket_->Get(), *config_->listen, client, CopyBytes(query), *reply});
+    } else if (reply) {
       client.SendReply(dns_socket_->Get(), *reply);
     }
   }
   dns_socket_->Wait(Readiness::kReadable);
 }
 
+void LocalResolver::CloseDnsSocket() {
+  forwarder_.CancelQueries();
+  dns_socket_.reset();
+}
+
 void LocalResolver::StopAccepting() {
   is_stopping_ = true;
-  dns_socket_.reset();
+  CloseDnsSocket();
   for (Host& host : hosts_ | std::views::values) {
     host.tcp_listeners.clear();
   }

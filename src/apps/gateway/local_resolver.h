@@ -11,6 +11,7 @@
 #include "anycast/host_directory.h"
 #include "config/config.h"
 #include "gateway/datagram_bridge.h"
+#include "gateway/dns_forwarder.h"
 #include "gateway/host_addresses.h"
 #include "gateway/hosts_file.h"
 #include "gateway/tcp_listener.h"
@@ -41,6 +42,9 @@ class LocalResolver {
   void RecheckHosts();
   // Call when the HostDirectory changes.
   void UpdateHosts();
+  // The HostResolver::OwnAddressHandler of seeds and targets. A search domain or an alias can lead
+  // from their names to any claimed one.
+  bool WithdrawOwnAddress(const SocketAddress& address);
   // Closes the listening TCP sockets, for good.
   void StopAccepting();
   void CloseSockets();
@@ -64,12 +68,15 @@ class LocalResolver {
   void PublishHosts();
   void WriteHostsFile();
   void AnswerQueries();
+  void CloseDnsSocket();
 
   GatewayContext& context_;
   StateStore& state_store_;
   std::optional<ResolverConfig> config_;
   // The seeds and targets, which this node must reach outside the mesh.
   std::set<std::string> own_destinations_;
+  // The claimed names to which their lookups have led.
+  std::set<std::string> destination_aliases_;
   std::filesystem::path hosts_file_path_;
   bool is_stopping_ = false;
   std::optional<HostAddresses> addresses_;
@@ -78,6 +85,7 @@ class LocalResolver {
   // What the hosts file has or is about to have, if that is known.
   std::optional<HostEntries> written_;
   std::optional<WatchedDescriptor> dns_socket_;
+  DnsForwarder forwarder_{context_};
   Timer publication_timer_{context_.loop.GetRuntime(), [this] { PublishHosts(); }};
   WorkerPool file_writer_{context_.loop, /*max_thread_count=*/1};
 };

@@ -261,8 +261,9 @@ ServiceTarget::ServiceTarget(GatewayContext& context, ServiceConfig config)
       shared_(std::make_shared<SharedState>(SharedState{
           .label = std::make_shared<std::string>("connection to service " + config_.name),
           .stream_class = config_.stream_class})),
-      resolver_(context.loop, config_.target->host, config_.target->port,
-                [this] { ConnectWaitingStreams(); }) {}
+      resolver_(
+          context.loop, config_.target->host, config_.target->port,
+          [this] { ConnectWaitingStreams(); }, context.own_address_handler) {}
 
 ServiceTarget::~ServiceTarget() {
   for (const IncomingStream& incoming : waiting_streams_) {
@@ -274,6 +275,7 @@ ServiceTarget::~ServiceTarget() {
 void ServiceTarget::Reconfigure(ServiceConfig config) {
   config_ = std::move(config);
   shared_->stream_class = config_.stream_class;
+  resolver_.Refresh();
 }
 
 void ServiceTarget::HandleStream(const IncomingStream& incoming) {

@@ -91,7 +91,8 @@ DnsLookup::Addresses ResolveHost(const std::string& host, uint16_t port,
                                  std::vector<SocketAddress> previous_addresses) {
   std::vector<SocketAddress> addresses;
   if (const int status = AppendAddresses(host, port, AF_UNSPEC, addresses); status != 0) {
-    return MakeLookupError(host, gai_strerror(status));
+    const bool is_absent = status == EAI_NONAME || status == EAI_NODATA;
+    return is_absent ? DnsLookup::Addresses() : MakeLookupError(host, gai_strerror(status));
   }
   std::erase_if(previous_addresses, [&](const SocketAddress& address) {
     return std::ranges::count(addresses, GetFamily(address), GetFamily) != 0;

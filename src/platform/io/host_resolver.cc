@@ -17,11 +17,12 @@ constexpr Duration kRefreshInterval = 60s;
 }  // namespace
 
 HostResolver::HostResolver(EventLoop& loop, std::string host, uint16_t port,
-                           std::function<void()> callback)
+                           std::function<void()> callback, OwnAddressHandler own_address_handler)
     : loop_(loop),
       host_(std::move(host)),
       port_(port),
       callback_(std::move(callback)),
+      own_address_handler_(std::move(own_address_handler)),
       retry_interval_(kMinInterval),
       timer_(loop.GetRuntime(), [this] { StartLookup(); }) {
   if (const std::optional<SocketAddress> address = ParseIpAddress(host_, port_)) {
@@ -47,6 +48,16 @@ void HostResolver::HandleResult(Result<std::vector<SocketAddress>> result) {
   lookup_.reset();
   Runtime& runtime = loop_.GetRuntime();
   last_result_time_ = runtime.GetNow();
+  if (result && result->empty()) {
+    addresses_.clear();
+    result =
+        MakeError(ErrorCode::kUnreachable, "cannot resolve \"{}\": the name has no address", host_);
+  } else if (result && own_address_handler_ &&
+             std::ranges::count_if(*result, own_address_handler_) > 0) {
+    result = MakeError(
+        ErrorCode::kUnreachable,
+        "cannot resolve \"{}\": the answer is an address of this node's own resolver", host_);
+  }
   if (result) {
     addresses_ = std::move(*result);
     error_.reset();

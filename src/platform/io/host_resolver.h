@@ -13,11 +13,17 @@
 
 namespace vantage {
 
-// Keeps the addresses of one host current, and keeps the last ones while DNS fails.
+// Keeps the addresses of one host current, and keeps the last ones while DNS fails. A name that no
+// longer exists has none, because another machine may get them.
 class HostResolver {
  public:
+  // Returns true for an address of this node's own resolver, which then withdraws that address's
+  // name.
+  using OwnAddressHandler = std::function<bool(const SocketAddress& address)>;
+
   // `callback` runs after each lookup. A numeric `host` needs none and has its address at once.
-  HostResolver(EventLoop& loop, std::string host, uint16_t port, std::function<void()> callback);
+  HostResolver(EventLoop& loop, std::string host, uint16_t port, std::function<void()> callback,
+               OwnAddressHandler own_address_handler = nullptr);
   HostResolver(const HostResolver&) = delete;
   HostResolver& operator=(const HostResolver&) = delete;
 
@@ -36,6 +42,7 @@ class HostResolver {
   std::string host_;
   uint16_t port_;
   std::function<void()> callback_;
+  OwnAddressHandler own_address_handler_;
   std::optional<DnsLookup> lookup_;
   std::vector<SocketAddress> addresses_;
   std::optional<Error> error_;

@@ -1,0 +1,127 @@
+#include "gateway/dns_forwarder.h"
+
+#include <algorithm>
+#include <array>
+#include <sstream>
+#include <string>
+#include <utility>
+
+#include "gateway/dns_message.h"
+#include "io/durable_file.h"
+#include "io/socket.h"
+#include "io/socket_address.h"
+#include "io/socket_io.h"
+
+namespace vantage {
+namespace {
+
+constexpr std::string_view kConfigPath = "/etc/resolv.conf";
+constexpr size_t kMaxConfigSize = 64 << 10;
+constexpr uint16_t kDnsPort = 53;
+constexpr size_t kMaxExchangeCount = 1024;
+constexpr size_t kMaxReplySize = 65'535;
+// The default of resolv.conf(5). The client then has its own timeout, and asks the next server.
+constexpr Duration kReplyTimeout = 5s;
+
+}  // namespace
+
+std::optional<SocketAddress> FindNextNameServer(std::string_view text,
+                                                const SocketAddress& own_address) {
+  std::istringstream lines{std::string(text)};
+  bool has_own_address = false;
+  for (std::string line; std::getline(lines, line);) {
+    std::string keyword;
+    std::string value;
+    std::istringstream(line.substr(0, line.find_first_of("#;"))) >> keyword >> value;
+    if (keyword != "nameserver") {
+      continue;
+    }
+    const std::optional<SocketAddress> server = ParseIpAddress(value, kDnsPort);
+    if (server == own_address) {
+      has_own_address = true;
+    } else if (has_own_address) {
+      return server;
+    }
+  }
+  return std::nullopt;
+}
+
+struct DnsForwarder::Exchange final : GatewayConnection {
+  Exchange(DnsForwarder& forwarder, Query initial_query)
+      : GatewayConnection(forwarder.context_),
+        query(std::move(initial_query)),
+        timer(forwarder.context_.loop.GetRuntime(),
+              [this, &forwarder] { forwarder.FinishExchange(*this, {}); }) {}
+
+  Query query;
+  std::optional<SocketAddress> server;
+  // Each query has its own, and so a random source port.
+  std::optional<WatchedDescriptor> socket;
+  Timer timer;
+};
+
+void DnsForwarder::ForwardQuery(Query query) {
+  if (exchanges_.size() >= kMaxExchangeCount || !context_.CheckSocketLimit()) {
+    query.client.SendReply(query.socket, query.refusal);
+    return;
+  }
+  exchanges_.push_back(std::make_shared<Exchange>(*this, std::move(query)));
+  // A laptop's file changes with its network.
+  const auto text = std::make_shared<Bytes>();
+  file_reader_.Submit(
+      [text] { *text = ReadBoundedFile(kConfigPath, kMaxConfigSize).value_or(Bytes()); },
+      [this, text, weak_exchange = std::weak_ptr(exchanges_.back())] {
+        if (const std::shared_ptr<Exchange> exchange = weak_exchange.lock()) {
+          exchange->server = FindNextNameServer(AsText(*text), exchange->query.own_address);
+          if (!SendQuery(*exchange)) {
+            FinishExchange(*exchange, exchange->query.refusal);
+          }
+        }
+      });
+}
+
+bool DnsForwarder::SendQuery(Exchange& exchange) {
+  if (!exchange.server) {
+    return false;
+  }
+  Result<Descriptor> socket = ConnectUdp(*exchange.server, /*queues_errors=*/false);
+  if (!socket) {
+    return false;
+  }
+  // A cache on this machine may read the same file, and pass the question back.
+  const bool is_local =
+      IsLoopback(*exchange.server) || GetLocalAddress(socket->Get()).ip == exchange.server->ip;
+  const auto is_same_question = [&](const std::shared_ptr<Exchange>& other) {
+    return other->socket && HasSameQuestion(other->query.refusal, exchange.query.refusal);
+  };
+  const Bytes& message = exchange.query.message;
+  if ((is_local && std::ranges::any_of(exchanges_, is_same_question)) ||
+      SendBytes(socket->Get(), message.data(), message.size()) < 0) {
+    return false;
+  }
+  exchange.socket.emplace(context_.loop, std::move(*socket),
+                          [this, &exchange](Readiness) { ReceiveReply(exchange); });
+  exchange.socket->Wait(Readiness::kReadable);
+  exchange.timer.ArmAfter(kReplyTimeout);
+  return true;
+}
+
+void DnsForwarder::ReceiveReply(Exchange& exchange) {
+  std::array<uint8_t, kMaxReplySize> buffer;
+  const ssize_t size = ReceiveBytes(exchange.socket->Get(), buffer.data(), buffer.size());
+  if (size < 0 && errno == EAGAIN) {
+    exchange.socket->Wait(Readiness::kReadable);
+  } else {
+    // The client checks the ID and the question.
+    FinishExchange(exchange, size > 0 ? ByteView(buffer).first(size) : exchange.query.refusal);
+  }
+}
+
+void DnsForwarder::FinishExchange(Exchange& exchange, ByteView reply) {
+  if (!reply.empty()) {
+    exchange.query.client.SendReply(exchange.query.socket, reply);
+  }
+  exchanges_.remove_if([address = &exchange](const auto& other) { return other.get() == address; });
+}
+
+}  // namespace vantage
