@@ -38,7 +38,8 @@ The cost is one `force-ready` after two of three, or three of five, voters are l
 The first attempt put a flag "has been ready" in each office's record. It passed the reproducer, but missed an only office, whose old record a home replaces in the first handshake.
 It also cost a signature and a broadcast at each first start, which redrew every simulation: five marginal tests failed.
 
-The second uses what records already show, and sends nothing: another office that has run and has not answered, or a home with a token that the log lacks. The same predicate stops a founding and undoes one, by returning to the stored stage before it.
+The second uses what records already show, and sends nothing: an office that another member reports and that has not answered, or a home with a token that the log lacks. The same predicate stops a founding and undoes one, by returning to the stored stage before it.
+Counting every held record also blocked a new office that had itself met another new one, so the reported ones are saved apart.
 Only the founding process undoes it. Otherwise any office that was started once and never reached the only one could stop that later.
 
 An only office whose homes all come from `ca issue` still founds again. Its homes hold nothing that a first start cannot produce. They do return their revocations, groups and policy.

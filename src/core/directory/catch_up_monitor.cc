@@ -280,8 +280,9 @@ bool CatchUpMonitor::MayReplaceMesh() const {
          });
 }
 
-// A first office that is reinstalled from its issued files has the disk of a first start. Another
-// office that has run must therefore be asked, and a token shows that there has been a log.
+// A first office that is reinstalled from its issued files has the disk of a first start. An
+// office that a member reports must therefore be asked, and a token shows that there has been a
+// log.
 bool CatchUpMonitor::SuggestsEarlierMesh(const MemberRecord& record) const {
   const NodeId id = record.GetId();
   const Certificate& certificate = record.GetCertificate();
@@ -295,14 +296,20 @@ bool CatchUpMonitor::SuggestsEarlierMesh(const MemberRecord& record) const {
 }
 
 void CatchUpMonitor::HandleReportedRecord(const MemberRecord& record) {
-  if (!state_before_founding_ || !lease_.IsOnlyOffice() || !SuggestsEarlierMesh(record)) {
+  const bool may_undo_founding = state_before_founding_ && lease_.IsOnlyOffice();
+  if ((!may_undo_founding && !IsNew()) || !SuggestsEarlierMesh(record)) {
     return;
   }
-  is_ready_ = false;
-  ready_homes_.clear();
-  replica_.GetLog().Deactivate();
-  office_state_ = *std::exchange(state_before_founding_, std::nullopt);
-  std::ignore = state_store_.SaveInBackground(OfficeState::kStateName, office_state_.Encode());
+  if (may_undo_founding) {
+    is_ready_ = false;
+    ready_homes_.clear();
+    replica_.GetLog().Deactivate();
+    office_state_ = *std::exchange(state_before_founding_, std::nullopt);
+  }
+  if ((record.IsOffice() && office_state_.reported_offices.insert(record.GetId()).second) ||
+      may_undo_founding) {
+    std::ignore = state_store_.SaveInBackground(OfficeState::kStateName, office_state_.Encode());
+  }
 }
 
 // A CA directory that was restored may lack an office. A silent seed may be that one, or a member
@@ -313,7 +320,9 @@ bool CatchUpMonitor::MayStartAlone() const {
       !std::ranges::all_of(compared_offices_,
                            [](const auto& office) { return office.second.is_new; }) ||
       std::ranges::any_of(context_.members.GetRecords(), [this](const auto& entry) {
-        return SuggestsEarlierMesh(*entry.second);
+        return (!entry.second->IsOffice() ||
+                office_state_.reported_offices.contains(entry.first)) &&
+               SuggestsEarlierMesh(*entry.second);
       })) {
     return false;
   }

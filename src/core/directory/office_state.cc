@@ -77,6 +77,7 @@ Result<OfficeState> OfficeState::Decode(ByteView encoded, NodeId office) {
              .lease_start_time = WallTime(std::chrono::seconds(reader.ReadU32()))};
     if (version != kShortFormatVersion) {
       state.repair_time = WallTime(std::chrono::seconds(reader.ReadU32()));
+      state.reported_offices = ReadOffices(reader);
     }
   };
   return DecodeStoredValue(encoded, version, parse).map([&] { return state; });
@@ -89,6 +90,7 @@ Bytes OfficeState::Encode() const {
   WriteOffices(writer, offices);
   writer.WriteU32(static_cast<uint32_t>(lease_start_time.time_since_epoch().count()));
   writer.WriteU32(static_cast<uint32_t>(repair_time.time_since_epoch().count()));
+  WriteOffices(writer, reported_offices);
   return EncodeStoredValue(kFormatVersion, body);
 }
 

@@ -36,6 +36,8 @@ struct OfficeState {
   WallTime lease_start_time;
   // See CatchUpMonitor::GetRepairTime().
   WallTime repair_time;
+  // Until the office has been ready: the offices that it knows only from other members.
+  std::set<NodeId> reported_offices;
 
   // Also reads the formats of releases 0.2.0 to 0.3.0, which `office` wrote.
   static Result<OfficeState> Decode(ByteView encoded, NodeId office);
