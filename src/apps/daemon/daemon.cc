@@ -515,7 +515,10 @@ class Daemon {
   std::vector<SocketAddress> local_addresses_;
   // The first NodeConfig also names the configured services that have no listener.
   bool is_node_config_stale_ = true;
-  SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; }};
+  SeedList seeds_{loop_, [this] { is_node_config_stale_ = true; },
+                  [this](const SocketAddress& address) {
+                    return gateway_ && gateway_->GetResolver().WithdrawOwnAddress(address);
+                  }};
   // These outlive `node_`, whose destruction fails the remaining streams.
   AccessLog access_log_{loop_, config_.state_directory / "access.log", config_.max_access_log_size};
   FailureLog connection_failures_{loop_.GetRuntime()};

@@ -10,7 +10,7 @@ void SeedList::SetSeeds(const std::vector<HostPort>& seeds) {
     return std::ranges::find(seeds, entry.first) == seeds.end();
   });
   for (const HostPort& seed : seeds) {
-    resolvers_.try_emplace(seed, loop_, seed.host, seed.port, callback_);
+    resolvers_.try_emplace(seed, loop_, seed.host, seed.port, callback_, own_address_handler_);
   }
 }
 

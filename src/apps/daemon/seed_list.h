@@ -13,8 +13,11 @@ namespace vantage {
 class SeedList {
  public:
   // `callback` runs whenever GetAddresses() may have changed through a DNS lookup.
-  SeedList(EventLoop& loop, std::function<void()> callback)
-      : loop_(loop), callback_(std::move(callback)) {}
+  SeedList(EventLoop& loop, std::function<void()> callback,
+           HostResolver::OwnAddressHandler own_address_handler)
+      : loop_(loop),
+        callback_(std::move(callback)),
+        own_address_handler_(std::move(own_address_handler)) {}
 
   void SetSeeds(const std::vector<HostPort>& seeds);
   // Looks the names up again, because no seed answers or this host has moved.
@@ -29,6 +32,7 @@ class SeedList {
  private:
   EventLoop& loop_;
   std::function<void()> callback_;
+  HostResolver::OwnAddressHandler own_address_handler_;
   std::map<HostPort, HostResolver> resolvers_;
 };
 
