@@ -2,18 +2,22 @@
 
 import contextlib
 import json
+import os
+import random
 import resource
 import shlex
+import shutil
 import socket
 import struct
 import subprocess
 import threading
 
 import pytest
-from cluster import wait_until
+from cluster import VANTAGE, wait_until
 from disks import create_ext4_disk, fill_disk, mount_tmpfs, requires_loop_devices
 from members import wait_until_voting
-from shares import WITHOUT_CAPABILITIES, add_share, requires_root, update_share, write_texts
+from shares import (WITHOUT_CAPABILITIES, add_share, allow_group_access, make_user_wrapper,
+                    requires_root, update_share, write_texts)
 
 from bench.programs import locate_volatile_record
 
@@ -175,6 +179,52 @@ def test_servers_start_after_a_shortage_of_local_clients(cluster, office, home, 
         office.wait_for_log("cannot serve shares")
     wait_until(lambda: home.run("ls", "london:builds", expected_code=None).returncode == 0,
                "the share is served")
+    wait_for_mirror(home, tmp_path / "mirror")
+
+
+def wait_for_mirror(home, path):
+    home.config["mirror"] = [{"from": "london:builds/build", "path": str(path)}]
+    home.reload()
+    wait_until((path / "file").exists, "the mirror is filled")
+
+
+@requires_root
+@pytest.mark.parametrize("spare_thread_count", [0, 2])
+def test_servers_start_after_a_shortage_of_threads(cluster, office, home, tmp_path,
+                                                   spare_thread_count):
+    # The limit counts all threads of a user.
+    user_id = random.SystemRandom().randrange(100_000, 1 << 30)
+    allow_group_access(tmp_path)
+    program = shutil.copy(VANTAGE, tmp_path)
+    subprocess.run(["chown", "-R", str(user_id), office.state_directory], check=True)
+    as_user = make_user_wrapper(user_id)
+    office.start([*as_user, "sh", "-c", f'exec {program} "$@"'])
+    home.start()
+    office.run("reload")
+    pid = office.process.pid
+    soft_limit = resource.getrlimit(resource.RLIMIT_NPROC)[0]
+
+    def set_thread_limit(count):
+        subprocess.run([*as_user, "prlimit", f"--pid={pid}", f"--nproc={count}:"], check=True)
+
+    write_texts(add_share(office, tmp_path / "share", allow_write=[]), {"build/file": "data"})
+    office.write_config()
+    # A reload reads the file on a thread, which may end before the servers start.
+    set_thread_limit(len(os.listdir(f"/proc/{pid}/task")) + 1 + spare_thread_count)
+    assert "cannot serve" in office.run("reload", expected_code=1).stderr
+    wait_for_problem(office, "daemon", "cannot serve")
+    set_thread_limit(soft_limit)
+    wait_until_healthy(office)
+    home.run("ls", "london:builds")
+    wait_for_mirror(home, tmp_path / "mirror")
+
+
+def test_denied_mirror_is_logged_as_denied(cluster, office, home, tmp_path):
+    add_share(office, tmp_path / "share", allow=["group:other"])
+    home.config["mirror"] = [{"from": "london:builds", "path": str(tmp_path / "mirror")}]
+    cluster.start()
+    results = wait_until(lambda: read_access_results(office), "the request is logged")
+    assert set(results) == {("result=denied", "accepted=false")}
 
 
 def read_access_results(node):

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/combine_errors.h"
 #include "directory/directory.h"
+#include "mirror/mirror_service.h"
 #include "node/node.h"
 #include "routing/router.h"
 #include "transfer/share_server.h"
@@ -57,7 +59,11 @@ ServiceMonitor::ServiceMonitor(const DaemonView& daemon, transfer::ShareServer& 
 }
 
 Result<> ServiceMonitor::CheckServers() const {
-  return daemon_.config.shares.empty() ? Result<>() : shares_.GetThread().GetStatus();
+  if (daemon_.config.shares.empty()) {
+    return mirrors_.GetStartStatus();
+  }
+  return CombineErrors({shares_.GetThread().GetStatus(), mirrors_.GetServerThread().GetStatus(),
+                        mirrors_.GetStartStatus()});
 }
 
 void ServiceMonitor::WaitForServers(std::function<void(const Result<>& status)> callback) {
@@ -66,7 +72,7 @@ void ServiceMonitor::WaitForServers(std::function<void(const Result<>& status)> 
 }
 
 void ServiceMonitor::CompleteWaits() {
-  if (shares_.GetThread().IsStarting()) {
+  if (shares_.GetThread().IsStarting() || mirrors_.GetServerThread().IsStarting()) {
     wait_timer_.ArmAfter(kServerPollInterval);
     return;
   }
@@ -100,7 +106,10 @@ std::vector<MembershipProblem> ServiceMonitor::ListProblems() const {
 }
 
 void ServiceMonitor::RunChecks() {
-  shares_.StartThread();
+  if (!CheckServers()) {
+    shares_.StartThread();
+    mirrors_.Reconfigure(daemon_.config);
+  }
   if (const Instant now = daemon_.runtime.GetNow(); now >= next_probe_time_) {
     next_probe_time_ = now + kProbeInterval;
     ProbeShares();

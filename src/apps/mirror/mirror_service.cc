@@ -1,7 +1,5 @@
 #include "mirror/mirror_service.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <array>
 
@@ -19,6 +17,7 @@ MirrorService::~MirrorService() { Stop(0s); }
 
 void MirrorService::Reconfigure(const Config& config) {
   watch_server_->Reconfigure(config);
+  start_status_ = {};
   std::erase_if(mirrors_, [&](const std::shared_ptr<Mirror>& mirror) {
     const bool is_removed = std::ranges::count(config.mirrors, mirror->GetConfig()) == 0;
     if (is_removed) {
@@ -39,11 +38,14 @@ void MirrorService::Reconfigure(const Config& config) {
     if (threads_.StartThread([mirror] { mirror->Run(); })) {
       mirrors_.push_back(mirror);
     } else {
-      spdlog::error("cannot run mirror {} until a reload: the process is at its thread limit",
+      start_status_ =
+          MakeError(ErrorCode::kIo, "cannot run mirror {}: the process is at its thread limit",
                     QuoteText(table.path.string()));
     }
   }
 }
+
+const ServerThread& MirrorService::GetServerThread() const { return watch_server_->GetThread(); }
 
 bool MirrorService::Stop(Duration timeout) {
   std::ranges::for_each(mirrors_, &Mirror::Stop);

@@ -12,6 +12,7 @@
 namespace vantage::transfer {
 
 class Mirror;
+class ServerThread;
 class TransferLog;
 class WatchServer;
 
@@ -26,6 +27,10 @@ class MirrorService {
   // Leaves the mirrors alone whose tables are unchanged. A removed one keeps its files. The
   // LocalApiServer must already listen.
   void Reconfigure(const Config& config);
+  // The thread that serves other nodes' mirrors.
+  const ServerThread& GetServerThread() const;
+  // Fails if the latest Reconfigure() could not start the thread of a mirror. The next one retries.
+  const Result<>& GetStartStatus() const { return start_status_; }
   // Returns false if a thread is still blocked after `timeout`.
   bool Stop(Duration timeout);
 
@@ -40,6 +45,7 @@ class MirrorService {
   const std::shared_ptr<MirrorRegistry> registry_ = std::make_shared<MirrorRegistry>();
   const std::unique_ptr<WatchServer> watch_server_;
   std::vector<std::shared_ptr<Mirror>> mirrors_;
+  Result<> start_status_;
 };
 
 }  // namespace vantage::transfer

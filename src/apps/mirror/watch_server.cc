@@ -1,7 +1,5 @@
 #include "mirror/watch_server.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/text.h"
@@ -26,10 +24,12 @@ constexpr Duration kSweepInterval = 5s;
 // include a pause of the process.
 constexpr int kMaxIdleSweepCount = 2;
 
-void RefuseStream(MessageStream& messages, const Error& error) {
+// A stream that `was_served` has ended normally, whatever `error` says.
+void EndStream(MessageStream& messages, const Error& error, bool was_served = false) {
   messages.QueueError(error);
   if (messages.TryFlush(/*is_complete=*/true)) {
-    messages.GetStream().Close();
+    client::Stream& stream = messages.GetStream();
+    std::ignore = was_served ? stream.Close() : stream.CloseWithError(error);
   }
 }
 
@@ -44,35 +44,33 @@ void WatchServer::Mailbox::Post(const std::function<void()>& change) {
 
 WatchServer::WatchServer(const Config& config, ThreadGroup scanner_threads,
                          std::shared_ptr<MirrorRegistry> registry)
-    : socket_path_(config.socket_path),
-      scanner_threads_(std::move(scanner_threads)),
+    : scanner_threads_(std::move(scanner_threads)),
       context_(new SourceScanner::Context{TransferCache(config.state_directory),
                                           PublicationHistory(config.state_directory),
-                                          std::move(registry)}) {}
+                                          std::move(registry)}),
+      thread_(config.socket_path, kWatchServiceName, "mirrors") {}
 
 void WatchServer::Reconfigure(const Config& config) {
   mailbox_->Post([&] {
     mailbox_->config = std::make_shared<const Config>(config);
     mailbox_->needs_sweep = true;
   });
-  if (!config.shares.empty() && !thread_.joinable()) {
-    thread_ = TryStartThread([this](const std::stop_token& stop) { Run(stop); });
-    if (!thread_.joinable()) {
-      spdlog::error("cannot serve mirrors until a reload: the process is at its thread limit");
-    }
+  if (!config.shares.empty()) {
+    thread_.Start(std::bind_front(&WatchServer::Run, this));
   }
 }
 
 void WatchServer::Run(const std::stop_token& stop) {
-  Result<client::Listener> listener =
-      client::Client::Open(socket_path_).and_then([](client::Client client) {
-        return client.Listen(kWatchServiceName, {"*"});
-      });
-  if (!listener) {
-    spdlog::error("cannot serve mirrors: {}", listener.error().ToString());
-    return;
+  while (std::optional<client::Listener> listener = thread_.Listen(stop)) {
+    Serve(*listener, stop);
   }
-  listener->SetEventCallback([mailbox = mailbox_] { mailbox->Post([] {}); });
+  recent_watches_.clear();
+  new_subscribers_.clear();
+  subscribers_.clear();
+}
+
+void WatchServer::Serve(client::Listener& listener, const std::stop_token& stop) {
+  listener.SetEventCallback([mailbox = mailbox_] { mailbox->Post([] {}); });
   for (Instant sweep_time = kDistantPast; !stop.stop_requested();) {
     std::unique_lock lock(mailbox_->mutex);
     mailbox_->has_event = false;
@@ -98,14 +96,13 @@ void WatchServer::Run(const std::stop_token& stop) {
       UpdateSubscribers(subscribers_);
       std::erase_if(watches_, [](const auto& item) { return item.second.expired(); });
     }
-    AcceptStreams(*listener);
+    if (!AcceptStreams(listener)) {
+      return;
+    }
     UpdateSubscribers(new_subscribers_);
     lock.lock();
     mailbox_->changed.wait_for(lock, stop, kSweepInterval, [&] { return mailbox_->has_event; });
   }
-  recent_watches_.clear();
-  new_subscribers_.clear();
-  subscribers_.clear();
 }
 
 void WatchServer::DetectStalls() {
@@ -118,16 +115,20 @@ void WatchServer::DetectStalls() {
   }
 }
 
-void WatchServer::AcceptStreams(client::Listener& listener) {
-  while (Result<client::Stream> stream = listener.Accept(0s)) {
+bool WatchServer::AcceptStreams(client::Listener& listener) {
+  while (true) {
+    Result<client::Stream> stream = listener.Accept(0s);
+    if (!stream) {
+      return stream.error().code == ErrorCode::kTimeout;
+    }
     const std::string member = stream->GetPeer().name;
     if (new_subscribers_.size() + subscribers_.size() >= kMaxStreamCount ||
         (member_stream_counts_.contains(member) &&
          member_stream_counts_[member] >= kMaxMemberStreamCount)) {
       MessageStream messages(*stream);
-      RefuseStream(messages, {ErrorCode::kOverloaded,
-                              fmt::format("too many mirrors: max_count={}, max_count_per_member={}",
-                                          kMaxStreamCount, kMaxMemberStreamCount)});
+      EndStream(messages, {ErrorCode::kOverloaded,
+                           fmt::format("too many mirrors: max_count={}, max_count_per_member={}",
+                                       kMaxStreamCount, kMaxMemberStreamCount)});
       continue;
     }
     ++member_stream_counts_[member];
@@ -141,7 +142,7 @@ void WatchServer::UpdateSubscribers(std::list<Subscriber>& subscribers) {
     const auto subscriber = next++;
     const std::string member = subscriber->stream.GetPeer().name;
     if (const Result<> status = UpdateSubscriber(*subscriber); !status) {
-      RefuseStream(subscriber->messages, status.error());
+      EndStream(subscriber->messages, status.error(), subscriber->watch != nullptr);
       subscribers.erase(subscriber);
       if (--member_stream_counts_[member] == 0) {
         member_stream_counts_.erase(member);

@@ -6,11 +6,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <thread>
 
 #include "mirror/source_scanner.h"
 #include "mirror/thread_group.h"
 #include "transfer/message_stream.h"
+#include "transfer/server_thread.h"
 
 namespace vantage::transfer {
 
@@ -25,7 +25,8 @@ class WatchServer {
   // Ends the streams that `config` does not allow. The LocalApiServer must already listen.
   void Reconfigure(const Config& config);
   // Makes all streams and scanners end. Does not wait.
-  void Stop() { thread_.request_stop(); }
+  void Stop() { thread_.RequestStop(); }
+  const ServerThread& GetThread() const { return thread_; }
 
  private:
   // What other threads pass to `thread_`.
@@ -63,15 +64,17 @@ class WatchServer {
 
   // These run on `thread_`.
   void Run(const std::stop_token& stop);
+  // Returns after a stop, or once `listener` has failed.
+  void Serve(client::Listener& listener, const std::stop_token& stop);
   void DetectStalls();
-  void AcceptStreams(client::Listener& listener);
+  // Returns false if `listener` has failed.
+  bool AcceptStreams(client::Listener& listener);
   // Updates `subscribers`, and removes those that have failed.
   void UpdateSubscribers(std::list<Subscriber>& subscribers);
   Result<> UpdateSubscriber(Subscriber& subscriber);
   Result<> Subscribe(Subscriber& subscriber);
   Result<std::shared_ptr<Watch>> FindOrStartWatch(const Request& request);
 
-  const std::filesystem::path socket_path_;
   const ThreadGroup scanner_threads_;
   const std::shared_ptr<SourceScanner::Context> context_;
   const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
@@ -85,7 +88,7 @@ class WatchServer {
   std::list<Subscriber> new_subscribers_;
   std::list<Subscriber> subscribers_;
   std::map<std::string, size_t> member_stream_counts_;
-  std::jthread thread_;
+  ServerThread thread_;
 };
 
 }  // namespace vantage::transfer
