@@ -178,8 +178,18 @@ TEST_P(PeerAvailabilityTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
   OpenLookups(harness, 20, 200ms);
   EXPECT_EQ(get_availability().open_fraction, 1);
   EXPECT_EQ(get_availability().silence, 0s);
-  OpenLookups(harness, 2000, 2ms);
-  EXPECT_LT(get_availability().open_fraction, 0.5);
+  const auto count_accepts = [&] {
+    return std::ranges::count(harness.GetHistory(), kAccept, &checker::Event::type);
+  };
+  OpenLookups(harness, 1500, 2ms);
+  const ptrdiff_t earlier_accept_count = count_accepts();
+  OpenLookups(harness, 500, 2ms);
+  // The peer's uplink carries a quarter of them.
+  EXPECT_LT(count_accepts() - earlier_accept_count, 125);
+  // An opener whose downlink is as narrow refuses for that too, which hides demand from the peer.
+  if (GetParam() > 10) {
+    EXPECT_LT(get_availability().open_fraction, 0.5);
+  }
   EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route{simulator.GetId(kRelays[0])});
 
   OpenLookups(harness, 20, 200ms);
@@ -189,7 +199,7 @@ TEST_P(PeerAvailabilityTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
   EXPECT_NEAR(ToSeconds(get_availability().silence), 1, 0.2);
 }
 
-INSTANTIATE_TEST_SUITE_P(OtherRates, PeerAvailabilityTest, ::testing::Values(10, 100),
+INSTANTIATE_TEST_SUITE_P(OtherRates, PeerAvailabilityTest, ::testing::Values(10, 20, 100),
                          ::testing::PrintToStringParamName());
 
 TEST(OverloadTest, SessionLimitRefusesUntilOldSessionsExpire) {
