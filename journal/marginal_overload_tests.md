@@ -15,7 +15,7 @@ The attempted fix made the limit aim at 0.8 of the target delay for random arriv
 | After | 121.1 ms | 3.8 | 131.4 | 0 of 192 | 593 |
 
 It was **undone**: it cost 4% of the accepted uploads, and `SixfoldOverloadTest` then missed its goodput in 29 cases of 13 draws instead of 5. A lower mean only
-trades goodput for the tail. A fix must spread the homes' turns instead. The miss is known issue O12, and that one workload is an expected failure.
+trades goodput for the tail. A fix must spread the homes' turns instead. The miss is known issue O12. The test is unchanged: an unrelated change has since redrawn it, and it passes by chance.
 
 ## `OpenerKnowsWhetherItsPeerIsOverloadedOrSilent/10`
 

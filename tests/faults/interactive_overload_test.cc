@@ -1,8 +1,6 @@
 // P5 for interactive demand: streams beyond what a link carries are refused quickly, those that are
 // accepted stay fast, and demand that fits is never refused.
 
-#include <gtest/gtest-spi.h>
-
 #include <cmath>
 #include <map>
 #include <random>
@@ -220,15 +218,7 @@ TEST_P(InteractiveOverloadTest, DemandThatFitsIsNotRefused) { ExpectNoRefusalOfD
 class SharedDownlinkOverloadTest : public InteractiveOverloadTest {};
 
 TEST_P(SharedDownlinkOverloadTest, ExcessIsRefusedQuicklyUntilOverloadEnds) {
-  const auto run_overload = [this] {
-    ExpectQuickRefusals(0.6, 6s, 12s, /*onset=*/4s, /*min_utilization=*/1.0 / 3);
-  };
-  // Known issue O12. The message bounds the miss: a p99 of 133 ms, against 132.
-  if (GetCaseName({GetParam(), 0}) == "UploadsClientFirstSeed4") {
-    EXPECT_NONFATAL_FAILURE(run_overload(), "actual: 133");
-  } else {
-    run_overload();
-  }
+  ExpectQuickRefusals(0.6, 6s, 12s, /*onset=*/4s, /*min_utilization=*/1.0 / 3);
 }
 
 TEST_P(SharedDownlinkOverloadTest, DemandThatFitsIsNotRefused) {
