@@ -18,6 +18,11 @@ void CheckDnsQuery(ByteView input) {
   });
   CheckInvariant(!reply || reply->size() <= input.size() + kAnswerSize, "a reply is small");
   CheckInvariant(!reply || !AnswerDnsQuery(*reply, nullptr), "a reply is never answered");
+  Bytes stream = CopyBytes(input);
+  if (const std::optional<Bytes> message = TakeDnsMessage(stream)) {
+    CheckInvariant(FrameDnsMessage(*message).size() + stream.size() == input.size(),
+                   "a frame is removed whole");
+  }
 }
 
 void CheckHostsFile(std::string_view text) {

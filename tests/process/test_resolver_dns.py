@@ -4,11 +4,11 @@ import contextlib
 import socket
 
 import pytest
-from cluster import TIMEOUT, wait_until
+from cluster import TIMEOUT, connect, wait_until
 from emulation import requires_emulator
 from hosts import create_host
 from name_server import NameServer
-from servers import TcpServer, echo
+from servers import TcpServer, echo, receive_exactly
 
 pytestmark = requires_emulator
 
@@ -60,6 +60,30 @@ def test_other_names_go_to_the_server_that_follows_in_resolv_conf(start_office, 
         assert query_resolver()[3] & 0xF == REFUSED, text
 
 
+def test_tcp_queries_are_answered_or_forwarded_over_tcp(office, start_office):
+    def frame_message(message):
+        return len(message).to_bytes(2) + message
+
+    def receive_message(connection):
+        return receive_exactly(connection, int.from_bytes(receive_exactly(connection, 2)))
+
+    def send_large_reply(connection):
+        connection.sendall(frame_message(receive_message(connection).ljust(65_535)))
+        connection.recv(1)
+
+    office.add_service("echo", ("127.0.0.1", 8000), hostnames=["other.studio.test"])
+    start_office(RESOLVER_FIRST)
+    address = wait_until(lambda: office.get_status()["hostnames"][0]["address"], "it is published")
+    with connect((RESOLVER_HOST, 53)) as connection:
+        connection.sendall(frame_message(QUERY.replace(b"\4test", b"\6studio\4test"))
+                           + frame_message(QUERY))
+        assert receive_message(connection).endswith(socket.inet_aton(address))
+        assert receive_message(connection)[3] & 0xF == REFUSED
+        with contextlib.closing(TcpServer((NEXT_HOST, 53), send_large_reply)):
+            connection.sendall(frame_message(QUERY))
+            assert receive_message(connection) == QUERY.ljust(65_535)
+
+
 def test_question_that_a_local_cache_passes_back_is_refused(start_office):
     start_office(RESOLVER_FIRST)
     with socket.socket(type=socket.SOCK_DGRAM) as cache, \
@@ -88,3 +112,12 @@ def test_name_that_a_short_target_leads_to_is_omitted(office, start_office, name
     wait_until(lambda: office.reload() or "target" in office.get_status()["hostnames"][0]["problem"],
                "the name is omitted")
     assert call_service(office) == "ping"
+
+
+def test_name_that_a_short_seed_leads_to_is_omitted(office, start_office, name_server):
+    office.add_service("echo", ("127.0.0.1", 8000), hostnames=["paris.studio.test"])
+    start_office("search studio.test\n" + RESOLVER_FIRST)
+    wait_until(lambda: office.get_status()["hostnames"][0]["address"], "the name is published")
+    office.config["seeds"] = ["paris:7400"]
+    office.reload()
+    wait_until(lambda: "seed" in office.get_status()["hostnames"][0]["problem"], "it is omitted")

@@ -19,7 +19,6 @@ constexpr std::string_view kConfigPath = "/etc/resolv.conf";
 constexpr size_t kMaxConfigSize = 64 << 10;
 constexpr uint16_t kDnsPort = 53;
 constexpr size_t kMaxExchangeCount = 1024;
-constexpr size_t kMaxReplySize = 65'535;
 // The default of resolv.conf(5). The client then has its own timeout, and asks the next server.
 constexpr Duration kReplyTimeout = 5s;
 
@@ -57,12 +56,14 @@ struct DnsForwarder::Exchange final : GatewayConnection {
   std::optional<SocketAddress> server;
   // Each query has its own, and so a random source port.
   std::optional<WatchedDescriptor> socket;
+  // The part of the reply that has arrived.
+  Bytes input;
   Timer timer;
 };
 
 void DnsForwarder::ForwardQuery(Query query) {
   if (exchanges_.size() >= kMaxExchangeCount || !context_.CheckSocketLimit()) {
-    query.client.SendReply(query.socket, query.refusal);
+    query.reply_callback(query.refusal);
     return;
   }
   exchanges_.push_back(std::make_shared<Exchange>(*this, std::move(query)));
@@ -73,18 +74,20 @@ void DnsForwarder::ForwardQuery(Query query) {
       [this, text, weak_exchange = std::weak_ptr(exchanges_.back())] {
         if (const std::shared_ptr<Exchange> exchange = weak_exchange.lock()) {
           exchange->server = FindNextNameServer(AsText(*text), exchange->query.own_address);
-          if (!SendQuery(*exchange)) {
+          if (!ConnectToServer(*exchange)) {
             FinishExchange(*exchange, exchange->query.refusal);
           }
         }
       });
 }
 
-bool DnsForwarder::SendQuery(Exchange& exchange) {
+bool DnsForwarder::ConnectToServer(Exchange& exchange) {
   if (!exchange.server) {
     return false;
   }
-  Result<Descriptor> socket = ConnectUdp(*exchange.server, /*queues_errors=*/false);
+  Result<Descriptor> socket = exchange.query.protocol == Protocol::kTcp
+                                  ? ConnectTcp(*exchange.server, std::nullopt)
+                                  : ConnectUdp(*exchange.server, /*queues_errors=*/false);
   if (!socket) {
     return false;
   }
@@ -94,32 +97,54 @@ bool DnsForwarder::SendQuery(Exchange& exchange) {
   const auto is_same_question = [&](const std::shared_ptr<Exchange>& other) {
     return other->socket && HasSameQuestion(other->query.refusal, exchange.query.refusal);
   };
-  const Bytes& message = exchange.query.message;
-  if ((is_local && std::ranges::any_of(exchanges_, is_same_question)) ||
-      SendBytes(socket->Get(), message.data(), message.size()) < 0) {
+  if (is_local && std::ranges::any_of(exchanges_, is_same_question)) {
     return false;
   }
-  exchange.socket.emplace(context_.loop, std::move(*socket),
-                          [this, &exchange](Readiness) { ReceiveReply(exchange); });
-  exchange.socket->Wait(Readiness::kReadable);
+  exchange.socket.emplace(
+      context_.loop, std::move(*socket), [this, &exchange](Readiness readiness) {
+        readiness == Readiness::kWritable ? SendQuery(exchange) : ReceiveReply(exchange);
+      });
+  exchange.socket->Wait(Readiness::kWritable);
   exchange.timer.ArmAfter(kReplyTimeout);
   return true;
 }
 
-void DnsForwarder::ReceiveReply(Exchange& exchange) {
-  std::array<uint8_t, kMaxReplySize> buffer;
-  const ssize_t size = ReceiveBytes(exchange.socket->Get(), buffer.data(), buffer.size());
-  if (size < 0 && errno == EAGAIN) {
+void DnsForwarder::SendQuery(Exchange& exchange) {
+  const Query& query = exchange.query;
+  const Bytes output =
+      query.protocol == Protocol::kTcp ? FrameDnsMessage(query.message) : query.message;
+  if (SendBytes(exchange.socket->Get(), output.data(), output.size()) == std::ssize(output)) {
+    if (query.protocol == Protocol::kTcp) {
+      EnableOrderlyClose(exchange.socket->Get());
+    }
     exchange.socket->Wait(Readiness::kReadable);
   } else {
-    // The client checks the ID and the question.
-    FinishExchange(exchange, size > 0 ? ByteView(buffer).first(size) : exchange.query.refusal);
+    FinishExchange(exchange, query.refusal);
+  }
+}
+
+// The client checks the reply's ID and question.
+void DnsForwarder::ReceiveReply(Exchange& exchange) {
+  std::array<uint8_t, kMaxDnsMessageSize> buffer;
+  const ssize_t size = ReceiveBytes(exchange.socket->Get(), buffer.data(), buffer.size());
+  if (size == 0 || (size < 0 && errno != EAGAIN)) {
+    FinishExchange(exchange, exchange.query.refusal);
+    return;
+  }
+  exchange.input.insert(exchange.input.end(), buffer.begin(),
+                        buffer.begin() + std::max<ssize_t>(size, 0));
+  if (exchange.query.protocol == Protocol::kUdp && size > 0) {
+    FinishExchange(exchange, exchange.input);
+  } else if (const std::optional<Bytes> reply = TakeDnsMessage(exchange.input)) {
+    FinishExchange(exchange, *reply);
+  } else {
+    exchange.socket->Wait(Readiness::kReadable);
   }
 }
 
 void DnsForwarder::FinishExchange(Exchange& exchange, ByteView reply) {
   if (!reply.empty()) {
-    exchange.query.client.SendReply(exchange.query.socket, reply);
+    exchange.query.reply_callback(reply);
   }
   exchanges_.remove_if([address = &exchange](const auto& other) { return other.get() == address; });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -8,7 +9,6 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "gateway/gateway_context.h"
-#include "io/reply_address.h"
 
 namespace vantage {
 
@@ -23,13 +23,13 @@ std::optional<SocketAddress> FindNextNameServer(std::string_view text,
 class DnsForwarder {
  public:
   struct Query {
-    // The resolver's socket and its address. CancelQueries() must precede its close.
-    int socket = -1;
     SocketAddress own_address;
-    ReplyAddress client;
+    Protocol protocol = Protocol::kUdp;
     Bytes message;
     // The reply if no server can be asked.
     Bytes refusal;
+    // Runs at most once, and not at all if the server is silent.
+    std::function<void(ByteView reply)> reply_callback;
   };
 
   explicit DnsForwarder(GatewayContext& context) : context_(context) {}
@@ -40,8 +40,9 @@ class DnsForwarder {
  private:
   struct Exchange;
 
-  // Returns false if the query was not sent.
-  bool SendQuery(Exchange& exchange);
+  // Returns false if no server can be asked.
+  bool ConnectToServer(Exchange& exchange);
+  void SendQuery(Exchange& exchange);
   void ReceiveReply(Exchange& exchange);
   // Destroys `exchange`. Sends nothing for an empty `reply`.
   void FinishExchange(Exchange& exchange, ByteView reply);

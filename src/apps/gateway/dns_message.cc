@@ -111,4 +111,22 @@ bool HasSameQuestion(ByteView first_refusal, ByteView second_refusal) {
                             second_refusal.subspan(kHeaderSize));
 }
 
+Bytes FrameDnsMessage(ByteView message) {
+  Bytes frame;
+  ByteWriter writer(frame);
+  writer.WriteU16(static_cast<uint16_t>(message.size()));
+  writer.WriteBytes(message);
+  return frame;
+}
+
+std::optional<Bytes> TakeDnsMessage(Bytes& input) {
+  ByteReader reader(input);
+  Bytes message = CopyBytes(reader.ReadBytes(reader.ReadU16()));
+  if (!reader.IsValid()) {
+    return std::nullopt;
+  }
+  input.erase(input.begin(), input.end() - std::ssize(reader.PeekRemaining()));
+  return message;
+}
+
 }  // namespace vantage

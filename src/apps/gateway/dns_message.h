@@ -9,6 +9,8 @@
 
 namespace vantage {
 
+inline constexpr size_t kMaxDnsMessageSize = 65'535;
+
 // Returns the IPv4 address of a lower-case name without a final dot, in host byte order.
 using AddressLookup = std::function<std::optional<uint32_t>(std::string_view name)>;
 
@@ -19,5 +21,10 @@ std::optional<Bytes> AnswerDnsQuery(ByteView query, const AddressLookup& find_ad
 bool IsDnsRefusal(ByteView reply);
 // True if two results of AnswerDnsQuery() refuse the same question.
 bool HasSameQuestion(ByteView first_refusal, ByteView second_refusal);
+
+// Returns `message` after its length, as on TCP.
+Bytes FrameDnsMessage(ByteView message);
+// Removes the first such message from `input`, if it is complete.
+std::optional<Bytes> TakeDnsMessage(Bytes& input);
 
 }  // namespace vantage

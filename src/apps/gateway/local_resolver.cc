@@ -3,13 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <utility>
 
-#include "gateway/dns_message.h"
 #include "io/durable_file.h"
-#include "io/reply_address.h"
 #include "io/socket.h"
 #include "io/socket_address.h"
 
@@ -18,8 +15,6 @@ namespace {
 
 constexpr Duration kSavePollInterval = 20ms;
 constexpr Duration kWriteRetryInterval = 10s;
-constexpr int kMaxQueriesPerTurn = 32;
-constexpr size_t kMaxQuerySize = 4096;
 
 std::set<uint16_t> ListPorts(const HostPorts& ranges, Protocol protocol) {
   std::set<uint16_t> ports;
@@ -40,7 +35,7 @@ LocalResolver::LocalResolver(GatewayContext& context, StateStore& state_store)
 
 Result<> LocalResolver::Configure(const Config& config) {
   if (!config.resolver || !config_ || config.resolver->listen != config_->listen) {
-    CloseDnsSocket();
+    dns_server_.Close();
   }
   config_ = config.resolver;
   hosts_file_path_ = config.state_directory / kHostsFileName;
@@ -59,13 +54,7 @@ Result<> LocalResolver::Configure(const Config& config) {
     addresses_.emplace(state_store_);
   }
   UpdateHosts();
-  if (!config_ || !config_->listen || dns_socket_) {
-    return {};
-  }
-  return BindUdp(*config_->listen).map([this](Descriptor socket) {
-    dns_socket_.emplace(context_.loop, std::move(socket), [this](Readiness) { AnswerQueries(); });
-    dns_socket_->Wait(Readiness::kReadable);
-  });
+  return config_ && config_->listen ? dns_server_.Listen(*config_->listen) : Result<>();
 }
 
 void LocalResolver::RecheckHosts() {
@@ -215,38 +204,14 @@ void LocalResolver::WriteHostsFile() {
       });
 }
 
-void LocalResolver::AnswerQueries() {
-  const auto find_address = [this](std::string_view name) {
-    const auto entry = published_.find(name);
-    return entry != published_.end() ? std::optional(entry->second) : std::nullopt;
-  };
-  std::array<uint8_t, kMaxQuerySize> buffer{};
-  for (int count = 0; count < kMaxQueriesPerTurn; ++count) {
-    ReplyAddress client;
-    const std::optional<size_t> size = client.ReceiveDatagram(dns_socket_->Get(), buffer);
-    if (!size) {
-      break;
-    }
-    const ByteView query = ByteView(buffer).first(*size);
-    const std::optional<Bytes> reply = AnswerDnsQuery(query, find_address);
-    if (reply && IsDnsRefusal(*reply)) {
-      forwarder_.ForwardQuery(
-          {dns_socket_->Get(), *config_->listen, client, CopyBytes(query), *reply});
-    } else if (reply) {
-      client.SendReply(dns_socket_->Get(), *reply);
-    }
-  }
-  dns_socket_->Wait(Readiness::kReadable);
-}
-
-void LocalResolver::CloseDnsSocket() {
-  forwarder_.CancelQueries();
-  dns_socket_.reset();
+std::optional<uint32_t> LocalResolver::FindPublishedAddress(std::string_view name) const {
+  const auto entry = published_.find(name);
+  return entry != published_.end() ? std::optional(entry->second) : std::nullopt;
 }
 
 void LocalResolver::StopAccepting() {
   is_stopping_ = true;
-  CloseDnsSocket();
+  dns_server_.Close();
   for (Host& host : hosts_ | std::views::values) {
     host.tcp_listeners.clear();
   }

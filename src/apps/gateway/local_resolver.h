@@ -11,7 +11,7 @@
 #include "anycast/host_directory.h"
 #include "config/config.h"
 #include "gateway/datagram_bridge.h"
-#include "gateway/dns_forwarder.h"
+#include "gateway/dns_server.h"
 #include "gateway/host_addresses.h"
 #include "gateway/hosts_file.h"
 #include "gateway/tcp_listener.h"
@@ -67,8 +67,7 @@ class LocalResolver {
   size_t CountSockets() const;
   void PublishHosts();
   void WriteHostsFile();
-  void AnswerQueries();
-  void CloseDnsSocket();
+  std::optional<uint32_t> FindPublishedAddress(std::string_view name) const;
 
   GatewayContext& context_;
   StateStore& state_store_;
@@ -84,8 +83,7 @@ class LocalResolver {
   HostEntries published_;
   // What the hosts file has or is about to have, if that is known.
   std::optional<HostEntries> written_;
-  std::optional<WatchedDescriptor> dns_socket_;
-  DnsForwarder forwarder_{context_};
+  DnsServer dns_server_{context_, std::bind_front(&LocalResolver::FindPublishedAddress, this)};
   Timer publication_timer_{context_.loop.GetRuntime(), [this] { PublishHosts(); }};
   WorkerPool file_writer_{context_.loop, /*max_thread_count=*/1};
 };
