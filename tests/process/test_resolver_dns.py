@@ -109,8 +109,9 @@ def test_name_that_a_short_target_leads_to_is_omitted(office, start_office, name
     start_office(f"nameserver {NEXT_HOST}\n")
     wait_until(lambda: office.get_status()["hostnames"][0]["address"], "the name is published")
     (tmp_path / "resolv.conf").write_text("search studio.test\n" + RESOLVER_FIRST)
-    wait_until(lambda: office.reload() or "target" in office.get_status()["hostnames"][0]["problem"],
-               "the name is omitted")
+    wait_until(
+        lambda: office.reload() or "target" in office.get_status()["hostnames"][0]["problem"],
+        "the name is omitted")
     assert call_service(office) == "ping"
 
 
