@@ -3,14 +3,17 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "crypto/hash.h"
 #include "file_system/windows_names.h"
 #include "fuzz/fuzz_target.h"
 #include "mirror/publication_record.h"
 #include "transfer/delta.h"
 #include "transfer/exclude_list.h"
+#include "transfer/field_codec.h"
 #include "transfer/fill_record.h"
 #include "transfer/manifest_reader.h"
 #include "transfer/message_codec.h"
+#include "transfer/mount_record.h"
 #include "wire/byte_io.h"
 
 namespace vantage::fuzz {
@@ -80,6 +83,18 @@ void CheckManifest(ByteView input) {
   CheckInvariant(snapshot.manifest.VisitEntries(check_entry).has_value(), "a manifest is readable");
 }
 
+// A mutation breaks the checksum, so this also decodes `input` with a correct one.
+void CheckMountRecord(ByteView input) {
+  CheckCodec<transfer::MountRecord>(input);
+  ByteReader reader(input);
+  const uint8_t format_version = reader.ReadU8();
+  std::ignore = reader.ReadU64();
+  const ByteView payload = reader.PeekRemaining();
+  Bytes content = transfer::EncodeFields(format_version, ComputeFingerprint(payload));
+  content.insert(content.end(), payload.begin(), payload.end());
+  CheckCodec<transfer::MountRecord>(content);
+}
+
 Bytes EncodeManifest(const std::vector<transfer::Entry>& entries,
                      const transfer::Segment& segment) {
   Bytes messages;
@@ -116,7 +131,8 @@ std::vector<Bytes> ListSeedInputs() {
       transfer::SourceState{transfer::Publication{}}.Encode(),
       transfer::PublicationRecord{"builds", transfer::Publication{.origin_node = "london"}}
           .Encode(),
-      transfer::FillRecord{.storage = {"london:builds", 1}}.Encode(),
+      transfer::FillRecord{{{"assets", "2 1.0 0 0"}}, {{"london:builds", 1}}}.Encode(),
+      transfer::MountRecord{"/mnt/builds", {{"/mnt", "2 1.0 0 0"}}}.Encode(),
       segment.Encode(),
       EncodeManifest(entries, segment),
       transfer::EncodeHistoryEntry({.id = "1f", .member = "home"}),
@@ -137,6 +153,7 @@ void RunInput(ByteView input) {
   CheckCodec<transfer::SourceState>(input);
   CheckCodec<transfer::PublicationRecord>(input);
   CheckCodec<transfer::FillRecord>(input);
+  CheckMountRecord(input);
   std::ignore = transfer::DecodeHistoryEntry(input);
   CheckManifest(input);
   CheckDelta(input);

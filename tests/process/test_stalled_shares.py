@@ -68,6 +68,15 @@ def test_other_share_works_beside_abandoned_transfers(office, home, forward):
                "the other share answers")
 
 
+def test_share_does_not_wait_for_each_stalled_mirror(office, home, forward, tmp_path):
+    """A wait of 3 s for each mirror would exceed the command's timeout."""
+    office.config["share"].pop(0)
+    office.config["mirror"] = [
+        {"from": "paris:builds", "path": str(tmp_path / f"share/{index}")} for index in range(64)]
+    office.reload()
+    home.run("ls", "london:local")
+
+
 def test_get_works_once_a_stalled_share_is_mounted_again(office, home, forward, tmp_path):
     write_texts(tmp_path / "backing", {"a": "1"})
     arguments = ["get", "london:builds/a", tmp_path / "copy"]

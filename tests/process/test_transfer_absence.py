@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import threading
 from pathlib import Path
 
 import pytest
@@ -188,6 +189,29 @@ def test_inner_disk_is_remembered_while_the_disk_around_it_is_missing(start_down
 
 
 @requires_root
+def test_inner_disk_that_a_later_mount_hides_is_not_mounted(start_download, tmp_path):
+    with mount_tmpfs(tmp_path / "share", "1M") as share:
+        write_texts(share, {"game/a": "1"})
+        with mount_tmpfs(share / "game/shots", "1M") as disk:
+            write_texts(disk, {"take": "1"})
+            download = start_download(share)
+            with mount_directory(["mount", "--bind", share], share):
+                assert "is not mounted" in download.run_failing(options=["--delete"])
+            download.run(options=["--delete"])
+    assert read_texts(download.destination) == {"a": "1", "shots/take": "1"}
+
+
+@requires_root
+def test_new_share_obeys_the_mount_record_of_another(start_download, office, home, tmp_path):
+    write_texts(tmp_path / "disk", {"game/stray": "beneath the mount point"})
+    with mount_tmpfs(tmp_path / "disk", "1M") as disk:
+        start_download(write_texts(disk, {"game/a": "1"}))
+    office.config["share"].append({"name": "game", "path": str(disk / "game"), "allow": ["*"]})
+    office.reload()
+    assert "is not mounted" in home.run("ls", "london:game/", expected_code=1).stderr
+
+
+@requires_root
 def test_volume_that_shows_the_bare_mount_point_of_its_disk_is_not_mounted(start_download, office,
                                                                            tmp_path):
     write_texts(tmp_path / "disk", {"game/stray": "beneath the mount point"})
@@ -231,3 +255,22 @@ def test_listing_fails_if_it_cannot_inspect_an_entry(office, home, tmp_path):
     office.start(WITHOUT_CAPABILITIES)
     home.start()
     assert "Permission denied" in home.run("ls", "london:builds/game", expected_code=1).stderr
+
+
+def test_listing_omits_an_entry_that_vanishes(home, share):
+    frames = write_texts(share / "frames", {f"{index}.exr": "1" for index in range(1000)})
+    stop = threading.Event()
+
+    def rename_frame():
+        while not stop.is_set():
+            (frames / "999.exr").rename(frames / "999.tmp")
+            (frames / "999.tmp").rename(frames / "999.exr")
+
+    renderer = threading.Thread(target=rename_frame)
+    renderer.start()
+    try:
+        for _ in range(30):
+            assert "998.exr" in home.run("ls", "london:builds/frames").stdout
+    finally:
+        stop.set()
+        renderer.join()

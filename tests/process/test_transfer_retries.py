@@ -61,6 +61,15 @@ def test_put_that_resumes_before_its_commit_reports_a_plain_error(upload):
     assert "changed during the transfer" in stderr and "outcome_unknown" not in stderr
 
 
+def test_put_whose_retry_finds_its_precondition_broken_reports_a_conflict(upload):
+    write_random_file(upload.source, LARGE_SIZE)
+    with upload.start_staging("--if-absent") as command:
+        upload.destination.write_text("another writer")
+        command.disconnect()
+        stderr = command.finish(expected_code=1)[1]
+    assert "conflict: " in stderr and "outcome_unknown" not in stderr
+
+
 def test_committed_transfer_that_cannot_print_its_summary_does_not_deny_its_commit(home, transfer):
     write_texts(transfer.source, {"a": "1"})
     stderr = home.run(*transfer.get_arguments(), expected_code=1,

@@ -16,33 +16,7 @@
 namespace vantage::transfer {
 namespace {
 
-constexpr std::string_view kMountRecordSuffix = ".mounts";
-
-tl::unexpected<Error> MakeUnmountedError(const std::string& mount_point,
-                                         const std::filesystem::path& record_path) {
-  return MakeError(ErrorCode::kConflict, "{} is not mounted; if that is permanent, delete {}",
-                   QuoteText(mount_point, kMaxPathSize), record_path.string());
-}
-
-// A mirror can get a new path on a disk that only the record of its old path names.
-Result<> CheckOtherMountRecords(const std::filesystem::path& state_directory,
-                                const std::string& path) {
-  ASSIGN_OR_RETURN(
-      const std::vector<DirectoryEntry> children,
-      GetNativeFileSystem()
-          .OpenRoot(state_directory.generic_string(), state_directory.string(), Confinement::kNone)
-          .and_then(&Directory::ListChildren));
-  for (const DirectoryEntry& child : children) {
-    if (child.name.ends_with(kMountRecordSuffix)) {
-      ASSIGN_OR_RETURN(const std::optional<std::string> mount_point,
-                       FindUnmountedAncestor(state_directory / child.name, path));
-      if (mount_point) {
-        return MakeUnmountedError(*mount_point, state_directory / child.name);
-      }
-    }
-  }
-  return {};
-}
+constexpr size_t kMaxOriginCount = 256;
 
 // True if `actual`, at `path` in `base`, has the attributes that a transfer of `expected` leaves.
 // Only setting them again tells an edit from a file system that rounds or omits them.
@@ -95,7 +69,7 @@ LocalCopy::LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_dir
     : mirror_(std::move(mirror)),
       state_directory_(state_directory),
       record_path_(GetMirrorRecordPath(mirror_, state_directory, "")),
-      mount_record_path_(GetMirrorRecordPath(mirror_, state_directory, kMountRecordSuffix)),
+      mount_record_path_(GetMirrorRecordPath(mirror_, state_directory, kMirrorMountsSuffix)),
       stop_(std::move(stop)),
       cache_(state_directory) {}
 
@@ -128,10 +102,32 @@ Result<DirectoryPointer> LocalCopy::PinVolume() const {
       return MakeUnmountedError(mount_point, mount_record_path_);
     }
   }
-  RETURN_IF_ERROR(CheckCopyIsFilled(mirror_, state_directory_, "")
-                      ? Result<>()
-                      : CheckOtherMountRecords(state_directory_, path));
+  // A new path can be on a disk that only the record of a share or of another path names.
+  if (!CheckCopyIsFilled(mirror_, state_directory_, "")) {
+    ASSIGN_OR_RETURN(const auto record_paths, ListMountRecords(state_directory_));
+    RETURN_IF_ERROR(CheckAncestorsAreMounted(record_paths, path));
+  }
   return directory;
+}
+
+Result<> LocalCopy::MarkUnfilledParts() const {
+  ASSIGN_OR_RETURN(const DirectoryPointer volume, PinVolume());
+  if (CheckCopyIsFilled(mirror_, state_directory_, "")) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
+  ASSIGN_OR_RETURN(const std::vector<CopyPart> parts, ListCopyParts(mirror_));
+  for (const CopyPart& part : parts) {
+    if (part.is_empty) {
+      ASSIGN_OR_RETURN(const DirectoryPointer directory,
+                       base->OpenDirectory(JoinPath(GetTransferPath(), part.path)));
+      // Otherwise it is marked already, or is a placeholder.
+      if (ListSourceDirectory(GetNativeFileSystem(), *directory).value_or(std::nullopt)) {
+        RETURN_IF_ERROR(MarkFailures(GetNativeFileSystem(), *directory, {}));
+      }
+    }
+  }
+  return {};
 }
 
 std::optional<Sha256Digest> LocalCopy::ComputeMetadataDigest() const {
@@ -232,18 +228,31 @@ Result<DeletionGuard> LocalCopy::SelectDeletionGuard(const SourceStorage& storag
   if (mirror_.allows_empty_source) {
     return DeletionGuard::kNone;
   }
-  return record && storage.id != 0 && record->storage.name == storage.name &&
-                 record->storage.id != storage.id
+  const auto is_replaced = [&](const SourceStorage& known) {
+    return known.name == storage.name && known.id != storage.id;
+  };
+  return record && storage.id != 0 && std::ranges::any_of(record->storages, is_replaced)
              ? DeletionGuard::kNewStorage
              : DeletionGuard::kEmptySource;
 }
 
-Result<> LocalCopy::RecordFill(const SourceStorage& storage) const {
+Result<> LocalCopy::RecordFill(const SourceStorage& storage, bool has_pending_deletions) const {
   ASSIGN_OR_RETURN(const std::optional<FillRecord> stored,
                    FillRecord::Load(mirror_, state_directory_));
   FillRecord record = stored.value_or(FillRecord());
-  ASSIGN_OR_RETURN(record.is_empty, IsCopyEmpty(mirror_));
-  record.storage = storage.id != 0 ? storage : record.storage;
+  ASSIGN_OR_RETURN(record.parts, ListCopyParts(mirror_));
+  if (storage.id != 0) {
+    const auto known = std::ranges::find(record.storages, storage.name, &SourceStorage::name);
+    if (known == record.storages.end()) {
+      // A source chooses the names of the origins that it passes on.
+      if (record.storages.size() >= kMaxOriginCount) {
+        record.storages.erase(record.storages.begin());
+      }
+      record.storages.push_back(storage);
+    } else if (!has_pending_deletions || mirror_.allows_empty_source) {
+      known->id = storage.id;
+    }
+  }
   return record == stored ? Result<>() : record.Store(mirror_, state_directory_);
 }
 

@@ -35,9 +35,13 @@ class LocalCopy {
   Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest);
   // Returns what protects the copy's files in an update from `storage`.
   Result<DeletionGuard> SelectDeletionGuard(const SourceStorage& storage) const;
-  // Call it after an update has committed, so that a share offers the copy. Pass the `storage` of
-  // the source only if the copy matches that.
-  Result<> RecordFill(const SourceStorage& storage = {}) const;
+  // Call it after an update from `storage` has committed, so that a share offers the copy. With
+  // `has_pending_deletions`, the update could not show that a new storage lacks no file of the
+  // copy.
+  Result<> RecordFill(const SourceStorage& storage, bool has_pending_deletions = false) const;
+  // Marks the empty parts of an unfilled copy as incomplete, until the next commit. That protects
+  // the readers that cannot see the fill record: a `put`, and the shares of other daemons.
+  Result<> MarkUnfilledParts() const;
 
  private:
   struct Record {

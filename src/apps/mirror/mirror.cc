@@ -66,9 +66,10 @@ void Mirror::Run() {
   if (stop_.stop_requested()) {
     return;
   }
-  // Records the mounts even if the source never answers. An update reports any problem.
+  // The mounts are recorded even if the source never answers. An update reports any problem.
   static_cast<void>(copy_.PinVolume());
   do {
+    static_cast<void>(CheckPath().and_then([&] { return copy_.MarkUnfilledParts(); }));
     const Result<> status =
         CatchThreadFailure([this]() -> Result<> { return tl::unexpected(FollowAnyNode()); });
     RecordFailure(status.error().ToString());
@@ -288,7 +289,8 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   const Result<> status = result.and_then([&](const TransferResult& transferred) -> Result<> {
     const Result<> failures = CheckFailures(transferred.summary);
     RETURN_IF_ERROR(failures ? tracker_.RecordCopy(next) : tracker_.RecordPartialCopy());
-    RETURN_IF_ERROR(copy_.RecordFill(failures ? storage : SourceStorage()));
+    RETURN_IF_ERROR(
+        copy_.RecordFill(storage, transferred.manifest.value().GetUnavailablePath().has_value()));
     return failures.and_then([&] {
       // The source can have changed since `identity` was sent. Its next state then differs too.
       return copy_.RecordMatch({transferred.version, identity.attribute_digest},

@@ -218,7 +218,7 @@ Result<Source> SourceScanner::OpenWatchedSource() {
   storage_id_ = 0;
   if (ResolveSharePath(*root.directory, request_.path)
           .map(std::bind_front(&ShareLayout::IsMirrored, &root.layout)) != true) {
-    ASSIGN_OR_RETURN(storage_id_, LoadStorageId(share, *config_, *root.directory));
+    ASSIGN_OR_RETURN(storage_id_, LoadStorageId(share, *config_));
   }
   // This precedes the opening, so that no earlier target gets the time of a later symlink.
   symlink_time_ns_ = 0;

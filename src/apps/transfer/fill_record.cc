@@ -9,17 +9,45 @@
 #include "transfer/field_codec.h"
 #include "transfer/manifest.h"
 #include "transfer/marker.h"
+#include "transfer/mount_record.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kMaxRecordSize = size_t{16} << 20;
 constexpr std::string_view kSuffix = ".filled";
 
 Result<DirectoryPointer> OpenCopy(const MirrorConfig& mirror, const std::string& display_path) {
   return GetNativeFileSystem().OpenRoot(mirror.path.generic_string(), display_path,
                                         Confinement::kNone);
+}
+
+Result<CopyPart> InspectPart(const MirrorConfig& mirror, const std::string& path) {
+  const std::filesystem::path absolute_path = path.empty() ? mirror.path : mirror.path / path;
+  if (std::error_code error; std::filesystem::is_regular_file(absolute_path, error)) {
+    return CopyPart{path};
+  }
+  ASSIGN_OR_RETURN(const DirectoryPointer directory,
+                   GetNativeFileSystem().OpenRoot(absolute_path.generic_string(),
+                                                  absolute_path.string(), Confinement::kNone));
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, directory->ListChildren());
+  return CopyPart{path,
+                  directory->GetVolumeTraits().is_native ? GetDirectoryIdentity(absolute_path) : "",
+                  std::ranges::all_of(children, [](const DirectoryEntry& child) {
+                    return IsReservedName(child.name) || child.name == kRecoveryDirectoryName;
+                  })};
+}
+
+bool HasFilledParts(const FillRecord& record, const std::vector<CopyPart>& parts) {
+  if (record.parts.empty()) {
+    return !parts.front().is_empty;
+  }
+  return std::ranges::equal(record.parts, parts, [](const CopyPart& filled, const CopyPart& part) {
+    return filled.path == part.path && filled.identity == part.identity &&
+           (filled.is_empty || !part.is_empty);
+  });
 }
 
 }  // namespace
@@ -56,7 +84,7 @@ Result<std::optional<FillRecord>> FillRecord::Load(const MirrorConfig& mirror,
                ? std::optional(FillRecord())
                : std::nullopt;
   }
-  ASSIGN_OR_RETURN(const Bytes content, ReadBoundedFile(path, kMaxPathSize));
+  ASSIGN_OR_RETURN(const Bytes content, ReadBoundedFile(path, kMaxRecordSize));
   const Result<FillRecord> record = Decode(content);
   if (!record) {
     return MakeError(
@@ -72,22 +100,37 @@ Result<> FillRecord::Store(const MirrorConfig& mirror,
                           ExistingFile::kReplace);
 }
 
-Result<bool> IsCopyEmpty(const MirrorConfig& mirror) {
-  if (std::error_code error; std::filesystem::is_regular_file(mirror.path, error)) {
-    return false;
+Result<std::vector<CopyPart>> ListCopyParts(const MirrorConfig& mirror) {
+  ASSIGN_OR_RETURN(CopyPart root, InspectPart(mirror, ""));
+  std::vector<CopyPart> parts = {std::move(root)};
+  std::error_code error;
+  const std::string root_path = std::filesystem::canonical(mirror.path, error).generic_string();
+  if (error) {
+    return MakeError(ErrorCode::kIo, "cannot resolve {}: {}",
+                     QuoteText(mirror.path.string(), kMaxPathSize), error.message());
   }
-  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children,
-                   OpenCopy(mirror, mirror.path.string()).and_then(&Directory::ListChildren));
-  return std::ranges::all_of(children, [](const DirectoryEntry& child) {
-    return IsReservedName(child.name) || child.name == kRecoveryDirectoryName;
-  });
+  ASSIGN_OR_RETURN(const MountPoints mount_points, ListMountPoints(root_path));
+  const ExcludeList excludes(mirror.exclude_patterns);
+  for (const auto& [mount_point, storage] : mount_points) {
+    if (const std::string path =
+            GetRelativePath(mount_point.generic_string(), root_path).value_or("");
+        !path.empty() && OverlapsTree(mount_point.generic_string(), root_path, excludes)) {
+      // The scan of a reader reports an entry that cannot be opened.
+      parts.push_back(InspectPart(mirror, path).value_or(CopyPart{path}));
+    }
+  }
+  return parts;
+}
+
+Result<bool> IsCopyEmpty(const MirrorConfig& mirror) {
+  return InspectPart(mirror, "").map([](const CopyPart& root) { return root.is_empty; });
 }
 
 Result<> CheckCopyIsFilled(const MirrorConfig& mirror, const std::filesystem::path& state_directory,
                            const std::string& display_path) {
   const auto record = FillRecord::Load(mirror, state_directory);
-  const Result<bool> is_empty = IsCopyEmpty(mirror);
-  if (record && *record && is_empty && (!*is_empty || (*record)->is_empty)) {
+  const Result<std::vector<CopyPart>> parts = ListCopyParts(mirror);
+  if (record && *record && parts && HasFilledParts(**record, *parts)) {
     return {};
   }
   FileSystem& file_system = GetNativeFileSystem();
@@ -97,7 +140,7 @@ Result<> CheckCopyIsFilled(const MirrorConfig& mirror, const std::filesystem::pa
   }
   // The record follows the first commit.
   if (const Result<FileStatus> status = copy.and_then(&Directory::GetStatus);
-      status && is_empty == false &&
+      status && parts && !parts->front().is_empty &&
       !IsStalled(file_system, {.modification_time = status->change_time}, kProgressTimeout)) {
     return MakeBusyError(display_path);
   }

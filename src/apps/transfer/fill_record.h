@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "config/config.h"
 #include "file_system/file_system.h"
@@ -22,12 +23,24 @@ struct SourceStorage {
   bool operator==(const SourceStorage&) const = default;
 };
 
+// The root of a copy, or a mount point in it.
+struct CopyPart {
+  // Relative to the root.
+  std::string path;
+  // GetDirectoryIdentity(), or empty if that is not stable.
+  std::string identity;
+  // It is a directory without entries.
+  bool is_empty = false;
+
+  bool operator==(const CopyPart&) const = default;
+};
+
 // Exists once an update has filled the copy of a mirror.
 struct FillRecord {
-  // The copy was an empty directory then.
-  bool is_empty = false;
-  // The last one that the copy has matched.
-  SourceStorage storage;
+  // What it has filled. Empty for a copy from release 0.3.0.
+  std::vector<CopyPart> parts;
+  // For each origin, the last one whose deletions the copy has followed.
+  std::vector<SourceStorage> storages;
 
   static Result<FillRecord> Decode(ByteView payload);
   Bytes Encode() const;
@@ -40,12 +53,14 @@ struct FillRecord {
   bool operator==(const FillRecord&) const = default;
 };
 
-// Sets FillRecord::is_empty. Fails if the copy is missing.
+// The root comes first, and excluded mount points are omitted. These two fail if the copy is
+// missing.
+Result<std::vector<CopyPart>> ListCopyParts(const MirrorConfig& mirror);
 Result<bool> IsCopyEmpty(const MirrorConfig& mirror);
 
-// Fails unless the copy is a version of its source: an update has filled it, and it has not been
-// lost since. Otherwise a reader's --delete would remove everything. The error is kOverloaded while
-// a missing copy is being created, and has only `display_path`.
+// Fails unless the copy is a version of its source: an update has filled it, and no part of it
+// has been replaced or emptied since. Otherwise a reader's --delete would remove everything. The
+// error is kOverloaded while a missing copy is being created, and has only `display_path`.
 Result<> CheckCopyIsFilled(const MirrorConfig& mirror, const std::filesystem::path& state_directory,
                            const std::string& display_path);
 

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "config/transfer_arguments.h"
 #include "crypto/hash.h"
+#include "file_system/native_file_system.h"
 #include "io/durable_file.h"
 #include "transfer/field_codec.h"
 #include "transfer/file_operations.h"
@@ -20,46 +21,15 @@ namespace {
 constexpr uint8_t kMountRecordVersion = 2;
 constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
 
-struct MountRecord {
-  std::string key;
-  // MountedStorage::identity by mount point, parents first.
-  std::map<std::filesystem::path, std::string> identities;
-
-  bool operator==(const MountRecord&) const = default;
-};
-
-Bytes EncodeRecord(const MountRecord& record) {
-  Bytes payload;
-  ByteWriter writer(payload);
-  writer.WriteText(record.key);
-  for (const auto& [mount_point, identity] : record.identities) {
-    writer.WriteText(mount_point.generic_string());
-    writer.WriteText(identity);
-  }
-  Bytes content = EncodeFields(kMountRecordVersion, ComputeFingerprint(payload));
-  content.insert(content.end(), payload.begin(), payload.end());
-  return content;
-}
-
 // Returns an empty record if the file is missing.
 Result<MountRecord> LoadRecord(const std::filesystem::path& record_path, const std::string& path) {
   if (IsMissingPath(record_path)) {
     return MountRecord();
   }
   ASSIGN_OR_RETURN(const Bytes content, ReadBoundedFile(record_path, kMaxMountRecordSize));
-  ByteReader reader(content);
-  const uint8_t format_version = reader.ReadU8();
-  const uint64_t checksum = reader.ReadU64();
-  bool is_valid = format_version >= 1 && format_version <= kMountRecordVersion &&
-                  checksum == ComputeFingerprint(reader.PeekRemaining());
-  MountRecord record{std::string(reader.ReadText())};
-  while (is_valid && !reader.IsEmpty()) {
-    const std::string mount_point(reader.ReadText());
-    record.identities[mount_point] = format_version == 1 ? "" : reader.ReadText();
-    is_valid = reader.IsValid();
-  }
+  Result<MountRecord> record = MountRecord::Decode(content);
   // Any directory at or below `path` could be a mount point that only this record named.
-  if (!is_valid) {
+  if (!record) {
     return MakeError(ErrorCode::kIo, "{} is damaged: mount every disk of {}, then delete that file",
                      QuoteText(record_path.generic_string(), kMaxPathSize),
                      QuoteText(path, kMaxPathSize));
@@ -79,6 +49,36 @@ bool HasStorage(const MountPoints& mount_points, const std::filesystem::path& mo
 }
 
 }  // namespace
+
+Result<MountRecord> MountRecord::Decode(ByteView content) {
+  ByteReader reader(content);
+  const uint8_t format_version = reader.ReadU8();
+  const uint64_t checksum = reader.ReadU64();
+  const bool is_intact = format_version >= 1 && format_version <= kMountRecordVersion &&
+                         checksum == ComputeFingerprint(reader.PeekRemaining());
+  MountRecord record{std::string(reader.ReadText())};
+  while (reader.IsValid() && !reader.IsEmpty()) {
+    const std::string mount_point(reader.ReadText());
+    record.identities[mount_point] = format_version == 1 ? "" : reader.ReadText();
+  }
+  if (!is_intact || !reader.IsValid()) {
+    return MakeError(ErrorCode::kIo, "malformed mount record");
+  }
+  return record;
+}
+
+Bytes MountRecord::Encode() const {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer.WriteText(key);
+  for (const auto& [mount_point, identity] : identities) {
+    writer.WriteText(mount_point.generic_string());
+    writer.WriteText(identity);
+  }
+  Bytes content = EncodeFields(kMountRecordVersion, ComputeFingerprint(payload));
+  content.insert(content.end(), payload.begin(), payload.end());
+  return content;
+}
 
 Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
                                                     const std::string& key, const std::string& path,
@@ -123,25 +123,58 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
   // What the record lacks is mounted now, and the next call tries again.
   if (access == RecordAccess::kUpdate && record != old_record &&
       (!old_record.key.empty() || !record.identities.empty())) {
-    static_cast<void>(WriteDurableFile(record_path, EncodeRecord(record), ExistingFile::kReplace)
+    static_cast<void>(WriteDurableFile(record_path, record.Encode(), ExistingFile::kReplace)
                           .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
   }
   return unmounted_paths;
 }
 
-Result<std::optional<std::string>> FindUnmountedAncestor(const std::filesystem::path& record_path,
-                                                         const std::string& path) {
-  // The owner of a damaged record reports it.
-  const MountRecord record = LoadRecord(record_path, path).value_or(MountRecord());
-  for (const auto& [mount_point, identity] : record.identities) {
-    if (GetRelativePath(path, mount_point.generic_string())) {
-      ASSIGN_OR_RETURN(const MountPoints mount_points, ListMountPoints(path));
-      if (!HasStorage(mount_points, mount_point, identity, /*may_be_replaced=*/true)) {
-        return mount_point.generic_string();
+Result<> CheckAncestorsAreMounted(const std::vector<std::filesystem::path>& record_paths,
+                                  const std::string& path) {
+  std::optional<MountPoints> mount_points;
+  for (const std::filesystem::path& record_path : record_paths) {
+    // The owner of a damaged record reports it.
+    const MountRecord record = LoadRecord(record_path, path).value_or(MountRecord());
+    for (const auto& [mount_point, identity] : record.identities) {
+      if (!GetRelativePath(path, mount_point.generic_string())) {
+        continue;
+      }
+      if (!mount_points) {
+        ASSIGN_OR_RETURN(mount_points, ListMountPoints(path));
+      }
+      if (!HasStorage(*mount_points, mount_point, identity, /*may_be_replaced=*/true)) {
+        return MakeUnmountedError(mount_point.generic_string(), record_path);
       }
     }
   }
-  return std::nullopt;
+  return {};
+}
+
+Result<std::vector<std::filesystem::path>> ListMountRecords(
+    const std::filesystem::path& state_directory) {
+  std::vector<std::filesystem::path> paths;
+  for (const auto& [directory, suffix] :
+       {std::pair(state_directory, kMirrorMountsSuffix),
+        std::pair(state_directory / kShareMountsDirectoryName, std::string_view())}) {
+    ASSIGN_OR_RETURN(const auto children,
+                     AllowMissing(GetNativeFileSystem()
+                                      .OpenRoot(directory.generic_string(), directory.string(),
+                                                Confinement::kNone)
+                                      .and_then(&Directory::ListChildren)));
+    for (const DirectoryEntry& child : children.value_or(std::vector<DirectoryEntry>())) {
+      if (child.name.ends_with(suffix)) {
+        paths.push_back(directory / child.name);
+      }
+    }
+  }
+  return paths;
+}
+
+tl::unexpected<Error> MakeUnmountedError(const std::string& mount_point,
+                                         const std::filesystem::path& record_path) {
+  return MakeError(ErrorCode::kConflict,
+                   "{} is not mounted, or has another disk; if that is permanent, delete {}",
+                   QuoteText(mount_point, kMaxPathSize), record_path.string());
 }
 
 bool OverlapsTree(std::string_view other_path, std::string_view path, const ExcludeList& excludes) {

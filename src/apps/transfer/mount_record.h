@@ -5,15 +5,30 @@
 
 #include <filesystem>
 #include <functional>
-#include <optional>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "io/mount_table.h"
 #include "transfer/exclude_list.h"
 
 namespace vantage::transfer {
+
+struct MountRecord {
+  std::string key;
+  // MountedStorage::identity by mount point, parents first.
+  std::map<std::filesystem::path, std::string> identities;
+
+  static Result<MountRecord> Decode(ByteView content);
+  Bytes Encode() const;
+
+  bool operator==(const MountRecord&) const = default;
+};
+
+inline constexpr std::string_view kShareMountsDirectoryName = "share-mounts";
+inline constexpr std::string_view kMirrorMountsSuffix = ".mounts";
 
 // True if another whole file system may replace the recorded one at `mount_point`.
 using ReplacementPredicate = std::function<bool(const std::string& mount_point)>;
@@ -29,10 +44,15 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
                                                     const std::string& key, const std::string& path,
                                                     const ReplacementPredicate& may_be_replaced,
                                                     RecordAccess access = RecordAccess::kUpdate);
-// Returns a mount point at or above `path` that `record_path` names, and that has no whole file
+// Fails if any of `record_paths` names a mount point at or above `path` that has no whole file
 // system and not its recorded storage. Writes nothing.
-Result<std::optional<std::string>> FindUnmountedAncestor(const std::filesystem::path& record_path,
-                                                         const std::string& path);
+Result<> CheckAncestorsAreMounted(const std::vector<std::filesystem::path>& record_paths,
+                                  const std::string& path);
+// Returns the records of all shares and mirrors, including those that are no longer configured.
+Result<std::vector<std::filesystem::path>> ListMountRecords(
+    const std::filesystem::path& state_directory);
+tl::unexpected<Error> MakeUnmountedError(const std::string& mount_point,
+                                         const std::filesystem::path& record_path);
 
 // True if `other_path` is at or above `path`, or below it and not excluded.
 bool OverlapsTree(std::string_view other_path, std::string_view path, const ExcludeList& excludes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -19,8 +20,10 @@ class PathInspector {
   // Returns nothing if that fails. While it has not answered for kShareTimeout, returns its
   // previous result.
   Result<std::optional<FileStatus>> InspectPath(const std::filesystem::path& path);
-  // As that, for ListPathAliases(). The result can be a few seconds old.
-  Result<std::vector<std::filesystem::path>> ListAliases(const std::filesystem::path& path);
+  // Returns each of `paths` with its ListPathAliases(), which can be a few seconds old. The paths
+  // are inspected concurrently, and one that has answered before is waited for only briefly.
+  Result<std::vector<std::vector<std::filesystem::path>>> ListAliases(
+      const std::vector<std::filesystem::path>& paths);
 
  private:
   struct Answer {
@@ -28,8 +31,11 @@ class PathInspector {
     std::vector<std::filesystem::path> aliases;
   };
   struct PathState;
+  // Waits until an inspection has run for `refresh_timeout`, or the first one for kShareTimeout.
+  using AnswerWaiter = std::function<Answer(Duration refresh_timeout)>;
 
-  Result<Answer> GetAnswer(const std::filesystem::path& path, Duration max_age);
+  // Starts one unless one is running, or the last answer is younger than `max_age`.
+  Result<AnswerWaiter> StartInspection(const std::filesystem::path& path, Duration max_age);
 
   std::mutex mutex_;
   // One for each share and mirror that has been configured.

@@ -3,13 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <mutex>
 #include <vector>
 
 #include "base/text.h"
 #include "crypto/hash.h"
 #include "file_system/native_file_system.h"
-#include "io/durable_file.h"
-#include "io/mount_table.h"
+#include "io/copy_detection.h"
+#include "transfer/field_codec.h"
 #include "transfer/file_operations.h"
 #include "transfer/fill_record.h"
 #include "transfer/mount_record.h"
@@ -25,11 +26,14 @@ constexpr int kMaxSymlinkCount = 40;
 Result<std::vector<OfferedMirror>> ListOfferedMirrors(const Config& config, const Directory& root,
                                                       const std::string& root_path,
                                                       PathInspector& inspector) {
+  std::vector<std::filesystem::path> mirror_paths(config.mirrors.size());
+  std::ranges::transform(config.mirrors, mirror_paths.begin(), &MirrorConfig::path);
+  ASSIGN_OR_RETURN(const auto aliases, inspector.ListAliases(mirror_paths));
   std::vector<OfferedMirror> mirrors;
-  for (const MirrorConfig& mirror : config.mirrors) {
-    ASSIGN_OR_RETURN(const auto aliases, inspector.ListAliases(mirror.path));
+  for (size_t index = 0; index < aliases.size(); ++index) {
+    const MirrorConfig& mirror = config.mirrors[index];
     std::set<std::string> paths;
-    for (const std::filesystem::path& alias : aliases) {
+    for (const std::filesystem::path& alias : aliases[index]) {
       if (OverlapsTree(alias.generic_string(), root_path, {})) {
         paths.insert(GetRelativePath(alias.generic_string(), root_path).value_or(""));
       }
@@ -44,12 +48,28 @@ Result<std::vector<OfferedMirror>> ListOfferedMirrors(const Config& config, cons
   return mirrors;
 }
 
+// Omits the records of removed shares and mirrors, which may name a retired disk.
+std::vector<std::filesystem::path> ListOtherMountRecords(const ShareConfig& share,
+                                                         const Config& config) {
+  std::vector<std::filesystem::path> paths;
+  for (const ShareConfig& other : config.shares) {
+    if (other.name != share.name) {
+      paths.push_back(config.state_directory / kShareMountsDirectoryName / other.name);
+    }
+  }
+  for (const MirrorConfig& mirror : config.mirrors) {
+    paths.push_back(GetMirrorRecordPath(mirror, config.state_directory, kMirrorMountsSuffix));
+  }
+  return paths;
+}
+
 // Returns ShareLayout::unmounted_paths, given the other fields.
 Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                                                       const Config& config,
                                                       const std::string& root_path,
                                                       const ShareLayout& layout, RootUse use) {
-  const std::filesystem::path record_path = config.state_directory / "share-mounts" / share.name;
+  const std::filesystem::path record_path =
+      config.state_directory / kShareMountsDirectoryName / share.name;
   Result<std::vector<std::string>> unmounted_paths = FindUnmountedPaths(
       record_path, root_path, root_path,
       [&](const std::string& mount_point) {
@@ -66,19 +86,26 @@ Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                      QuoteText(share.name));
   }
   RETURN_IF_ERROR(unmounted_paths);
-  for (std::string& path : *unmounted_paths) {
-    const std::string problem =
-        fmt::format("{} is not mounted, or has another disk; if that is permanent, delete {}",
-                    QuoteText(path), record_path.string());
+  const auto report_unmounted_path = [&](const std::string& path,
+                                         const Error& problem) -> Result<> {
     if (use == RootUse::kProbe) {
-      return MakeError(ErrorCode::kIo, "{}", problem);
+      return MakeError(ErrorCode::kIo, "{}", problem.message);
     }
-    spdlog::warn("share {}: {}", QuoteText(share.name), problem);
+    spdlog::warn("share {}: {}", QuoteText(share.name), problem.message);
+    return path.empty() ? MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
+                                    QuoteText(share.name))
+                        : Result<>();
+  };
+  for (std::string& path : *unmounted_paths) {
+    const Error problem = MakeUnmountedError(path, record_path).value();
     path = GetRelativePath(path, root_path).value_or("");
-    if (path.empty()) {
-      return MakeError(ErrorCode::kIo, "the file system of share {} is not mounted",
-                       QuoteText(share.name));
-    }
+    RETURN_IF_ERROR(report_unmounted_path(path, problem));
+  }
+  // A new share can be on a disk that only another share or a mirror has seen.
+  if (const Result<> status =
+          CheckAncestorsAreMounted(ListOtherMountRecords(share, config), root_path);
+      !status) {
+    RETURN_IF_ERROR(report_unmounted_path("", status.error()));
   }
   return unmounted_paths;
 }
@@ -153,26 +180,25 @@ bool ShareLayout::IsMirrored(std::string_view path) const {
   });
 }
 
-Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config,
-                               const Directory& root) {
+Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config) {
+  // It is constant, so that a new ID is stable while its file cannot be written.
+  static const uint64_t kNonce = GetNativeFileSystem().DrawRandom();
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   const std::filesystem::path path = config.state_directory / "share-storage" / share.name;
-  Result<Bytes> identity;
-  if (IsMissingPath(path)) {
-    ASSIGN_OR_RETURN(const std::string text, root.ResolvePath().map(GetDirectoryIdentity));
-    identity = Bytes(text.begin(), text.end());
-    // Until a write succeeds, only a new root changes the result.
-    static_cast<void>(WriteDurableFile(path, *identity, ExistingFile::kRefuse));
-  } else {
-    identity = ReadBoundedFile(path, kMaxPathSize);
-  }
-  if (!identity) {
+  Result<TracedFile> file = IsMissingPath(path) ? TracedFile() : ReadTracedFile(path, kMaxPathSize);
+  if (!file) {
     // A member must not learn this node's paths.
-    spdlog::warn("share {}: {}", QuoteText(share.name), identity.error().message);
-    return MakeError(identity.error().code,
+    spdlog::warn("share {}: {}", QuoteText(share.name), file.error().message);
+    return MakeError(file.error().code,
                      "cannot identify the storage of share {}; the server's log names the cause",
                      QuoteText(share.name));
   }
-  return ComputeFingerprint(*identity) | 1;
+  if (file->origin != FileOrigin::kOriginal) {
+    file->content = EncodeFields(kNonce);
+    static_cast<void>(WriteTracedFile(path, file->content));
+  }
+  return ComputeFingerprint(file->content) | 1;
 }
 
 Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,

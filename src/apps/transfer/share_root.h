@@ -43,9 +43,9 @@ enum class RootUse : uint8_t { kRequest, kProbe };
 Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
                                 PathInspector& inspector, RootUse use = RootUse::kRequest);
 
-// Returns a number other than zero that stays equal while this node keeps either its `state_dir` or
-// the directory `root` of `share`. A node that has lost both has lost the share's files too.
-Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config,
-                               const Directory& root);
+// Returns a random number other than zero that changes if this node's `state_dir` is lost or
+// restored from a backup. The share may then have lost files that nobody has deleted. No property
+// of its directory can rule that out, because a disk image reproduces them all.
+Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config);
 
 }  // namespace vantage::transfer

@@ -364,6 +364,10 @@ Result<> Source::VisitListing(const Manifest::Visitor& visit) const {
     if (!IsReservedName(child.name)) {
       const std::string name = ShortenName(child.name);
       const Result<InspectedEntry> item = InspectChild(*tree_, child.name, name);
+      // Another program has deleted or renamed it since the directory was read.
+      if (HasFileError(item, FileError::kNotFound)) {
+        continue;
+      }
       RETURN_IF_ERROR(
           visit(item ? item->entry : MakeFailedEntry(name, EntryType::kUnavailable, item.error())));
     }

@@ -24,7 +24,7 @@ using MountPoints = std::map<std::filesystem::path, MountedStorage>;
 
 // Returns the mount points at, above or below the canonical `path` that show something other than
 // the directory beneath them. A bind mount of a directory onto itself, as in a sandbox of systemd,
-// does not count. Accesses only mounts of local disks.
+// does not count, nor does a mount that another hides. Accesses only mounts of local disks.
 Result<MountPoints> ListMountPoints(const std::filesystem::path& path);
 
 // Returns a text that survives a reboot and a rename, and that a new directory or a copy lacks if

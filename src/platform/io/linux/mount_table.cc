@@ -19,8 +19,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kNoMountId = -1;
+
 // Shows the directory `root` of the file system on `device` at `mount_point`.
 struct Mount {
+  int id = 0;
+  // That of the mount on which it is mounted, or kNoMountId if this process cannot see that.
+  int parent_id = 0;
   std::string device;
   fs::path root;
   fs::path mount_point;
@@ -41,12 +46,24 @@ fs::path DecodePath(std::string text) {
 std::vector<Mount> ReadMounts() {
   std::vector<Mount> mounts;
   std::ifstream file("/proc/self/mountinfo");
-  for (std::string ignored, device, root, mount_point, rest;
-       std::getline(file >> ignored >> ignored >> device >> root >> mount_point, rest);) {
+  std::set<int> ids;
+  Mount mount;
+  for (std::string root, mount_point, rest; std::getline(
+           file >> mount.id >> mount.parent_id >> mount.device >> root >> mount_point, rest);) {
     constexpr std::string_view kTypePrefix = " - ";
     rest.erase(0, rest.find(kTypePrefix) + kTypePrefix.size());
-    mounts.push_back(
-        {device, DecodePath(root), DecodePath(mount_point), rest.substr(0, rest.find(' '))});
+    mount.root = DecodePath(root);
+    mount.mount_point = DecodePath(mount_point);
+    mount.type = rest.substr(0, rest.find(' '));
+    // The table is not atomic, and an unmounted entry's ID can be reused while it is read.
+    if (ids.insert(mount.id).second) {
+      mounts.push_back(mount);
+    }
+  }
+  for (Mount& child : mounts) {
+    if (child.parent_id == child.id || !ids.contains(child.parent_id)) {
+      child.parent_id = kNoMountId;
+    }
   }
   return mounts;
 }
@@ -61,16 +78,23 @@ fs::path ReplacePrefix(const fs::path& path, const fs::path& prefix, const fs::p
   return suffix == "." ? new_prefix : new_prefix / suffix;
 }
 
-// Returns the mount that shows `path`. Of two at one mount point, the later hides the earlier.
-const Mount* FindNearestMount(const std::vector<Mount>& mounts, const fs::path& path) {
-  const Mount* nearest = nullptr;
-  for (const Mount& mount : mounts) {
-    if (HasPrefix(path, mount.mount_point) &&
-        (nearest == nullptr || HasPrefix(mount.mount_point, nearest->mount_point))) {
-      nearest = &mount;
+// Returns the mount that shows `path`. As the kernel does, it enters the first mount on the way,
+// which hides those further down on the same parent.
+const Mount* FindVisibleMount(const std::vector<Mount>& mounts, const fs::path& path) {
+  for (const Mount* current = nullptr;;) {
+    const Mount* next = nullptr;
+    for (const Mount& mount : mounts) {
+      if (mount.parent_id == (current == nullptr ? kNoMountId : current->id) &&
+          HasPrefix(path, mount.mount_point) &&
+          (next == nullptr || HasPrefix(next->mount_point, mount.mount_point))) {
+        next = &mount;
+      }
     }
+    if (next == nullptr) {
+      return current;
+    }
+    current = next;
   }
-  return nearest;
 }
 
 // A file server can stall, and a tmpfs is new at each boot, so only their paths identify them.
@@ -137,15 +161,16 @@ Result<MountPoints> ListMountPoints(const fs::path& path) {
   }
   MountPoints mount_points;
   for (const Mount& mount : mounts) {
-    const auto& [device, root, mount_point, type] = mount;
+    const fs::path& mount_point = mount.mount_point;
     if (!mount_point.has_relative_path() ||
-        (!HasPrefix(path, mount_point) && !HasPrefix(mount_point, path))) {
+        (!HasPrefix(path, mount_point) && !HasPrefix(mount_point, path)) ||
+        FindVisibleMount(mounts, mount_point) != &mount) {
       continue;
     }
-    const Mount* parent = FindNearestMount(mounts, mount_point.parent_path());
-    if (parent == nullptr || parent->device != device ||
-        ReplacePrefix(mount_point, parent->mount_point, parent->root) != root) {
-      mount_points[mount_point] = {GetStorageIdentity(mount), !root.has_relative_path()};
+    const Mount* parent = FindVisibleMount(mounts, mount_point.parent_path());
+    if (parent == nullptr || parent->device != mount.device ||
+        ReplacePrefix(mount_point, parent->mount_point, parent->root) != mount.root) {
+      mount_points[mount_point] = {GetStorageIdentity(mount), !mount.root.has_relative_path()};
     }
   }
   return mount_points;
