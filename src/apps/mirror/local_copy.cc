@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "file_system/native_file_system.h"
 #include "io/durable_file.h"
+#include "mirror/publication_record.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/file_operations.h"
 #include "transfer/marker.h"
@@ -110,10 +111,14 @@ Result<DirectoryPointer> LocalCopy::PinVolume() const {
   return directory;
 }
 
-Result<> LocalCopy::MarkUnfilledParts() const {
+Result<> LocalCopy::ReviewUnfilledCopy() {
   ASSIGN_OR_RETURN(const DirectoryPointer volume, PinVolume());
   if (CheckCopyIsFilled(mirror_, state_directory_, "")) {
     return {};
+  }
+  if (const auto record = PublicationRecord::Load(mirror_, state_directory_);
+      record && record->publication && Matches(record->publication->identity)) {
+    return RecordFill({});
   }
   ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
   ASSIGN_OR_RETURN(const std::vector<CopyPart> parts, ListCopyParts(mirror_));

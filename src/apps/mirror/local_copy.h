@@ -39,9 +39,10 @@ class LocalCopy {
   // `has_pending_deletions`, the update could not show that a new storage lacks no file of the
   // copy.
   Result<> RecordFill(const SourceStorage& storage, bool has_pending_deletions = false) const;
-  // Marks the empty parts of an unfilled copy as incomplete, until the next commit. That protects
-  // the readers that cannot see the fill record: a `put`, and the shares of other daemons.
-  Result<> MarkUnfilledParts() const;
+  // Needs no source. A copy that has been restored or moved whole becomes filled again. Otherwise
+  // its empty parts are marked as incomplete until the next commit, for the readers that cannot see
+  // the fill record: a `put`, and the shares of other daemons.
+  Result<> ReviewUnfilledCopy();
 
  private:
   struct Record {

@@ -69,7 +69,7 @@ void Mirror::Run() {
   // The mounts are recorded even if the source never answers. An update reports any problem.
   static_cast<void>(copy_.PinVolume());
   do {
-    static_cast<void>(CheckPath().and_then([&] { return copy_.MarkUnfilledParts(); }));
+    static_cast<void>(CheckPath().and_then([&] { return copy_.ReviewUnfilledCopy(); }));
     const Result<> status =
         CatchThreadFailure([this]() -> Result<> { return tl::unexpected(FollowAnyNode()); });
     RecordFailure(status.error().ToString());
