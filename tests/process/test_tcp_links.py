@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import re
 import socket
 import threading
 import tomllib
@@ -125,9 +126,27 @@ def test_home_starts_without_udp_and_survives_resets_and_a_restart(hotel):
 def test_streams_pass_a_path_that_silently_drops_large_segments(hotel):
     hotel.network.limit_udp("home", 0)
     hotel.mesh.start()
-    hotel.network.inject_event("set_mtu", node="home", mtu=1280)
+    hotel.network.inject_event("set_mtu", node="home", mtu=1100)
     for direction in ("pull", "push"):
         hotel.start_transfer(direction).wait_for_bytes(1_000_000)
+
+
+@requires_emulator
+def test_both_lanes_measure_a_path_that_has_become_longer(hotel):
+    hotel.network.limit_udp("home", 0)
+    hotel.mesh.start()
+    transfer = hotel.start_transfer("pull")
+    transfer.wait_for_bytes(1_000_000)
+    hotel.network.inject_event("set_path", between=["home", "office"], rtt_ms=240)
+
+    def has_new_minimum():
+        sockets = hotel.network.run_command("office", ["ss", "-Htni", "sport", "443"])
+        minima_ms = [float(value) for value in re.findall(r"mrtt:([0-9.]+)", sockets)]
+        return minima_ms and min(minima_ms) > 200
+    if "mrtt:" not in hotel.network.run_command("office", ["ss", "-Htni", "sport", "443"]):
+        pytest.skip("the kernel does not allow BBR")
+    wait_until(has_new_minimum, "BBR has replaced its minimum round trip")
+    transfer.wait_for_bytes(1_000_000)
 
 
 @requires_emulator

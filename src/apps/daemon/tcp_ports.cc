@@ -4,14 +4,12 @@
 
 #include "daemon/seed_list.h"
 #include "directory/directory.h"
-#include "link/tcp_fallback.h"
 #include "node/node.h"
 #include "routing/router.h"
 
 namespace vantage {
 
-std::vector<uint16_t> ListTcpPorts(const DaemonView& daemon, const SocketAddress& remote,
-                                   bool is_referred) {
+TcpPorts ListTcpPorts(const DaemonView& daemon, const SocketAddress& remote, bool is_referred) {
   const Replica& replica = daemon.node.GetRouter().GetDirectory().GetReplica();
   uint16_t record_port = 0;
   for (const NodeId office : replica.GetOffices()) {
@@ -24,9 +22,9 @@ std::vector<uint16_t> ListTcpPorts(const DaemonView& daemon, const SocketAddress
   // A seed's record may be old. A node without records knows only seeds and its join address.
   if (is_referred || Contains(daemon.seeds.GetAddresses(), remote) ||
       replica.GetOffices().empty()) {
-    return GuessTcpPorts(remote, {record_port, daemon.config.seed_tcp_port});
+    return {GuessTcpPorts(remote, {record_port, daemon.config.seed_tcp_port}), record_port != 0};
   }
-  return record_port != 0 ? std::vector{record_port} : std::vector<uint16_t>();
+  return record_port != 0 ? TcpPorts{{record_port}, /*is_announced=*/true} : TcpPorts();
 }
 
 }  // namespace vantage

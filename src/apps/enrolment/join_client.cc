@@ -142,7 +142,7 @@ class JoinClient {
   MeshSocket socket_;
   TcpTunnels tunnels_{loop_, MakeReceiver()};
   TcpFallback sink_{loop_.GetRuntime(), socket_, tunnels_, [this](const SocketAddress& remote) {
-                      return GuessTcpPorts(remote, {token_.tcp_port});
+                      return TcpPorts{GuessTcpPorts(remote, {token_.tcp_port})};
                     }};
   std::list<HostResolver> resolvers_;
   // The signers that each office that cannot sign last named.

@@ -126,7 +126,7 @@ void TcpFallback::FollowUpSend(const SocketAddress& remote, Peer& peer) {
     CloseTunnel(std::exchange(peer.previous_tunnel, 0));
   }
   // Over UDP, each datagram would reach a peer that has recovered.
-  if (peer.has_had_tunnel && peer.silence_time != kDistantFuture && now >= peer.next_dial_time) {
+  if (peer.accepts_tcp && peer.silence_time != kDistantFuture && now >= peer.next_dial_time) {
     TestTransports(remote, peer);
   }
   if (peer.tunnel == 0) {
@@ -258,7 +258,8 @@ void TcpFallback::DialTunnels(const SocketAddress& remote, Peer& peer) {
   }
   // A new attempt sends its SYN sooner than the kernel would repeat one. The last attempt stays,
   // because it may be about to succeed.
-  const std::vector<uint16_t> ports = list_ports_(remote);
+  const auto [ports, is_announced] = list_ports_(remote);
+  peer.accepts_tcp = peer.accepts_tcp || is_announced;
   while (peer.candidates.size() > ports.size()) {
     CloseTunnel(peer.candidates.front());
     peer.candidates.erase(peer.candidates.begin());
@@ -269,7 +270,7 @@ void TcpFallback::DialTunnels(const SocketAddress& remote, Peer& peer) {
       owners_.emplace(tunnel, remote);
     }
   }
-  peer.dial_backoff = std::clamp(peer.has_had_tunnel && peer.silence_time <= now
+  peer.dial_backoff = std::clamp(peer.accepts_tcp && peer.silence_time <= now
                                      ? (now - peer.silence_time) / kSilencePerDialBackoff
                                      : 2 * peer.dial_backoff,
                                  kMinDialBackoff, kMaxDialBackoff);
@@ -294,7 +295,7 @@ void TcpFallback::HandleTunnelReady(TunnelId tunnel) {
     peer.echo_count = 0;
   }
   peer.tunnel = tunnel;
-  peer.has_had_tunnel = true;
+  peer.accepts_tcp = true;
   peer.request_time = kDistantFuture;
   std::erase(peer.candidates, tunnel);
   for (const Bytes& datagram : peer.recent_datagrams) {

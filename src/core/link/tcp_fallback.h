@@ -14,6 +14,12 @@
 
 namespace vantage {
 
+struct TcpPorts {
+  std::vector<uint16_t> ports;
+  // The office's record names one of `ports`. Otherwise they are guesses.
+  bool is_announced = false;
+};
+
 // Returns the ports to try at a seed: those of `known_ports` that are not 0, its UDP port, and 443.
 std::vector<uint16_t> GuessTcpPorts(const SocketAddress& seed, std::set<uint16_t> known_ports);
 
@@ -25,7 +31,7 @@ std::vector<uint16_t> GuessTcpPorts(const SocketAddress& seed, std::set<uint16_t
 class TcpFallback final : public DatagramSink, public TunnelHandler {
  public:
   // Returns the TCP ports to try for the office that has the UDP address `remote`.
-  using PortLookup = std::function<std::vector<uint16_t>(const SocketAddress& remote)>;
+  using PortLookup = std::function<TcpPorts(const SocketAddress& remote)>;
 
   // An office passes no `list_ports`. It only answers on the tunnels that it has accepted.
   TcpFallback(Runtime& runtime, DatagramSink& udp, TunnelSockets& tunnels, PortLookup list_ports);
@@ -88,8 +94,8 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
     std::deque<Bytes> recent_datagrams;
     Instant next_dial_time = kDistantPast;
     Duration dial_backoff{};
-    // A tunnel has been ready, so the office takes TCP.
-    bool has_had_tunnel = false;
+    // The office has announced a port, or a tunnel has been ready.
+    bool accepts_tcp = false;
     // Since when the peer is known not to answer.
     Instant silence_time = kDistantFuture;
     // Dials that an echo reply has ended since any other datagram arrived by UDP.

@@ -76,13 +76,15 @@ class TcpFallbackTest : public testing::Test, public DatagramSink, public Tunnel
   SeededRandom random{1};
   Runtime runtime{random, Instant(), WallTime()};
   Bytes buffer = Bytes(kMaxDatagramSize);
-  TcpFallback fallback{runtime, *this, *this,
-                       [](const SocketAddress& remote) { return GuessTcpPorts(remote, {}); }};
+  TcpFallback fallback{runtime, *this, *this, [this](const SocketAddress& remote) {
+                         return TcpPorts{GuessTcpPorts(remote, {}), is_port_announced};
+                       }};
   std::map<TunnelId, Tunnel> tunnels;
   std::vector<Bytes> echo_replies;
   TunnelId dial_count = 0;
   TunnelId last_broken_tunnel = 0;
   uint16_t tcp_port = 443;
+  bool is_port_announced = false;
   bool passes_echo = false;
   bool passes_packets = false;
   bool is_answered = false;
@@ -162,6 +164,14 @@ TEST_F(TcpFallbackTest, ReachesAnOfficeWithinASecondOfItsRecovery) {
     tcp_port = port;
     EXPECT_LE(RunFor(10s), 1s) << outage / 1s;
   }
+}
+
+TEST_F(TcpFallbackTest, MakesItsFirstTunnelWithinASecondOfAnOutage) {
+  is_port_announced = true;
+  const uint16_t port = std::exchange(tcp_port, 0);
+  RunFor(5s);
+  tcp_port = port;
+  EXPECT_LE(RunFor(10s), 1s);
 }
 
 TEST_F(TcpFallbackTest, BacksOffInALongOutage) {

@@ -17,8 +17,8 @@ inline constexpr Duration kTunnelTimeout = 30s;
 // the kernel has BBR but refuses it.
 bool SetTunnelOptions(int socket);
 
-// Starts BBR anew. Returns false, and does nothing, during loss recovery, whose small window it
-// would keep.
+// Starts BBR anew, unless it has to measure the minimum round trip again. Returns false, and does
+// nothing, during loss recovery, whose small window it would keep.
 bool RestartCongestionControl(int socket);
 // Gives `limiter` a sample of the connection, and paces the socket at the resulting cap.
 void UpdatePacingRate(int socket, TcpRateLimiter& limiter, Instant now);

@@ -14,8 +14,11 @@ namespace {
 
 // Unsent bytes wait in the node instead, where the scheduler orders them.
 constexpr int kMaxUnsentSize = 32 << 10;
-// Fits an MTU of 1,280 bytes. TCP hangs on a path that drops larger segments without an ICMP error.
-constexpr int kMaxSegmentSize = 1220;
+// Fits the smallest supported MTU, 1,100 bytes. TCP hangs on a path that drops larger segments
+// without an ICMP error.
+constexpr int kMaxSegmentSize = 1040;
+// BBR's window is this multiple of the bytes that its minimum round trip needs.
+constexpr uint32_t kBbrWindowGain = 2;
 // TCP_RTO_MAX_MS of Linux 6.15, and its lowest value. After an outage, the backoff of an earlier
 // kernel can keep one lane idle for as long again.
 constexpr int kMaxRtoOption = 44;
@@ -47,10 +50,14 @@ bool SetTunnelOptions(int socket) {
 }
 
 bool RestartCongestionControl(int socket) {
-  if (ReadTcpInfo(socket).tcpi_ca_state != TCP_CA_Open) {
+  const tcp_info info = ReadTcpInfo(socket);
+  if (info.tcpi_ca_state != TCP_CA_Open) {
     return false;
   }
-  if (SetCongestionControl(socket, "bbr")) {
+  // A restart would renew the socket's minimum of the last five minutes, which BBR has to measure
+  // again once the path has become longer.
+  const bool is_min_rtt_current = info.tcpi_rtt / kBbrWindowGain <= info.tcpi_min_rtt;
+  if (is_min_rtt_current && SetCongestionControl(socket, "bbr")) {
     SetCongestionControl(socket, "reno");
     SetCongestionControl(socket, "bbr");
   }
