@@ -79,9 +79,11 @@ def test_correct_history_passes():
 
 def test_full_disk_excuses_no_loss_of_retained_data():
     history = CORRECT_HISTORY | {"full disk": Operation(Kind.FILL_DISK, 10, 11)}
+    assert check_history(list(history.values())) == []
     del history["before slow put"]
     violations = check_history(list(history.values()))
-    assert {violation.property_name for violation in violations} == {"retention"}
+    assert [(violation.property_name, violation.operations[0]) for violation in violations] == \
+        [("retention", history[name]) for name in ("create", "first read")]
 
 
 @pytest.mark.parametrize("name, changes, expected_property", [

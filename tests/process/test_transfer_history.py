@@ -4,6 +4,7 @@ import os
 import random
 import re
 import shutil
+import signal
 import subprocess
 import tarfile
 
@@ -86,7 +87,7 @@ def test_interrupted_commit_that_displaced_nothing_is_listed(office, upload):
     write_texts(upload.source, make_texts("new"))
     with inject_fault(office, "renameat2:signal=KILL:when=60"):
         assert "outcome_unknown" in upload.run_failing(options=["--retry-timeout=2"])
-    office.stop()
+    assert office.stop(signal.SIGKILL) == -signal.SIGKILL
     office.start()
     assert read_texts(upload.destination)
     assert [commit["complete"] for commit in upload.list_commits()] == [False]
