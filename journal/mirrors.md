@@ -104,7 +104,7 @@ The first runner waited for killed homes until the timeout. Its test had killed 
 
 An independent check found that a mirror could go back to a lagging office's version, stay `current` with other content, and fill the directory beneath its unmounted disk.
 
-**Order.** Versions are digests, and offices share no log of them. A rollback by `put` and an old build that arrives late leave the same files at an office, so no rule
+**Order** ([since replaced](mirror_order.md)). Versions are digests, and offices share no log of them. A rollback by `put` and an old build that arrives late leave the same files at an office, so no rule
 can tell them apart from that office alone. The mirror must then keep its copy and say so.
 
 | Evidence that another office's version is newer | Against |

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from cluster import REPOSITORY, wait_until
+from known_bugs import check_promise, mark_known_bug
 from shares import add_share, read_texts, update_share, write_texts
 from test_mirror_updates import wait_for_running_update
 from test_mirrors import (format_hours, get_mirror, publish_build, set_mirror, wait_for_state,
@@ -28,7 +29,8 @@ class Studio:
         self.copy = set_mirror(home, cluster.directory / "copy", ANY_SOURCE, delete=True)
 
     def mirror_at_paris(self, path="latest", **keys):
-        set_mirror(self.paris, self.paris_share / path, f"london:builds/{path}", delete=True, **keys)
+        set_mirror(self.paris, self.paris_share / path, f"london:builds/{path}", delete=True,
+                   **keys)
 
     def publish(self, build):
         texts = {"a": build}
@@ -239,7 +241,7 @@ def test_change_of_the_node_in_from_keeps_the_order(studio):
 
 
 def test_reload_during_an_update_keeps_the_order(studio):
-    assets = {f"assets/{index}": "asset" for index in range(2000)}
+    assets = {f"assets/{index}": "asset" for index in range(6000)}
     texts = publish_build(studio.share, "1", assets | {"a": "1"})
     studio.mirror_at_paris()
     studio.cluster.start()
@@ -248,12 +250,15 @@ def test_reload_during_an_update_keeps_the_order(studio):
         assert read_texts(copy) == texts
     studio.mirror_at_paris(hours=format_hours(2, 3))
     set_mirror(studio.home, studio.copy, ANY_SOURCE, delete=True, max_rate_mbit=1)
-    publish_build(studio.share, "2", assets | {"a": os.urandom(4 << 20).hex()})
+    publish_build(studio.share, "2", assets | {"a": os.urandom(1_200_000).hex()})
     texts = read_texts(studio.share / "2")
     wait_for_running_update(studio.home)
     set_mirror(studio.home, studio.copy, ANY_SOURCE, delete=True)
     wait_for_state(studio.home, "current")
+    # Only the stored record counts after this.
+    studio.home.stop()
     studio.fail_over()
+    studio.home.start()
     wait_until(lambda: "paris lags" in (mirror := get_mirror(studio.home))["problem"]
                or mirror["node"] == "paris", "the mirror has asked paris")
     assert "paris lags" in get_mirror(studio.home)["problem"] and read_texts(studio.copy) == texts
@@ -329,3 +334,49 @@ def test_reinstalled_origin_deletes_nothing_that_came_through_another_office(stu
     studio.london.start()
     update_share(studio.paris, allow=["node:other"])
     studio.expect_refusal("1", "new storage")
+
+
+def check_build_is_kept(studio, build):
+    wait_until(lambda: "paris lags" in get_mirror(studio.home)["problem"]
+               or (studio.copy / "a").read_text() != build, "the mirror has asked paris")
+    check_promise((studio.copy / "a").read_text() == build, "the mirror has gone back")
+
+
+@mark_known_bug("an old build with new file times passes for a new one at an independent office")
+def test_old_build_with_new_times_is_refused(studio):
+    studio.cluster.start()
+    studio.deliver("2")
+    publish_build(studio.paris_share, "1", {"a": "1"})
+    studio.fail_over()
+    check_build_is_kept(studio, "2")
+
+
+@mark_known_bug("any change in a restored share publishes all of it to a mirror of the whole share")
+def test_upload_to_a_restored_share_rolls_no_other_path_back(studio):
+    studio.mirror_at_paris("")
+    studio.cluster.start()
+    studio.fail_over()
+    studio.deliver("1")
+    restore = back_up(studio.london, studio.share)
+    studio.deliver("2")
+    restore()
+    write_texts(studio.share / "3", {"a": "3"})
+    studio.london.start()
+    studio.wait_for_build("1", studio.paris)
+    check_build_is_kept(studio, "2")
+
+
+@mark_known_bug("a record that is rolled back with its file system passes for the current one")
+def test_mirror_with_a_rolled_back_record_keeps_a_newer_copy(studio):
+    studio.cluster.start()
+    studio.deliver("1")
+    shutil.copytree(studio.share, studio.paris_share, symlinks=True, dirs_exist_ok=True)
+    [record] = studio.home.state_directory.glob("mirror-*.publication")
+    old_content = record.read_bytes()
+    studio.deliver("2")
+    studio.home.stop()
+    # As in a snapshot, the 16 bytes of the trailer match the file's inode.
+    record.write_bytes(old_content[:-16] + record.read_bytes()[-16:])
+    studio.fail_over()
+    studio.home.start()
+    check_build_is_kept(studio, "2")

@@ -44,8 +44,8 @@ Result<PublicationRecord> PublicationRecord::Decode(ByteView payload) {
   ByteReader reader(payload);
   const uint8_t format_version = reader.ReadU8();
   const bool is_first_format = format_version == FirstFormat::kVersion;
-  const PublicationRecord record = is_first_format ? ReadFields<FirstFormat>(reader).Convert()
-                                                   : ReadFields<PublicationRecord>(reader);
+  PublicationRecord record = is_first_format ? ReadFields<FirstFormat>(reader).Convert()
+                                             : ReadFields<PublicationRecord>(reader);
   const bool is_intact = is_first_format ? reader.IsValid() : CopyBytes(payload) == record.Encode();
   if (!is_intact || (record.publication && !record.publication->IsValid()) ||
       (record.update && !record.update->publication.IsValid())) {

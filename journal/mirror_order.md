@@ -1,0 +1,67 @@
+# The order of a mirror's builds
+
+## Problem
+
+Release 0.3.0 trusted every change at the followed office, and ordered two offices' builds by file times ([mirrors.md](mirrors.md)). Eight reports
+showed a mirror that [went back](bug_mirror_returned_to_older_build.md), or refused a rollback. Each office computed its own time for a version, from its files
+or from its scan, so two times of one build could be on either side of another build.
+
+## Options
+
+Only the last was built. The others failed on paper, against the reports' cases.
+
+| Rule | Fails for |
+|---|---|
+| Take a version only if its list of ancestors has the copy's | An origin that was restored or lost its state, or an office that skipped a build, never descends from the copy, so it is refused for ever. `1, 2` and `1, 2, 1` each contain the other's version |
+| A counter at the origin | A restored origin reuses numbers. A whole share and a path in it have different counters |
+| The membership log | A publication would need a quorum, and a moved symlink is no request |
+| Keep the record inside the copy, so that both are restored together | Needs extended attributes or a visible file, and a lone file has no inside |
+| **The origin's scan time within one origin, ancestors between origins** | The limits below |
+
+A scan time says that the origin had this state at that instant by its own clock. It is stored, and increases even if the clock does not, so it acts as a counter that survives a restore.
+It also holds for each part of the state, which orders `latest` in a mirror of a whole share against `latest` at the origin. No file time and no second clock enters it.
+
+Between origins, both histories are reduced to the two versions, and the one that alternates more often is later. That tells `1, 2, 1` (a rollback) from `2, 1` (a late upload).
+An office has a history only while somebody watches, which is why 0.3.0 rejected ancestors. A permanent stream to each office would multiply the idle streams by the number of offices, so a mirror
+subscribes at the others at least every 5 minutes, and their scanners stay for 15. For 6,000 homes and 8 offices, that is at most 280 short streams per second (arithmetic).
+
+If neither history has the other's version, refusing would leave a mirror stuck for as long as its origin is down. It takes the version if both its files and its publication are later.
+0.3.0 required only the latter. A promoted release candidate with older files now waits in that case.
+
+A mirror does not leave an office merely because another has a newer build: each build would move all homes to the origin while their office is still fetching it. It leaves if that office's own mirror is failing.
+
+## Campaign
+
+`test_mirror_campaign.py` runs 40 random steps on three offices and three homes: builds, rollbacks, restores of any node, kills, reloads, lag and failovers. Each home's builds must be a subsequence of the
+publications so far, and all must converge.
+
+| Program | Seeds with a mirror that went back |
+|---|---|
+| 0.3.0 | 5 of 8 |
+| The first version of these rules, which passed every report's script | 7 of 16 |
+| Final | 0 of 48 |
+
+The failures that were traced had two causes. A backup of the origin had a state that was not yet scanned, which then got a new scan time; the first scan after a restore now uses the files' time.
+And a home with a restored record took the only office that did not deny it for all offices; a denial no longer counts as agreement. The final campaign also creates its builds in advance, which avoids the second limit below.
+
+## Cost
+
+`bench.mirrors`, two alternating runs each on three shared cores:
+
+| | 0.3.0 | Now |
+|---|---|---|
+| 16 mirrors of 10 files: last copy after a moved symlink | 0.67, 0.96 s | 0.90, 0.74 s |
+| 20,000 files: moved symlink | 2.0, 2.5 s | 2.4, 2.6 s |
+| 20,000 files: edited file | 1.9, 2.4 s | 3.5, 2.4 s |
+| 20,000 files: idle office | 0.019, 0.018 cores | 0.018, 0.019 cores |
+
+Each publication costs the origin one synced file, and each update a second write of the mirror's record. An office that no `any:` mirror follows now scans the path too, for up to 2% of a core.
+The survey was not measured at scale.
+
+## Limits
+
+- **Independent origins.** London has published X and Paris Y, whose files are newer, and neither has had the other. Y may be the next build, or an old one that was copied without its times.
+  Both histories leave the same bytes, times and lists at all three nodes, so any rule either goes back in one or is stuck in the other. Likewise, an office that nobody watched during a rollback cannot report it.
+- **A share that is restored without its `state_dir`** is, for its daemon, the same as a rollback that keeps the old times.
+- **Open:** any change in a restored share is a new publication of the whole share, so an office that mirrors all of it passes an old `latest` on. Scan times for each path of that mirror would fix the paths that it watches; that was not built.
+- **Open:** a record that is rolled back with its file system is not recognized as a copy. That matters only if the mirror's `path` is on another disk.
