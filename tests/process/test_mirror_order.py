@@ -360,7 +360,8 @@ def test_upload_to_a_restored_share_rolls_no_other_path_back(studio):
     restore = back_up(studio.london, studio.share)
     studio.deliver("2")
     restore()
-    write_texts(studio.share / "3", {"a": "3"})
+    # An update that would delete build 2 is refused for another reason.
+    write_texts(studio.share, {"2/a": "2", "3/a": "3"})
     studio.london.start()
     studio.wait_for_build("1", studio.paris)
     check_build_is_kept(studio, "2")
