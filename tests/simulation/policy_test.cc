@@ -224,6 +224,32 @@ class SpreadTest {
   std::set<NodeIndex> stopped_;
 };
 
+TEST(PolicyTest, FirstReportOverARelayIsMarkedAsRelayed) {
+  PolicyMesh mesh(16, 2, "settle_s = 10\nduration_s = 200");
+  mesh.simulator.RunUntil(30s);
+  mesh.relayed_homes = {0, 1, 2, 3};
+  const Duration block_time = mesh.simulator.GetNow();
+  int new_report_count = 0;
+  while (mesh.simulator.GetNow() < block_time + 90s) {
+    mesh.simulator.RunFor(5s);
+    const Duration blocked_duration = mesh.simulator.GetNow() - block_time;
+    HealthExchange::HealthMap reports;
+    WakeRouter(mesh.simulator, "office-0")
+        .GetDirectory()
+        .GetHealthExchange()
+        .ListReports([&](HealthExchange::HealthMap result) { reports = std::move(result); });
+    ASSERT_TRUE(mesh.simulator.RunUntil([&] { return !reports.empty(); }, 10s));
+    for (NodeIndex home = 0; home < 16; ++home) {
+      const ListedHealth& entry = reports.at(mesh.simulator.GetId(home));
+      if ((entry.age_seconds + 2) * 1s < blocked_duration) {
+        EXPECT_EQ(entry.is_relayed, mesh.relayed_homes.contains(home)) << home;
+        new_report_count += mesh.relayed_homes.contains(home) ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(new_report_count, 0);
+}
+
 TEST(PolicyTest, PolicyAndGroupChangeReachEveryNodeWithinTenSeconds) {
   SpreadTest(43, 7, "settle_s = 10\nduration_s = 200").Run();
 }

@@ -64,7 +64,7 @@ HealthReport CreateHealthReport(const DaemonView& daemon, const PolicyService& p
   if (const std::optional<LinkMetrics> link = FindNearestLink(router)) {
     report.rtt = link->smoothed_rtt;
     report.loss =
-        std::max(GetMeasuredLoss(link->outbound.loss), GetMeasuredLoss(link->inbound_loss));
+        std::max(link->outbound.loss.GetMeasuredRate(), link->inbound_loss.GetMeasuredRate());
   }
   return report;
 }

@@ -122,7 +122,10 @@ Result<Bytes> HealthExchange::ServeRequest(NodeId peer, ByteView request) {
     return MakeError(ErrorCode::kInvalidArgument, "malformed request: size={}", request.size());
   }
   if (const auto* report = std::get_if<HealthReport>(&*message)) {
-    StoreReport(peer, *report, /*is_relayed=*/!context_.FindLink(peer));
+    // An idle link stays up long after its path has failed, but it has not carried this request.
+    const std::optional<LinkMetrics> link = context_.FindLink(peer);
+    StoreReport(peer, *report,
+                /*is_relayed=*/!link || context_.GetNow() - link->last_receive_time > kCallTimeout);
     return EncodeHealthMessage(HealthList());
   }
   if (!context_.IsOffice(peer)) {

@@ -175,7 +175,8 @@ RouteReport PingClient::DescribeCircuit(const SessionMetrics& session, CircuitNu
     const HopMetrics& outbound = circuit->outbound_hops[index];
     const HopMetrics& inbound = circuit->inbound_hops[hop_count - 1 - index];
     report.hops.push_back({nodes[index], nodes[index + 1], outbound.base_rtt, outbound.queue_delay,
-                           inbound.queue_delay, outbound.loss.rate, inbound.loss.rate});
+                           inbound.queue_delay, outbound.loss.GetMeasuredRate(),
+                           inbound.loss.GetMeasuredRate()});
   }
   return report;
 }

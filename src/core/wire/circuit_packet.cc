@@ -1,6 +1,7 @@
 #include "wire/circuit_packet.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/datagram_sink.h"
 #include "wire/log_scale.h"
@@ -12,6 +13,12 @@ namespace {
 constexpr int kShortDelayBits = 24 - GetPacketNumberBits(Priority::kInteractive);
 constexpr int kShortDelayShift = 8 - kShortDelayBits;
 constexpr size_t kInteractiveHeaderSize = 8;
+
+// A hop's last field has its datagram size, and above that the assumed share of its loss rate.
+constexpr int kDatagramSizeBits = 11;
+constexpr uint16_t kDatagramSizeMask = (1 << kDatagramSizeBits) - 1;
+constexpr int kMaxPriorShare = 0xffff >> kDatagramSizeBits;
+static_assert(kMaxDatagramSize <= kDatagramSizeMask);
 
 constexpr uint8_t kPriorityMask = 0x03;
 constexpr uint8_t kSetupFlag = 0x04;
@@ -188,7 +195,11 @@ void WriteRouteMetrics(const RouteMetrics& hops, ByteWriter& writer) {
     writer.WriteU16(static_cast<uint16_t>(hop.loss.continuation * 0xffff));
     writer.WriteU16(EncodeRate(hop.allowed_rate));
     writer.WriteU16(EncodeRate(hop.available_rate));
-    writer.WriteU16(hop.max_datagram_size);
+    const double prior_share =
+        hop.loss.rate > 0 ? std::clamp(hop.loss.prior_rate / hop.loss.rate, 0.0, 1.0) : 0;
+    writer.WriteU16(
+        static_cast<uint16_t>((std::lround(prior_share * kMaxPriorShare) << kDatagramSizeBits) |
+                              std::min(hop.max_datagram_size, kDatagramSizeMask)));
   }
 }
 
@@ -202,7 +213,10 @@ RouteMetrics ReadRouteMetrics(ByteReader& reader) {
     hop.loss.continuation = reader.ReadU16() / 65535.0;
     hop.allowed_rate = DecodeRate(reader.ReadU16());
     hop.available_rate = DecodeRate(reader.ReadU16());
-    hop.max_datagram_size = std::min<uint16_t>(reader.ReadU16(), kMaxDatagramSize);
+    const uint16_t field = reader.ReadU16();
+    const double prior_share = static_cast<double>(field >> kDatagramSizeBits) / kMaxPriorShare;
+    hop.loss.prior_rate = hop.loss.rate * prior_share;
+    hop.max_datagram_size = std::min<uint16_t>(field & kDatagramSizeMask, kMaxDatagramSize);
   }
   return hops;
 }

@@ -163,6 +163,21 @@ TEST(CircuitPacketTest, HopMetricsAreClampedToTheirRanges) {
   EXPECT_EQ(hops.at(1).max_datagram_size, kMaxDatagramSize);
 }
 
+TEST(CircuitPacketTest, HopMetricsKeepAssumedLossApartWhenEchoed) {
+  RouteMetrics hops{{.loss = {.rate = 0.02, .prior_rate = 0.02}, .max_datagram_size = 1472},
+                    {.loss = {.rate = 0.06, .prior_rate = 0.01}},
+                    {}};
+  for (int count = 0; count < 2; ++count) {
+    const Bytes encoded = EncodeWith(WriteRouteMetrics, hops);
+    ByteReader reader(encoded);
+    hops = ReadRouteMetrics(reader);
+    EXPECT_EQ(hops.at(0).loss.GetMeasuredRate(), 0);
+    EXPECT_EQ(hops.at(0).max_datagram_size, 1472);
+    EXPECT_NEAR(hops.at(1).loss.GetMeasuredRate(), 0.05, 0.001);
+    EXPECT_EQ(hops.at(2).loss.GetMeasuredRate(), 0);
+  }
+}
+
 TEST(CircuitPacketTest, NoticeAllowsUnknownReasonAndTrailingBytes) {
   Bytes encoded =
       EncodeWith(WriteCircuitNotice, CircuitNotice{7, CircuitNotice::Reason::kTooLarge});

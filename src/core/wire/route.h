@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -19,8 +20,12 @@ struct LossStatistics {
   double rate = 0;
   // Probability that the packet after a lost one is lost too. Equals `rate` for independent loss.
   double continuation = 0;
-  // The part of `rate` that is this node's assumption about its own link. It is not sent.
+  // The part of `rate` that is the sender's assumption about its own link. That of another node's
+  // hop is coarse, and only for display.
   double prior_rate = 0;
+
+  // A new link without loss has none.
+  double GetMeasuredRate() const { return std::max(rate - prior_rate, 0.0); }
 };
 
 // One direction of one link, as measured by its sender.
