@@ -11,10 +11,12 @@ import socket
 import struct
 import subprocess
 import threading
+import time
 
 import pytest
 from cluster import VANTAGE, wait_until
 from disks import create_ext4_disk, fill_disk, mount_tmpfs, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from members import wait_until_voting
 from shares import (WITHOUT_CAPABILITIES, add_share, allow_group_access, make_user_wrapper,
                     requires_root, update_share, write_texts)
@@ -149,6 +151,22 @@ def test_stalled_state_disk_is_named(cluster, office, tmp_path):
         office.stop()
 
 
+@requires_loop_devices
+@mark_known_bug("the probe of a share writes nothing")
+def test_share_that_blocks_only_writes_is_named(office, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        add_share(office, disk / "share")
+        office.start()
+        subprocess.run(["/sbin/fsfreeze", "--freeze", disk], check=True)
+        try:
+            # The documented time for a file system that does not answer, and one more probe.
+            time.sleep(25)
+            check_promise(not office.get_status()["healthy"], "the health is ok")
+        finally:
+            subprocess.run(["/sbin/fsfreeze", "--unfreeze", disk], check=True)
+            office.stop()
+
+
 def test_joins_that_wait_for_a_voter_are_named(cluster, office):
     paris, tokyo = (cluster.add_node(name, "office", ["--intermediate"])
                     for name in ("paris", "tokyo"))
@@ -268,6 +286,14 @@ def test_checks_refuse_what_the_role_forbids(cluster, office, home, key):
     for command in (["run"], ["config", "check"], ["doctor"]):
         result = home.run(*command, expected_code=2)
         assert key in result.stdout + result.stderr
+
+
+def test_ping_shows_no_loss_on_a_new_link(cluster, home):
+    cluster.start()
+    [hop] = json.loads(home.run("ping", "london", "--json").stdout)["route"]["hops"]
+    [link] = home.get_status()["links"]
+    # A paused process can make a packet count as lost.
+    assert hop["outbound_loss"] == 0 or link["outbound_loss"] > 0
 
 
 def serve_old_replies(listener):

@@ -221,8 +221,8 @@ def test_join_that_cannot_save_its_identity_can_be_repeated(cluster, office):
         state_directory.mkdir(parents=True)
         shutil.copy(key_path, state_directory)
         join(cluster, token, "first", directory_name=directory_name)
-        assert {path.name for path in state_directory.iterdir()} == {"identity.key",
-                                                                 "join_address.state"}
+        names = {path.name for path in state_directory.iterdir()}
+        assert names == {"identity.key", "join_address.state"}
 
 
 def test_joins_continue_while_two_of_seven_offices_are_down(cluster, office):

@@ -141,7 +141,8 @@ class Daemon {
     loop_.Run([this] { return RunTurn(); });
     node_->PrepareExit();
     const bool have_mirrors_stopped = mirrors_.Stop(kTransferStopTimeout);
-    if (!share_server_->Stop(kTransferStopTimeout) || !have_mirrors_stopped) {
+    if (!share_server_->Stop(kTransferStopTimeout) || !have_mirrors_stopped ||
+        !service_monitor_->WaitForProbes(kTransferStopTimeout)) {
       spdlog::warn("not waiting for transfers that are blocked in a file system");
       // Its threads may still use it.
       std::ignore = share_server_.release();
@@ -203,10 +204,12 @@ class Daemon {
 
   void RequestReload(const ControlReply& reply) {
     reloader_.RequestReload([this, reply](const Result<>& status) {
-      const boost::json::object response{{"file", config_path_.string()},
-                                         {"settings_digest", config_.settings_digest}};
-      service_monitor_->WaitForServers([reply, status, response](const Result<>& server_status) {
-        reply((status ? server_status : status).map([&] { return response; }));
+      const Result<boost::json::object> response = status.map([this] {
+        return boost::json::object{{"file", config_path_.string()},
+                                   {"settings_digest", config_.settings_digest}};
+      });
+      service_monitor_->WaitForServers([reply, response](const Result<>& server_status) {
+        reply(response && !server_status ? tl::unexpected(server_status.error()) : response);
       });
     });
   }

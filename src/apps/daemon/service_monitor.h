@@ -6,7 +6,7 @@
 #include "base/timer.h"
 #include "daemon/daemon_view.h"
 #include "daemon/membership_problems.h"
-#include "transfer/share_probe.h"
+#include "daemon/share_probe.h"
 
 namespace vantage {
 namespace transfer {
@@ -27,6 +27,7 @@ class ServiceMonitor {
   void WaitForServers(std::function<void(const Result<>& status)> callback);
   // Ends the probes and restarts.
   void Stop() { timer_.Cancel(); }
+  bool WaitForProbes(Duration timeout) const { return share_probe_.WaitForProbes(timeout); }
 
   std::vector<MembershipProblem> ListProblems() const;
 
@@ -39,7 +40,7 @@ class ServiceMonitor {
   DaemonView daemon_;
   transfer::ShareServer& shares_;
   transfer::MirrorService& mirrors_;
-  transfer::ShareProbe share_probe_;
+  ShareProbe share_probe_;
   Instant next_probe_time_ = kDistantPast;
   // The consecutive checks that found no quorum. Unlike a time, it omits a pause of the process.
   int no_quorum_count_ = 0;

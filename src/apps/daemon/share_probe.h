@@ -8,9 +8,10 @@
 #include <vector>
 
 #include "config/config.h"
+#include "mirror/thread_group.h"
 #include "transfer/path_inspector.h"
 
-namespace vantage::transfer {
+namespace vantage {
 
 // Opens each share as a request does, with the daemon's rights and mounts, and changes nothing. No
 // method waits for a file system.
@@ -20,6 +21,8 @@ class ShareProbe {
   void StartProbes(const Config& config);
   // Describes each share whose latest probe has failed or stalled. The texts name local paths.
   std::vector<std::string> ListProblems() const;
+  // Returns false if a probe is still blocked after `timeout`.
+  bool WaitForProbes(Duration timeout) const { return threads_.WaitForThreads(timeout); }
 
  private:
   // Shared with a detached thread.
@@ -32,11 +35,13 @@ class ShareProbe {
     Result<> status;
   };
 
-  static void RunProbes(State& state, const std::string& name, PathInspector& inspector);
+  static void RunProbes(State& state, const std::string& name, transfer::PathInspector& inspector);
 
-  const std::shared_ptr<PathInspector> inspector_ = std::make_shared<PathInspector>();
+  const std::shared_ptr<transfer::PathInspector> inspector_ =
+      std::make_shared<transfer::PathInspector>();
+  const transfer::ThreadGroup threads_;
   // By name and path.
   std::map<std::pair<std::string, std::filesystem::path>, std::shared_ptr<State>> states_;
 };
 
-}  // namespace vantage::transfer
+}  // namespace vantage

@@ -1,4 +1,4 @@
-#include "transfer/share_probe.h"
+#include "daemon/share_probe.h"
 
 #include <algorithm>
 
@@ -7,14 +7,14 @@
 #include "transfer/result_macros.h"
 #include "transfer/share_root.h"
 
-namespace vantage::transfer {
+namespace vantage {
 namespace {
 
 constexpr Duration kStallDuration = 15s;
 // A file system that has less refuses the records of almost every transaction.
 constexpr uint64_t kMinAvailableSize = 64 << 10;
 
-Result<> CheckAcceptsWrites(const Directory& directory) {
+Result<> CheckAcceptsWrites(const transfer::Directory& directory) {
   RETURN_IF_ERROR(directory.CheckAccess(/*includes_writing=*/true));
   ASSIGN_OR_RETURN(const uint64_t available_size, directory.GetAvailableSize());
   return available_size >= kMinAvailableSize ? Result<>()
@@ -22,21 +22,24 @@ Result<> CheckAcceptsWrites(const Directory& directory) {
 }
 
 // An administrator may own the root, and give the daemon only directories or disks in it.
-Result<> CheckShareAcceptsWrites(const Directory& root) {
+Result<> CheckShareAcceptsWrites(const transfer::Directory& root) {
   const Result<> status = CheckAcceptsWrites(root);
-  const auto accepts_writes = [&](const DirectoryEntry& entry) {
+  const auto accepts_writes = [&](const transfer::DirectoryEntry& entry) {
     return entry.is_directory && root.OpenDirectory(entry.name).and_then([](const auto& child) {
       return CheckAcceptsWrites(*child);
     });
   };
-  return status || std::ranges::any_of(root.ListChildren().value_or(std::vector<DirectoryEntry>()),
-                                       accepts_writes)
+  return status || std::ranges::any_of(
+                       root.ListChildren().value_or(std::vector<transfer::DirectoryEntry>()),
+                       accepts_writes)
              ? Result<>()
              : status;
 }
 
-Result<> ProbeShare(const ShareConfig& share, const Config& config, PathInspector& inspector) {
-  ASSIGN_OR_RETURN(const ShareRoot root, OpenShareRoot(share, config, inspector, RootUse::kProbe));
+Result<> ProbeShare(const ShareConfig& share, const Config& config,
+                    transfer::PathInspector& inspector) {
+  ASSIGN_OR_RETURN(const transfer::ShareRoot root,
+                   transfer::OpenShareRoot(share, config, inspector, transfer::RootUse::kProbe));
   RETURN_IF_ERROR(root.directory->CheckAccess(/*includes_writing=*/false));
   return share.allow_write.empty() ? Result<>() : CheckShareAcceptsWrites(*root.directory);
 }
@@ -56,20 +59,18 @@ void ShareProbe::StartProbes(const Config& config) {
     if (state->start_time) {
       continue;
     }
-    std::jthread thread =
-        TryStartThread([state, name = share.name, inspector = inspector_](const std::stop_token&) {
+    if (threads_.StartThread([state, name = share.name, inspector = inspector_] {
           RunProbes(*state, name, *inspector);
-        });
-    if (thread.joinable()) {
+        })) {
       state->start_time = ReadMonotonicClock();
-      thread.detach();
     } else {
       state->status = MakeError(ErrorCode::kOverloaded, "the process is at its thread limit");
     }
   }
 }
 
-void ShareProbe::RunProbes(State& state, const std::string& name, PathInspector& inspector) {
+void ShareProbe::RunProbes(State& state, const std::string& name,
+                           transfer::PathInspector& inspector) {
   std::unique_lock lock(state.mutex);
   while (const std::shared_ptr<const Config> config = std::exchange(state.next_config, nullptr)) {
     state.start_time = ReadMonotonicClock();
@@ -99,4 +100,4 @@ std::vector<std::string> ShareProbe::ListProblems() const {
   return problems;
 }
 
-}  // namespace vantage::transfer
+}  // namespace vantage
