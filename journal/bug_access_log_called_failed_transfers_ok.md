@@ -6,8 +6,8 @@
 
 **Cause.** The servers of shares and mirrors send their error as a message and close the stream cleanly. The log saw only the stream.
 
-**Fix.** The local protocol's `CLOSE` can carry an error, which replaces the stream's result in the log. [Why there](health_of_services.md#the-result-of-a-transfer).
+**Fix.** Before a server sends an error, it tells its daemon with the frame `ACCESS_ERROR`. That replaces the stream's result in the log. [Why there](health_of_services.md#the-result-of-a-transfer).
 
-**Cost.** One method of the C++ library. Nothing on the network.
+**Cost.** One local frame and one method of the C++ library. Nothing on the network.
 
 **Test.** `test_access_log_has_the_result_of_a_transfer`, `test_denied_mirror_is_logged_as_denied`.

@@ -4,7 +4,7 @@ Independent, model-run tests found four states in which every request of some ki
 a log without a quorum, and a share server that had ended. The health had grown from membership outwards, and knew only errors that some call had returned to it.
 
 **The rule:** a lasting local cause of failed requests is in the health, in `doctor` and in the log until it ends. `ServiceMonitor` has the one list that feeds all three.
-The options below were compared by reasoning; only the chosen ones were built.
+The options below were compared by reasoning; a row says if more was done.
 
 ## Shares
 
@@ -32,7 +32,8 @@ The check is passive: an office has confirmed its log, and has links to most vot
 |---|---|
 | The share server writes its own access line | Two writers would have to agree on which streams each logs, and byte counts would lose their meaning |
 | Reset the stream after the error message | A reset discards the message |
-| **`CLOSE` carries the error to the local daemon** | Chosen. Each stream still has exactly one line, and any library service can do the same |
+| `CLOSE` carries the error to the local daemon | Built first. On loaded cores the test saw `reset` for a denied `put`: the client had read the error and reset the stream before the server closed it |
+| **A frame to the local daemon precedes the error message** | Chosen. Each stream still has exactly one line, and any library service can do the same |
 
 ## The test
 

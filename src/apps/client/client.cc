@@ -203,13 +203,16 @@ Result<> Stream::Close() {
   return connection_->CloseStream(*channel_, lock);
 }
 
-Result<> Stream::CloseWithError(const Error& error) {
+void Stream::SetAccessError(const Error& error) {
+  if (channel_->peer.name.empty()) {
+    return;
+  }
   Bytes payload;
   ByteWriter writer(payload);
   local_protocol::WriteError({error.code, error.message.substr(0, kMaxResetReasonSize)}, writer);
-  SetCallback(*connection_, *channel_, nullptr);
-  Lock lock = connection_->AcquireLock();
-  return connection_->CloseStream(*channel_, lock, payload);
+  const Lock lock = connection_->AcquireLock();
+  connection_->QueueFrame(FrameType::kAccessError, *channel_, payload);
+  connection_->Flush();
 }
 
 void Stream::Reset(std::string_view reason) {

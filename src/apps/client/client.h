@@ -67,9 +67,9 @@ class Stream {
   // the daemon reads nothing for 10 s; the data then stays queued while the client is open. Fails
   // with kReset if the daemon has gone, unless the data is committed or the peer's end has arrived.
   Result<> Close();
-  // As Close(), for a server that has written `error` in its own protocol. This node's access log
-  // shows its code instead of "ok". The peer sees no difference.
-  Result<> CloseWithError(const Error& error);
+  // For a server that is about to write `error` in its own protocol. This node's access log then
+  // shows its code, however the stream ends. Does nothing for a stream from Connect().
+  void SetAccessError(const Error& error);
   // Abortive release: the peer's stream fails with kReset and `reason`. Blocked and later calls
   // fail.
   void Reset(std::string_view reason = "reset by the peer's application");

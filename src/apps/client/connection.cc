@@ -190,10 +190,10 @@ Result<> Connection::DrainOutput(Lock& lock) {
   return {};
 }
 
-Result<> Connection::CloseStream(Channel& channel, Lock& lock, ByteView payload) {
+Result<> Connection::CloseStream(Channel& channel, Lock& lock) {
   const bool depends_on_close = !channel.is_released && !channel.has_received_end &&
                                 channel.write_offset > channel.peer_commit_offset;
-  ReleaseChannel(channel, FrameType::kClose, payload);
+  ReleaseChannel(channel, FrameType::kClose);
   const uint64_t required_size = error_ ? UINT64_MAX : sent_size_ + output_.GetSize();
   Flush();
   return DrainOutput(lock).and_then([&]() -> Result<> {

@@ -76,7 +76,7 @@ class Connection {
   Result<> DrainOutput(Lock& lock);
   // Releases a stream in an orderly way, and drains. Also fails if the daemon has gone without the
   // close, unless the stream's data is committed or has been answered to the end.
-  Result<> CloseStream(Channel& channel, Lock& lock, ByteView payload = {});
+  Result<> CloseStream(Channel& channel, Lock& lock);
 
  private:
   // Makes fork() close the child's copy of every connection.

@@ -48,6 +48,7 @@ enum class FrameType : uint8_t {
   kClose = 12,
   kReset = 13,
   kFailure = 14,
+  kAccessError = 15,
 };
 
 // The operations that a kFailure frame ends, as a bit set.

@@ -72,15 +72,17 @@ Result<> LocalStream::HandleFrame(const local_protocol::Frame& frame) {
           !host_.Commit(handle_, offset) && host_.GetInfo(handle_) && !host_.GetError(handle_);
       return is_illegal ? MakeFrameError(frame) : Result<>();
     }
-    case FrameType::kClose:
-      if (!frame.payload.empty()) {
-        Error error = local_protocol::ReadError(reader);
-        if (!reader.IsComplete() || error.code > ErrorCode::kConflict) {
-          return MakeFrameError(frame);
-        }
-        error.message = MaskUnprintable(error.message.substr(0, kMaxErrorMessageSize));
-        host_.SetApplicationError(handle_, std::move(error));
+    case FrameType::kAccessError: {
+      Error error = local_protocol::ReadError(reader);
+      if (!reader.IsComplete() || error.code < ErrorCode::kOverloaded ||
+          error.code > ErrorCode::kConflict) {
+        return MakeFrameError(frame);
       }
+      error.message = MaskUnprintable(error.message.substr(0, kMaxErrorMessageSize));
+      host_.SetApplicationError(handle_, std::move(error));
+      return {};
+    }
+    case FrameType::kClose:
       is_closing_ = true;
       // The peer must not wait for a commit while the close waits for the peer to read.
       if (!pending_.IsEmpty()) {

@@ -24,12 +24,10 @@ constexpr Duration kSweepInterval = 5s;
 // include a pause of the process.
 constexpr int kMaxIdleSweepCount = 2;
 
-// A stream that `was_served` has ended normally, whatever `error` says.
-void EndStream(MessageStream& messages, const Error& error, bool was_served = false) {
+void RefuseStream(MessageStream& messages, const Error& error) {
   messages.QueueError(error);
   if (messages.TryFlush(/*is_complete=*/true)) {
-    client::Stream& stream = messages.GetStream();
-    std::ignore = was_served ? stream.Close() : stream.CloseWithError(error);
+    messages.GetStream().Close();
   }
 }
 
@@ -126,9 +124,9 @@ bool WatchServer::AcceptStreams(client::Listener& listener) {
         (member_stream_counts_.contains(member) &&
          member_stream_counts_[member] >= kMaxMemberStreamCount)) {
       MessageStream messages(*stream);
-      EndStream(messages, {ErrorCode::kOverloaded,
-                           fmt::format("too many mirrors: max_count={}, max_count_per_member={}",
-                                       kMaxStreamCount, kMaxMemberStreamCount)});
+      RefuseStream(messages, {ErrorCode::kOverloaded,
+                              fmt::format("too many mirrors: max_count={}, max_count_per_member={}",
+                                          kMaxStreamCount, kMaxMemberStreamCount)});
       continue;
     }
     ++member_stream_counts_[member];
@@ -142,7 +140,12 @@ void WatchServer::UpdateSubscribers(std::list<Subscriber>& subscribers) {
     const auto subscriber = next++;
     const std::string member = subscriber->stream.GetPeer().name;
     if (const Result<> status = UpdateSubscriber(*subscriber); !status) {
-      EndStream(subscriber->messages, status.error(), subscriber->watch != nullptr);
+      // A stream that has a watch fails only when its mirror ends it.
+      if (subscriber->watch) {
+        subscriber->stream.Close();
+      } else {
+        RefuseStream(subscriber->messages, status.error());
+      }
       subscribers.erase(subscriber);
       if (--member_stream_counts_[member] == 0) {
         member_stream_counts_.erase(member);

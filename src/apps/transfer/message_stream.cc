@@ -51,7 +51,7 @@ Result<> MessageStream::Flush() {
 void MessageStream::CloseWithError(const Error& error) {
   QueueError(error);
   if (Flush()) {
-    stream_.CloseWithError(error);
+    stream_.Close();
   } else {
     stream_.Reset();
   }
@@ -90,6 +90,8 @@ void MessageStream::QueueMessage(MessageType type, ByteView payload) {
 }
 
 void MessageStream::QueueError(const Error& error) {
+  // This precedes the message, on which the peer may reset the stream.
+  stream_.SetAccessError(error);
   Bytes payload;
   ByteWriter writer(payload);
   local_protocol::WriteError(error, writer);

@@ -281,7 +281,10 @@ void ShareServer::Worker::RecordResult(const Result<>& result) const {
 
 void ShareServer::Worker::Finish(const Result<>& result) {
   RecordResult(result);
-  std::ignore = result ? stream.Close() : stream.CloseWithError(result.error());
+  if (!result) {
+    stream.SetAccessError(result.error());
+  }
+  stream.Close();
 }
 
 void ShareServer::ServeStream(Worker& worker) {
