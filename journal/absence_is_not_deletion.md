@@ -34,7 +34,8 @@ applies to it too.
 - *Refuse a new disk only while it is empty.* A restore that is half done would then prune the mirrors, which may be its
   source. So any other disk needs the operator, unless it holds only a mirror.
 - *A random ID in `state_dir`.* A reinstallation that keeps the data disk would block each mirror that was offline. The ID
-  starts as the identity of the share's directory and is then stored, so it changes only if both are lost.
+  starts as the identity of the share's directory and is then stored, so it changes only if both are lost. A test broke
+  that, and [the random ID replaced it](storage_identity.md).
 - *Only the rule for empty sources.* It passes the reported case, but the first `put` to the reinstalled office defeats it.
 
 **Cost.** Loopback and tmpfs, on four cores of a machine at a load of 30 to 50; three alternating runs against 0.3.0, in

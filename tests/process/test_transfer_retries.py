@@ -64,6 +64,8 @@ def test_put_that_resumes_before_its_commit_reports_a_plain_error(upload):
 def test_put_whose_retry_finds_its_precondition_broken_reports_a_conflict(upload):
     write_random_file(upload.source, LARGE_SIZE)
     with upload.start_staging("--if-absent") as command:
+        # Data before the manifest's end cannot have been committed.
+        command.advance(LARGE_SIZE // 2)
         upload.destination.write_text("another writer")
         command.disconnect()
         stderr = command.finish(expected_code=1)[1]
