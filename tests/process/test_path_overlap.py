@@ -2,8 +2,9 @@
 
 import pytest
 from cluster import wait_until
+from disks import mount_directory
 from policies import apply_policy, get_policy_state, wait_for_policy
-from shares import list_paths, read_texts, write_texts
+from shares import list_paths, read_texts, requires_root, write_texts
 
 OWNER_TEXTS = {"work/frame": "only copy"}
 
@@ -33,7 +34,12 @@ def wait_for_refusal(home):
         problems = [mirror["problem"] for mirror in home.get_status()["mirrors"]]
         problems += get_policy_state(home)["problems"]
         return any("overlaps" in problem for problem in problems)
-    wait_until(is_refused, "the policy's mirror is refused")
+    wait_until(is_refused, "a mirror is refused")
+
+
+def wait_for_current_mirrors(home):
+    wait_until(lambda: {mirror["state"] for mirror in home.get_status()["mirrors"]} == {"current"},
+               "the mirrors are current")
 
 
 @pytest.fixture
@@ -43,9 +49,8 @@ def disk(tmp_path):
     return write_texts(tmp_path / "disk/game", OWNER_TEXTS).parent
 
 
-@pytest.mark.parametrize("share_path", ["disk", "disk/game", "disk/game/work", "link",
-                                        "link/game/work"])
-def test_mirror_may_overlap_only_a_read_only_share(home, disk, tmp_path, share_path):
+@pytest.mark.parametrize("share_path", ["disk/game", "disk/game/work", "link/game/work"])
+def test_mirror_may_contain_only_a_read_only_share(home, disk, tmp_path, share_path):
     home.config["mirror"] = [make_mirror(disk / "game")]
     home.config["share"] = [make_share(tmp_path / share_path)]
     assert 'overlaps the writable share "work"' in check_config(home)
@@ -59,12 +64,108 @@ def test_mirrors_may_not_overlap_through_a_symlink(home, disk, tmp_path, path):
     assert "overlaps the mirror" in check_config(home)
 
 
-def test_neither_mirror_nor_writable_share_may_be_inside_the_state_directory(home, tmp_path):
+def test_neither_mirror_nor_writable_share_may_be_a_part_of_the_state(home, tmp_path):
     (tmp_path / "link").symlink_to(home.state_directory)
     home.config["mirror"] = [make_mirror(tmp_path / "link/identity.key")]
     assert "overlaps state_dir" in check_config(home)
     home.config |= {"mirror": [], "share": [make_share(tmp_path / "link/share-mounts")]}
     assert "inside state_dir" in check_config(home)
+
+
+def test_each_entry_of_the_state_directory_is_reserved(office, home, share, tmp_path):
+    write_texts(share / "game", {"asset": "asset"})
+    home.config["mirror"] = [make_mirror(tmp_path / "copy")]
+    home.reload()
+    wait_for_current_mirrors(home)
+    names = {path.name for node in (office, home) for path in node.state_directory.iterdir()}
+    assert {"identity.key", "lock"} <= names
+    for name in names:
+        home.config["mirror"] = [make_mirror(home.state_directory / name)]
+        assert "overlaps" in check_config(home)
+
+
+def test_mirror_and_share_in_unreserved_subdirectories_of_the_state_work(office, home, share):
+    source = write_texts(share / "game", {"asset": "asset"})
+    (work := home.state_directory / "work").mkdir()
+    home.config |= {"mirror": [make_mirror(home.state_directory / "copy")],
+                    "share": [make_share(work)]}
+    check_config(home, expected_code=0)
+    home.stop()
+    home.start()
+    wait_for_current_mirrors(home)
+    home.run("put", source, f"{home.name}:work/")
+    assert read_texts(work / "game") == read_texts(home.state_directory / "copy") \
+        == {"asset": "asset"}
+
+
+@pytest.mark.parametrize("table", ["mirror", "share"])
+def test_daemon_starts_without_an_unsafe_mirror_or_share(home, share, disk, table):
+    source = write_texts(share / "game", {"asset": "asset"})
+    if table == "mirror":
+        home.config |= {"mirror": [make_mirror(disk)], "share": [make_share(disk / "game")]}
+    else:
+        (directory := home.state_directory / "share-storage").mkdir()
+        home.config["share"] = [make_share(directory)]
+    cause = 'overlaps the writable share "work"' if table == "mirror" else "inside state_dir"
+    assert cause in check_config(home)
+    home.stop()
+    home.start(waits_until_ready=False)
+    wait_until(lambda: cause in home.run("status", expected_code=None).stdout
+               and cause in home.get_status()["health"], "the health names the cause")
+    assert cause in home.run("doctor", expected_code=None).stdout
+    result = home.run("put", source, f"{home.name}:work/", expected_code=None)
+    assert (result.returncode == 0) == (table == "mirror")
+    assert OWNER_TEXTS.items() <= read_texts(disk / "game").items()
+
+
+@pytest.mark.parametrize("share_path", ["disk", "link"])
+def test_share_takes_uploads_beside_its_mirror_but_not_into_it(home, share, disk, tmp_path,
+                                                               share_path):
+    source = write_texts(share / "game", {"asset": "asset"})
+    home.config |= {"mirror": [make_mirror(disk / "builds/latest")],
+                    "share": [make_share(tmp_path / share_path)]}
+    (disk / "builds").mkdir()
+    (disk / "alias").symlink_to("builds/latest")
+    home.reload()
+    wait_for_current_mirrors(home)
+    for path, destination in [(source, "builds"), (source, "builds/latest/"), (source, "alias/"),
+                              (source / "asset", "builds/latest/new")]:
+        result = home.run("put", path, f"{home.name}:work/{destination}", expected_code=None)
+        assert result.returncode != 0 and "copy of a mirror" in result.stderr
+    home.run("put", "--delete", "--exclude=/latest", source, f"{home.name}:work/builds")
+    home.run("put", source, f"{home.name}:work/")
+    assert read_texts(disk / "builds") == {"asset": "asset", "latest/asset": "asset"}
+    # A member could aim that symlink at another's uploads.
+    home.config["mirror"] = [make_mirror(disk / "alias")]
+    assert "overlaps the writable share" in check_config(home)
+
+
+@requires_root
+@pytest.mark.parametrize("source, target", [
+    ("disk/game/work", "uploads/in"), ("uploads/in", "disk/game/work"),
+    ("disk/game/work", "disk/in")])
+def test_mirror_may_not_share_a_subdirectory_by_a_bind_mount(home, disk, tmp_path, source, target):
+    for path in ("uploads/in", "disk/in"):
+        (tmp_path / path).mkdir(parents=True)
+    home.config |= {"mirror": [make_mirror(disk / "game")],
+                    "share": [make_share(disk if target == "disk/in" else tmp_path / "uploads")]}
+    check_config(home, expected_code=0)
+    with mount_directory(["mount", "--bind", tmp_path / source], tmp_path / target):
+        assert "overlaps the writable share" in check_config(home)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_mirror_spares_another_that_has_moved_into_it(home, share, disk, tmp_path, order):
+    write_texts(share / "game", {"asset": "asset"})
+    home.config["mirror"] = [make_mirror(tmp_path / "outer"),
+                             make_mirror(disk / "game", exclude=["/work"])][::order]
+    home.reload()
+    wait_for_current_mirrors(home)
+    (disk / "game").symlink_to((disk / "game").rename(tmp_path / "outer/inner"))
+    write_texts(share / "game", {"asset": "new asset"})
+    wait_until(lambda: all("overlaps" in mirror["problem"]
+                           for mirror in home.get_status()["mirrors"]), "both mirrors are refused")
+    assert OWNER_TEXTS.items() <= read_texts(tmp_path / "outer/inner").items()
 
 
 def test_parent_of_a_symlink_is_refused_as_ambiguous(home, disk, tmp_path):
@@ -99,7 +200,7 @@ def test_running_mirror_of_a_policy_yields_to_a_new_share(office, home, share, d
     home.config["policy"] = {"mirror_directory": str(disk)}
     home.reload()
     apply_mirror_rule(office, home, "copy")
-    wait_until(lambda: home.get_status()["mirrors"][0]["state"] == "current", "it is current")
+    wait_for_current_mirrors(home)
     home.config["share"] = [make_share(tmp_path / "link/copy")]
     home.reload()
     home.run("put", disk / "game/work", f"{home.name}:work/")

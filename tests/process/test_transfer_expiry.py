@@ -126,3 +126,34 @@ def test_share_of_release_0_3_0_gets_the_longest_retention_that_could_apply(offi
         "asset": "retained asset", "data/map": "retained map"}
     office.config["share"].pop()
     wait_until(lambda: office.reload() or not has_text(share, "retained map"), "it has expired")
+
+
+def test_running_put_deletes_by_the_present_retention(office, home, share, upload):
+    update_share(office, retention_days=0)
+    write_random_file(upload.source, 24_000_000)
+    with upload.start_staging() as command:
+        update_share(office, retention_days=30)
+        commit_id = displace_text(home, share, "london:builds", "retained")
+        command.remove_limit()
+        command.finish()
+    assert read_before(home, commit_id, "london:builds") == "retained"
+
+
+def test_missing_share_neither_hides_nor_expires_its_backup(office, home, share, tmp_path):
+    commit_id = displace_text(home, share, "london:builds", "retained")
+    office.stop()
+    office.config["share"][0]["retention_days"] = 0
+    office.config["share"].append(make_share("backup", share.rename(tmp_path / "backup"), 365))
+    wait_for_sweep(tmp_path / "backup", lambda: office.start(waits_until_ready=False))
+    wait_until(lambda: commit_id in home.run("history", "london:backup", expected_code=None).stdout,
+               "the backup lists the commit")
+    assert read_before(home, commit_id, "london:backup") == "retained"
+
+
+def test_missing_share_elsewhere_holds_no_data_of_release_0_3_0(office, share, tmp_path):
+    with tarfile.open(OLD_SHARE) as archive:
+        archive.extractall(share)
+    office.config["share"].append(make_share("other", tmp_path / "other", 90))
+    (tmp_path / "other").rmdir()
+    wait_until(lambda: update_share(office, retention_days=0)
+               or not has_text(share, "retained map"), "it has expired")

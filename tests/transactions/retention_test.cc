@@ -100,7 +100,7 @@ std::string RunRandomEvents(uint64_t seed, PlantedFault planted_fault = PlantedF
   MemoryDisk& disk = simulation.GetDisk();
   disk.planted_fault = planted_fault;
   // A share with the same root, and no retention.
-  const Retention other_share{"other", 0s, [](const Directory&) {
+  const Retention other_share{"other", 0s, [](const Directory&, const std::string&) {
                                 return std::vector<EnclosingShare>{{"share", kRetention, true}};
                               }};
   std::vector<FileSystem::Time> displacement_times;

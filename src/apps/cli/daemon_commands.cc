@@ -12,7 +12,8 @@ namespace vantage {
 namespace {
 
 Result<> CheckConfig(const std::string& path, bool is_json) {
-  const Result<Config> config = LoadCheckedConfig(path);
+  const Result<Config> config = LoadCheckedConfig(path).and_then(
+      [](Config loaded) { return CheckOverlaps(loaded).map([&] { return std::move(loaded); }); });
   if (is_json) {
     PrintJson(
         {{"file", path},

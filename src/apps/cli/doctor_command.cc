@@ -38,7 +38,10 @@ class Doctor {
       exit_error_code_ = ErrorCode::kInvalidArgument;
       return;
     }
-    AddCheck("configuration", Severity::kOk, config_path + " is valid");
+    const Result<> overlap = CheckOverlaps(*config);
+    AddCheck("configuration", overlap ? Severity::kOk : Severity::kError,
+             overlap ? config_path + " is valid" : overlap.error().message,
+             "Move one of the two directories, and run \"vantage reload\".");
     CheckShares(*config);
     const Result<json::value> status = CallDaemon(config->socket_path, "status");
     if (!status) {

@@ -101,7 +101,7 @@ class ShareChecker {
   }
 
   Result<> CheckMirror(const MirrorConfig& mirror, const Config& config) const {
-    return RunCheck([mirror, config] { return CheckMirrorPath(mirror, config); });
+    return RunCheck([mirror, config] { return CheckMirrorContent(mirror, config); });
   }
 
   Result<> RunCheck(const std::function<Result<>()>& check) const {
@@ -325,7 +325,7 @@ class ConfigParser {
       if (mirror.path.empty()) {
         continue;
       }
-      Result<> status = CheckMirrorPathText(mirror, config_);
+      Result<> status = CheckMirrorsAreNotNested(mirror, config_);
       if (status && share_check_ == ShareCheck::kPerformed) {
         status = checker.CheckMirror(mirror, config_);
       }
@@ -548,6 +548,25 @@ Result<> CheckMirrorSource(const MirrorConfig& mirror, const Config& config) {
                      QuoteText(mirror.from.share));
   }
   return {};
+}
+
+Result<> CheckOverlaps(const Config& config) {
+  const ShareChecker checker;
+  Result<> status;
+  for (auto share = config.shares.begin(); status && share != config.shares.end(); ++share) {
+    status = checker.RunCheck([share = *share, state_directory = config.state_directory] {
+      return CheckShareAvoidsState(share, state_directory);
+    });
+  }
+  for (auto mirror = config.mirrors.begin(); status && mirror != config.mirrors.end(); ++mirror) {
+    status =
+        checker.RunCheck([mirror = *mirror, config] { return CheckMirrorPath(mirror, config); });
+  }
+  return status.map_error([&](const Error& error) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{}: {}; the daemon runs without that mirror or share",
+                             config.file_path.string(), error.message)};
+  });
 }
 
 Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,

@@ -180,6 +180,9 @@ std::optional<std::filesystem::path> FindSocketPath(const std::filesystem::path&
 // few seconds, because each request repeats the check.
 Result<> CheckShares(const std::vector<ShareConfig>& shares, const Config& config,
                      const std::filesystem::path& config_path);
+// Fails for the first mirror or share that the daemon would not run because its path overlaps
+// another. Passes those on stalled file systems.
+Result<> CheckOverlaps(const Config& config);
 // Fails if `mirror` could take a share of `config` for its source.
 Result<> CheckMirrorSource(const MirrorConfig& mirror, const Config& config);
 

@@ -89,7 +89,7 @@ std::string GetCommitPath(const TransactionRecord& record) {
 }
 
 Duration GetPeriod(const TransactionDirectory& transaction, const Retention& retention) {
-  return retention.GetPeriod(transaction.GetRecord(), *transaction.GetParent());
+  return retention.GetPeriod(transaction.GetRecord(), *transaction.GetParent()).period;
 }
 
 // Returns false if `transaction` is running, so that its stages may hold displaced entries.
@@ -296,7 +296,7 @@ Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& h
   ASSIGN_OR_RETURN(const auto children, history->ListChildren());
   // The times in the IDs only select the candidates. The sweep finds any others.
   const std::string end_id =
-      GenerateTransactionId(file_system, file_system.GetTime() - retention.period);
+      GenerateTransactionId(file_system, file_system.GetTime() - retention.GetOwnPeriod());
   for (auto child = children.begin(); child != children.end() && child->name < end_id; ++child) {
     // The sweep removes the records.
     ASSIGN_OR_RETURN(auto transaction,

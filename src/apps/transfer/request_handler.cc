@@ -47,6 +47,24 @@ Result<> CheckMirrorsAreFilled(const OpenShare& share, const Request& request,
   return {};
 }
 
+// Fails if an upload to `path`, which has no symlink, could change a mirror's copy or a directory
+// that leads to it. The mirror would undo that. One that contains the share, or that a policy has
+// put into a writable share, does not run.
+Result<> CheckAvoidsMirrors(const OpenShare& share, const Request& request, std::string_view path) {
+  const ExcludeList excludes(request.is_tree ? request.exclude_patterns
+                                             : std::vector<std::string>());
+  for (const OfferedMirror& mirror : share.layout.mirrors) {
+    if (!mirror.path.empty() && mirror.config.confinement_directory.empty() &&
+        OverlapsTree(mirror.path, path, excludes)) {
+      return MakeError(ErrorCode::kDenied,
+                       "{} is the copy of a mirror, which would undo this upload; name another "
+                       "destination, or exclude that path",
+                       QuoteText(share.root->GetDisplayPath(mirror.path)));
+    }
+  }
+  return {};
+}
+
 // Fails unless `target_path` is in the share as that is now.
 Result<> CheckUploadLocation(const OpenShare& share, const Request& request,
                              const std::string& target_path) {
@@ -59,6 +77,7 @@ Result<> CheckUploadLocation(const OpenShare& share, const Request& request,
                      QuoteText(request.share));
   }
   ASSIGN_OR_RETURN(const std::string path, ResolveSharePath(*current.root, target_path));
+  RETURN_IF_ERROR(CheckAvoidsMirrors(current, request, path));
   return CheckIsMounted(current, request, path, request.is_tree);
 }
 
@@ -176,6 +195,7 @@ Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& auth
   if (!receiver.GetTransaction().GetResult()) {
     ASSIGN_OR_RETURN(const std::string path,
                      ResolveSharePath(*share.root, receiver.GetTransaction().GetTargetPath()));
+    RETURN_IF_ERROR(CheckAvoidsMirrors(share, request, path));
     RETURN_IF_ERROR(CheckIsMounted(share, request, path, request.is_tree));
   }
   return ReceiveUpload(messages, request, receiver).or_else([&](const Error& error) {
@@ -198,7 +218,7 @@ Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& auth
     summary.error().message = fmt::format("the precondition does not hold for {}; nothing changed",
                                           QuoteText(authorized.request.path));
   }
-  if (HasFileError(summary, FileError::kNoSpace) && share.retention.period > 0s) {
+  if (HasFileError(summary, FileError::kNoSpace) && share.retention.GetOwnPeriod() > 0s) {
     summary.error().message +=
         "; a share keeps replaced and deleted files until they expire, so free other space on its "
         "disk, or lower its retention_days and reload its node";

@@ -25,28 +25,46 @@ struct EnclosingShare {
   Duration period{};
   // Its root is that of the share which asks, so the paths in their records are comparable.
   bool has_same_root = false;
+  // Its directory is missing or does not answer. It then only lengthens a period.
+  bool is_missing = false;
+};
+
+struct RetentionPeriod {
+  Duration period{};
+  // The share whose `retention_days` that is. It may no longer be configured.
+  std::string share_name;
 };
 
 // The retention as one share sees it. `record` is that of a transaction in `parent`.
 struct Retention {
   // That of the record's share. If no enclosing share has its name, the longest that could apply.
-  Duration GetPeriod(const TransactionRecord& record, const Directory& parent) const;
-  // False if the paths in `record` are relative to another share's root.
+  RetentionPeriod GetPeriod(const TransactionRecord& record, const Directory& parent) const;
+  // The present one, which a reload can change at any time.
+  Duration GetOwnPeriod() const { return get_present_period ? get_present_period() : period; }
+  // False if `record` belongs to another enclosing share with another root.
   bool IsVisible(const TransactionRecord& record, const Directory& parent) const;
   bool OwnsRecord(const TransactionRecord& record) const {
     return !record.share_name.empty() && record.share_name == share_name;
   }
 
   std::string share_name;
+  // At the start of the request or sweep. Deletion goes by GetOwnPeriod().
   Duration period{};
-  // Returns the node's other shares that contain `directory`, and those for which that is unknown.
-  std::function<std::vector<EnclosingShare>(const Directory& directory)> list_enclosing_shares =
-      [](const Directory&) { return std::vector<EnclosingShare>(); };
+  // Returns the node's other shares that may contain `directory`. Those that are missing include
+  // the one named `record_share_name`, wherever it was.
+  std::function<std::vector<EnclosingShare>(const Directory& directory,
+                                            const std::string& record_share_name)>
+      list_enclosing_shares =
+          [](const Directory&, const std::string&) { return std::vector<EnclosingShare>(); };
+  // Null if nothing can change `period`.
+  std::function<Duration()> get_present_period;
 };
 
+// Returns the node's present configuration. Thread-safe.
+using ConfigGetter = std::function<std::shared_ptr<const Config>()>;
+
 // `root` is the directory of `share`.
-Retention MakeRetention(const ShareConfig& share, DirectoryPointer root,
-                        std::shared_ptr<const Config> config,
+Retention MakeRetention(const ShareConfig& share, DirectoryPointer root, ConfigGetter get_config,
                         std::shared_ptr<PathInspector> inspector);
 
 }  // namespace vantage::transfer

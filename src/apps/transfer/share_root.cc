@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/text.h"
+#include "config/path_overlap.h"
 #include "crypto/hash.h"
 #include "file_system/native_file_system.h"
 #include "io/copy_detection.h"
@@ -210,6 +211,7 @@ Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
   RETURN_IF_ERROR(resolver.EnterPath(share.path));
   RETURN_IF_ERROR(resolver.CheckExcludesPath(config.state_directory, "state_dir"));
   if (!share.allow_write.empty()) {
+    RETURN_IF_ERROR(CheckShareAvoidsState(share, config.state_directory));
     RETURN_IF_ERROR(resolver.CheckExcludesPath(config.file_path, "the configuration file"));
     RETURN_IF_ERROR(resolver.CheckExcludesPath(config.socket_path, "the daemon's socket"));
   }

@@ -87,6 +87,10 @@ ShareServer::~ShareServer() = default;
 void ShareServer::Reconfigure(const Config& config) {
   std::unique_lock lock(mutex_);
   config_ = std::make_shared<const Config>(config);
+  {
+    const std::lock_guard state_lock(shared_state_->mutex);
+    shared_state_->config = config_;
+  }
   StartThread();
   StartMaintenance();
   for (Worker& worker : workers_) {
@@ -112,27 +116,35 @@ bool ShareServer::Stop(Duration timeout) {
   return !accept_thread_.HasStarted() || accept_thread_ended_.try_acquire_for(timeout);
 }
 
+Retention ShareServer::MakeShareRetention(const std::shared_ptr<SharedState>& state,
+                                          const ShareConfig& share, DirectoryPointer root) {
+  const auto get_config = [state] {
+    const std::lock_guard lock(state->mutex);
+    return state->config;
+  };
+  return MakeRetention(share, std::move(root), get_config, {state, &state->path_inspector});
+}
+
 void ShareServer::StartMaintenance() {
   const std::lock_guard lock(shared_state_->mutex);
   for (const ShareConfig& share : config_->shares) {
     if (shared_state_->maintained_shares.contains({share.name, share.path})) {
       continue;
     }
-    std::jthread thread =
-        TryStartThread([state = shared_state_, config = config_, &share](const std::stop_token&) {
-          LowerThreadPriority();
-          const Result<ShareRoot> root = OpenShareRoot(share, *config, state->path_inspector);
-          if (root && !share.allow_write.empty()) {
-            if (const Result<> status = SweepShare(
-                    GetNativeFileSystem(), *root->directory,
-                    MakeRetention(share, root->directory, config, {state, &state->path_inspector}));
-                !status) {
-              spdlog::warn("share {}: {}", QuoteText(share.name), status.error().message);
-            }
-          }
-          const std::lock_guard end_lock(state->mutex);
-          state->maintained_shares.erase({share.name, share.path});
-        });
+    std::jthread thread = TryStartThread([state = shared_state_, config = config_,
+                                          &share](const std::stop_token&) {
+      LowerThreadPriority();
+      const Result<ShareRoot> root = OpenShareRoot(share, *config, state->path_inspector);
+      if (root && !share.allow_write.empty()) {
+        if (const Result<> status = SweepShare(GetNativeFileSystem(), *root->directory,
+                                               MakeShareRetention(state, share, root->directory));
+            !status) {
+          spdlog::warn("share {}: {}", QuoteText(share.name), status.error().message);
+        }
+      }
+      const std::lock_guard end_lock(state->mutex);
+      state->maintained_shares.erase({share.name, share.path});
+    });
     if (thread.joinable()) {
       shared_state_->maintained_shares.insert({share.name, share.path});
       thread.detach();
@@ -325,8 +337,7 @@ Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const R
   const OpenShare open_share{GetNativeFileSystem(),
                              root.directory,
                              root.layout,
-                             MakeRetention(share, root.directory, worker.config,
-                                           {shared_state_, &shared_state_->path_inspector}),
+                             MakeShareRetention(shared_state_, share, root.directory),
                              cache_,
                              open_root};
   if (request.operation != Operation::kGet) {

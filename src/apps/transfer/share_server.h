@@ -83,9 +83,14 @@ class ShareServer {
   struct SharedState {
     PathInspector path_inspector;
     std::mutex mutex;
+    // Equal to `config_`.
+    std::shared_ptr<const Config> config;
     // The names and paths of those that have a thread.
     std::set<std::pair<std::string, std::filesystem::path>> maintained_shares;
   };
+
+  static Retention MakeShareRetention(const std::shared_ptr<SharedState>& state,
+                                      const ShareConfig& share, DirectoryPointer root);
 
   void Run(const std::stop_token& stop);
   // Returns once `listener` has failed or been closed.

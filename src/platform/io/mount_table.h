@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -12,6 +13,18 @@ namespace vantage {
 // Returns every path without symlinks by which this process can reach `path`, which need not exist.
 // Bind mounts give it several, each with other ancestors. The order is the same for all of them.
 std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& path);
+
+// The paths that lead into a directory tree.
+struct TreeAliases {
+  // The ListPathAliases() of its root.
+  std::vector<std::filesystem::path> root_aliases;
+  // The other paths of each mount point below its root. Listing them accesses no file system.
+  std::map<std::filesystem::path, std::vector<std::filesystem::path>> mount_aliases;
+};
+using TreeAliasFinder = std::function<TreeAliases(const std::filesystem::path& root)>;
+
+// Reads the mount table once, for all calls of the result, which is thread-safe.
+TreeAliasFinder CreateTreeAliasFinder();
 
 // What a mount point shows.
 struct MountedStorage {

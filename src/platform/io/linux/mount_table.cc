@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <charconv>
 #include <fstream>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -107,23 +108,7 @@ std::string GetStorageIdentity(const Mount& mount) {
   return mount.type == "autofs" ? "" : mount.root.string();
 }
 
-}  // namespace
-
-std::string GetDirectoryIdentity(const fs::path& path) {
-  struct statx status{};
-  struct statfs volume{};
-  if (statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT, STATX_TYPE | STATX_INO | STATX_BTIME,
-            &status) != 0 ||
-      !S_ISDIR(status.stx_mode) || statfs(path.c_str(), &volume) != 0) {
-    return "";
-  }
-  // mke2fs records whole seconds, but f_fsid has its UUID. Other types derive that from the device.
-  const fsid_t id = volume.f_type == EXT4_SUPER_MAGIC ? volume.f_fsid : fsid_t{};
-  return fmt::format("{} {}.{} {} {}", status.stx_ino, status.stx_btime.tv_sec,
-                     status.stx_btime.tv_nsec, id.__val[0], id.__val[1]);
-}
-
-std::vector<fs::path> ListPathAliases(const fs::path& path) {
+std::vector<fs::path> ListAliases(const std::vector<Mount>& mounts, const fs::path& path) {
   std::error_code error;
   const fs::path canonical_path = fs::weakly_canonical(path, error);
   if (error) {
@@ -134,7 +119,6 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
     existing_path = existing_path.parent_path();
   }
   std::set<fs::path> aliases = {canonical_path};
-  const std::vector<Mount> mounts = ReadMounts();
   for (const Mount& mount : mounts) {
     if (!HasPrefix(existing_path, mount.mount_point)) {
       continue;
@@ -152,6 +136,59 @@ std::vector<fs::path> ListPathAliases(const fs::path& path) {
     }
   }
   return {aliases.begin(), aliases.end()};
+}
+
+TreeAliases FindTreeAliases(const std::vector<Mount>& mounts, const fs::path& root) {
+  TreeAliases tree{ListAliases(mounts, root), {}};
+  std::error_code error;
+  const fs::path canonical_root = fs::canonical(root, error);
+  for (const Mount& mount : mounts) {
+    if (error || !HasPrefix(mount.mount_point, canonical_root) ||
+        mount.mount_point == canonical_root ||
+        FindVisibleMount(mounts, mount.mount_point) != &mount) {
+      continue;
+    }
+    for (const Mount& other : mounts) {
+      // Either mount can show a part of the other.
+      const bool is_part = HasPrefix(other.root, mount.root);
+      if (&other == &mount || other.device != mount.device ||
+          (!is_part && !HasPrefix(mount.root, other.root))) {
+        continue;
+      }
+      const fs::path alias =
+          is_part ? other.mount_point : ReplacePrefix(mount.root, other.root, other.mount_point);
+      if (FindVisibleMount(mounts, alias) == &other) {
+        tree.mount_aliases[mount.mount_point].push_back(alias);
+      }
+    }
+  }
+  return tree;
+}
+
+}  // namespace
+
+std::string GetDirectoryIdentity(const fs::path& path) {
+  struct statx status{};
+  struct statfs volume{};
+  if (statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT, STATX_TYPE | STATX_INO | STATX_BTIME,
+            &status) != 0 ||
+      !S_ISDIR(status.stx_mode) || statfs(path.c_str(), &volume) != 0) {
+    return "";
+  }
+  // mke2fs records whole seconds, but f_fsid has its UUID. Other types derive that from the device.
+  const fsid_t id = volume.f_type == EXT4_SUPER_MAGIC ? volume.f_fsid : fsid_t{};
+  return fmt::format("{} {}.{} {} {}", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec, id.__val[0], id.__val[1]);
+}
+
+std::vector<fs::path> ListPathAliases(const fs::path& path) {
+  return ListAliases(ReadMounts(), path);
+}
+
+TreeAliasFinder CreateTreeAliasFinder() {
+  return [mounts = std::make_shared<const std::vector<Mount>>(ReadMounts())](const fs::path& root) {
+    return FindTreeAliases(*mounts, root);
+  };
 }
 
 Result<MountPoints> ListMountPoints(const fs::path& path) {

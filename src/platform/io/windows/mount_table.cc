@@ -7,6 +7,10 @@ std::vector<std::filesystem::path> ListPathAliases(const std::filesystem::path& 
   return {path};
 }
 
+TreeAliasFinder CreateTreeAliasFinder() {
+  return [](const std::filesystem::path& root) { return TreeAliases{ListPathAliases(root), {}}; };
+}
+
 // A missing disk leaves no drive, or a mount point that cannot be opened, and never an ordinary
 // directory.
 Result<MountPoints> ListMountPoints(const std::filesystem::path& /*path*/) { return MountPoints(); }
