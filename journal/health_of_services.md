@@ -21,6 +21,8 @@ Those two therefore stay undetected.
 
 We assumed at first that a writable share needs a writable root. A trial showed that two `put` commands below a read-only root succeed, so a writable directory in the root is enough.
 
+An idle office with ten writable shares used 38 to 42 ms of CPU time in 30 s, against 10 to 11 ms on 0.3.0, in three concurrent runs of each. That is about 0.5 ms for each probe.
+
 ## The quorum
 
 A periodic read barrier would test exactly what a join needs. It would also commit entries at every voter for as long as one has no link, and the health would then change what it observes.
