@@ -75,6 +75,28 @@ def test_change_before_a_delayed_put_arrives_is_a_conflict(upload, change):
         command.assert_conflict(upload.destination)
 
 
+def test_edit_just_after_the_start_of_a_put_that_is_suspended_for_a_day_is_a_conflict(
+        office, home, share, tmp_path):
+    # The clocks advance by a day, whereas change times remain those of the kernel.
+    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
+                                      text=True).strip()
+    wrapper = ["env", f"LD_PRELOAD={library}", "NO_FAKE_STAT=1"]
+    office.stop()
+    office.start([*wrapper, "FAKETIME=+1d", "FAKETIME_DONT_FAKE_MONOTONIC=1"])
+    offset_path = write_texts(tmp_path, {"offset": "+0"}) / "offset"
+    upload = Transfer("put", home, share, tmp_path / "upload", [
+        *wrapper, f"FAKETIME_TIMESTAMP_FILE={offset_path}", "FAKETIME_NO_CACHE=1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=0"])
+    write_texts(upload.source, {"asset": "earlier"})
+    write_texts(upload.destination, {"asset": "old"})
+    with upload.start_paused(0, "--quiet", "--retry-timeout=100000") as command:
+        command.wait_for_connection()
+        time.sleep(MAX_MESSAGE_DELAY_S)
+        write_texts(upload.destination, {"asset": "edit"})
+        (write_texts(tmp_path, {"new_offset": "+1d"}) / "new_offset").rename(offset_path)
+        command.assert_conflict(upload.destination)
+
+
 def test_delayed_put_waits_for_a_later_one_but_does_not_replace_its_file(upload):
     write_texts(upload.source_directory, {"earlier/asset": "earlier"})
     write_random_file(upload.source / "asset", LARGE_SIZE)

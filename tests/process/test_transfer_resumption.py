@@ -44,6 +44,21 @@ def test_interrupted_put_keeps_its_data_after_another_members_put(office, share,
     assert not list(upload.destination.rglob(f"{RESERVED_PREFIX}*"))
 
 
+@pytest.mark.parametrize("options", [[], ["--delete", "--exclude=movie"]])
+def test_interrupted_put_keeps_its_data_after_the_same_members_put(office, upload, options):
+    write_random_file(upload.source / "movie", LARGE_SIZE)
+    write_texts(upload.source_directory, {"notes/note": "note"})
+    with upload.start_staging() as command:
+        command.process.send_signal(signal.SIGSTOP)
+        restart_node(office)
+        staged_file = upload.wait_for_partial_file()
+        upload.run("notes", options=options)
+        assert staged_file.exists()
+        command.process.send_signal(signal.SIGCONT)
+        command.finish()
+    assert (upload.destination / "movie").read_bytes() == (upload.source / "movie").read_bytes()
+
+
 def test_interrupted_put_of_a_new_tree_does_not_replace_a_later_put_of_its_file(office, home, share,
                                                                                 upload):
     update_share(office, allow_write=["*"])

@@ -127,7 +127,9 @@ Result<TransactionOptions> MakeOptions(const Request& request, FileSystem& file_
       .precondition = request.precondition,
       .retention = request.is_download ? std::nullopt : std::optional(kShareRetention),
       .member = "home",
-      .hash_file = HashFile};
+      .hash_file = [](const Directory& root, const std::string& path, const auto&) {
+        return HashFile(root, path);
+      }};
   if (request.precondition == Precondition::kVersion) {
     Manifest manifest;
     RETURN_IF_ERROR(FillManifest(request.expected, request.path, manifest));
@@ -286,6 +288,9 @@ Result<> Simulation::RunAttempt(Client& client, MemoryFileSystem& process,
   ASSIGN_OR_RETURN(TransactionOptions options, MakeOptions(request, process));
   if (client.transaction_id.empty() || (request.is_download && !transaction)) {
     ASSIGN_OR_RETURN(transaction, Transaction::Begin(std::move(options)));
+    if (client.start_time) {
+      transaction->ReportCommandAge(process.GetTime() - *client.start_time);
+    }
     RETURN_IF_ERROR(transaction->Register(0755, [](const std::string&) { return Result<>(); }));
     client.transaction_id = transaction->GetId();
     operation.observation_time = ++logical_time_;

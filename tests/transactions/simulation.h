@@ -24,6 +24,8 @@ struct Client {
   // Applies to each process of this client.
   std::function<Result<>(MemoryFileSystem& process, bool is_write)> on_call;
   std::function<void(Duration duration)> on_sleep;
+  // When the command started, if that was before its first attempt.
+  std::optional<FileSystem::Time> start_time;
   std::string transaction_id;
   std::optional<Summary> summary;
   uint64_t transferred_size = 0;

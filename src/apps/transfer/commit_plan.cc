@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "transfer/field_codec.h"
 #include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
 
@@ -450,9 +451,14 @@ class Planner {
                                             : ComputeDigest(parent, name, *status));
     }
     // The caller compares the whole destination with a version, or with nothing.
-    if (options_.precondition == Precondition::kUnchanged && !IsSameContent(observed, current) &&
-        !HasContent(current, entry) && !(options_.accepts_missing_entries && !current)) {
+    if (options_.precondition == Precondition::kUnchanged &&
+        ((!IsSameContent(observed, current) && !HasContent(current, entry) &&
+          !(options_.accepts_missing_entries && !current)) ||
+         DestroysNewMode(parent, observed, current, entry))) {
       return MakeConflictError(parent.directory->GetDisplayPath(name));
+    }
+    if (current && current->digest && status->link_count > 1 && !HasContent(current, entry)) {
+      RETURN_IF_ERROR(plan_.linked_files.PutSnapshot(GetStampKey(*current), current));
     }
     if (options_.precondition == Precondition::kVersion && current && !HasContent(current, entry)) {
       RETURN_IF_ERROR(CheckIsInVersion(parent, name, *current));
@@ -460,6 +466,17 @@ class Planner {
     RETURN_IF_ERROR(current != observed ? destination_.observed.PutSnapshot(path, current)
                                         : Result<>());
     return current;
+  }
+
+  // True if the file's mode is neither the observed one nor that of `entry`. Only a native file
+  // system is known to store the mode that another transfer, or an earlier attempt, has set.
+  bool DestroysNewMode(const Parent& parent, const std::optional<Snapshot>& observed,
+                       const std::optional<Snapshot>& current, const Entry* entry) const {
+    if (!current || !current->mode || options_.accepts_missing_entries ||
+        (entry != nullptr && entry->type == EntryType::kFile && entry->mode == current->mode)) {
+      return false;
+    }
+    return observed && observed->mode ? observed->mode != current->mode : parent.traits.is_native;
   }
 
   // An equal version says nothing about an entry that Destination::ComputeVersion() omits.
@@ -491,7 +508,8 @@ class Planner {
     }
     const Result<Sha256Digest> digest =
         status.type == FileType::kFile
-            ? destination_.options.hash_file(*destination_.home, JoinPath(parent.old_path, name))
+            ? destination_.options.hash_file(*destination_.home, JoinPath(parent.old_path, name),
+                                             nullptr)
             : parent.directory->ReadSymlink(name).map(
                   [](const std::string& target) { return ComputeSha256(AsBytes(target)); });
     if (!digest) {
@@ -564,6 +582,12 @@ class Planner {
 };
 
 }  // namespace
+
+std::string GetStampKey(const Snapshot& snapshot) {
+  return JoinPath(kTimePath,
+                  EncodeHex(EncodeFields(snapshot.inode, snapshot.size, snapshot.modification_time,
+                                         snapshot.change_time)));
+}
 
 Result<CommitPlan> ComputePlan(Destination& destination, const Manifest& manifest,
                                const PlanOptions& options) {

@@ -50,6 +50,8 @@ struct CommitPlan {
   std::vector<std::string> attribute_changes;
   // By TransactionDirectory::GetDisplacedPath().
   SnapshotTable displaced;
+  // The validated files that have several hard links, by GetStampKey().
+  SnapshotTable linked_files;
   Summary summary;
 };
 
@@ -69,6 +71,9 @@ struct PlanOptions {
   // Called for each directory before its children are inspected.
   std::function<Result<>(const Directory& directory, const std::string& path)> check_lock;
 };
+
+// Identifies a state of an inode. The result is no path of an entry.
+std::string GetStampKey(const Snapshot& snapshot);
 
 // Walks the destination. Fails with kConflict if an entry in the scope violates the precondition,
 // and otherwise updates the observation.

@@ -12,6 +12,11 @@
 namespace vantage::transfer {
 namespace {
 
+// Observe() hashes this many bytes of files that the transfer may not concern.
+constexpr uint64_t kEarlyHashSize = uint64_t{32} << 20;
+// Opening a file takes as long as hashing this many bytes.
+constexpr uint64_t kMinHashCost = uint64_t{32} << 10;
+
 struct TreeVisitor {
   // Precedes the listing of a directory.
   std::function<Result<>(const Directory& directory, const std::string& path)> enter_directory =
@@ -57,17 +62,27 @@ bool IsHome(const std::vector<DirectoryEntry>& children) {
   return std::ranges::any_of(children, IsReservedName, &DirectoryEntry::name);
 }
 
-// A store to a mapped page that is already dirty sets no time. Writeback makes the next store fault
-// on a native file system, and elsewhere only the content shows it. Returns true in that case.
-bool NeedsDigest(const Directory& parent, const std::string& name) {
+// In the order of ObserveContent().
+enum class StampReliability : char { kHasWriter = '0', kUnreliable, kReliable };
+
+// A store to a mapped page that is already writable sets no time. Writeback makes the next store
+// fault on a native file system. Elsewhere only the content shows it, even for a later mapping.
+StampReliability PrepareStamp(const Directory& parent, const std::string& name) {
   const VolumeTraits traits = parent.GetVolumeTraits();
   // NFS reports a writer for every file.
   const FilePointer file =
       traits.is_remote ? nullptr : parent.OpenFile(name, OpenMode::kRead).value_or(nullptr);
-  const WriterPresence writers = file ? file->DetectWriters() : WriterPresence::kAbsent;
-  return traits.is_native
-             ? writers != WriterPresence::kAbsent && !file->FlushWrites(/*evicts_cache=*/false)
-             : writers == WriterPresence::kPresent;
+  if (!file) {
+    return StampReliability::kReliable;
+  }
+  const WriterPresence writers = file->DetectWriters();
+  if (traits.is_native) {
+    return writers == WriterPresence::kAbsent || file->FlushWrites(/*evicts_cache=*/false)
+               ? StampReliability::kReliable
+               : StampReliability::kHasWriter;
+  }
+  return writers == WriterPresence::kPresent ? StampReliability::kHasWriter
+                                             : StampReliability::kUnreliable;
 }
 
 // True if the first names in which `path` and `other_path` differ are two entries of one directory.
@@ -181,6 +196,7 @@ bool Destination::IsExcluded(const std::string& path, bool is_directory) const {
 
 Result<> Destination::Observe() {
   observed = SnapshotTable();
+  unreliable_files = SnapshotTable();
   const auto add_snapshot = [&](const Directory& parent, const std::string& path,
                                 const FileStatus& status, const auto& children) -> Result<> {
     Snapshot snapshot = Snapshot::FromStatus(status, parent.GetVolumeTraits());
@@ -190,18 +206,30 @@ Result<> Destination::Observe() {
       // A directory that is moved here keeps the change times of its content.
       snapshot.change_time = status.change_time;
     }
-    if (status.type == FileType::kFile && options.precondition == Precondition::kUnchanged &&
-        NeedsDigest(parent, GetFileName(path))) {
-      // Hashing fails if the stamp changes, which then shows the write.
-      if (const Result<Sha256Digest> digest = options.hash_file(*home, path);
-          digest && parent.GetChildStatus(GetFileName(path)) == status) {
-        snapshot.digest = *digest;
-      }
+    if (const StampReliability reliability =
+            status.type == FileType::kFile && options.precondition == Precondition::kUnchanged
+                ? PrepareStamp(parent, GetFileName(path))
+                : StampReliability::kReliable;
+        reliability != StampReliability::kReliable) {
+      RETURN_IF_ERROR(unreliable_files.PutSnapshot(
+          fmt::format("{}{:016x}/{}", static_cast<char>(reliability), status.size, path),
+          snapshot));
     }
     return observed.PutSnapshot(path, snapshot);
   };
   RETURN_IF_ERROR(home ? VisitEntry(*this, *home, name, {.visit_entry = add_snapshot})
                        : Result<>());
+  const bool affects_all_files = !options.is_tree || options.deletes_extra_entries;
+  ObserveContent(
+      [&, remaining_size = kEarlyHashSize](uint64_t size, bool has_writer) mutable {
+        const uint64_t cost = std::max(size, kMinHashCost);
+        if (cost > remaining_size) {
+          return has_writer && affects_all_files;
+        }
+        remaining_size -= cost;
+        return true;
+      },
+      [] { return true; });
   // An upload need not store an empty observation.
   ASSIGN_OR_RETURN(const std::optional<Snapshot> root, observed.FindSnapshot(name));
   if (!root) {
@@ -209,6 +237,38 @@ Result<> Destination::Observe() {
   }
   return observed.PutSnapshot(kTimePath,
                               Snapshot{.change_time = ToFileTime(options.file_system.GetTime())});
+}
+
+void Destination::ObserveContent(const std::function<bool(uint64_t, bool)>& is_selected,
+                                 const std::function<bool()>& may_continue) {
+  const auto add_digest = [&](const std::string& key, const Snapshot& stamp) -> Result<> {
+    const std::string path = key.substr(key.find('/') + 1);
+    if (!is_selected(stamp.size, key.front() == static_cast<char>(StampReliability::kHasWriter)) ||
+        observed.FindSnapshot(path) != stamp) {
+      return {};
+    }
+    if (!may_continue()) {
+      return MakeError(ErrorCode::kReset, "the observation was cancelled");
+    }
+    const auto has_stamp = [&] {
+      const Result<FileStatus> status = home->GetChildStatus(path);
+      return status && status->change_time == stamp.change_time && status->size == stamp.size &&
+             status->modification_time == stamp.modification_time;
+    };
+    if (!has_stamp()) {
+      return {};
+    }
+    // A stamp that changes meanwhile shows the write.
+    const Result<Sha256Digest> digest = options.hash_file(*home, path, may_continue);
+    if (!digest || !has_stamp()) {
+      return {};
+    }
+    Snapshot snapshot = stamp;
+    snapshot.digest = *digest;
+    return observed.PutSnapshot(path, snapshot);
+  };
+  // `observed` reports its errors again at the next use.
+  static_cast<void>(home ? unreliable_files.VisitSnapshots(add_digest) : Result<>());
 }
 
 Result<> Destination::FindNestedHomes() {
@@ -250,7 +310,7 @@ Result<std::optional<Version>> Destination::ComputeVersion(
       entry.type = EntryType::kFile;
       entry.size = status.size;
       const std::optional<Sha256Digest> digest = options.find_digest(status);
-      ASSIGN_OR_RETURN(entry.digest, digest ? *digest : options.hash_file(*home, path));
+      ASSIGN_OR_RETURN(entry.digest, digest ? *digest : options.hash_file(*home, path, nullptr));
     } else if (status.type == FileType::kSymlink) {
       entry.type = EntryType::kSymlink;
       ASSIGN_OR_RETURN(entry.text, parent.ReadSymlink(GetFileName(path)));

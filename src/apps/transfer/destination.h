@@ -49,8 +49,13 @@ struct Destination {
   // A pattern also matches another case of a path if the file system does.
   bool IsExcluded(const std::string& path, bool is_directory) const;
 
-  // Replaces `observed` by the current stamps, and by a digest where a stamp would miss a write.
+  // Replaces `observed` by the current stamps, and by digests where a stamp can miss a write. It
+  // leaves all but a few of those to ObserveContent(), because the manifest may lack their files.
   Result<> Observe();
+  // Adds the digests of the remaining files that `is_selected` accepts, as long as `may_continue`.
+  // Those that had a writer come first, and small ones precede large ones.
+  void ObserveContent(const std::function<bool(uint64_t size, bool has_writer)>& is_selected,
+                      const std::function<bool()>& may_continue);
   // Adds to `nested_homes`, as Observe() does.
   Result<> FindNestedHomes();
   // Makes each entry that changed between `start_time` and the observation count as unobserved.
@@ -69,6 +74,8 @@ struct Destination {
   // As TransactionRecord::name.
   std::string name;
   SnapshotTable observed;
+  // The observed files whose stamps can miss a write. A key is a sort prefix and a path.
+  SnapshotTable unreliable_files;
   // False once a rename has shown that a directory must be emptied instead, as on overlayfs.
   bool moves_directories = true;
   // The directories below the home in which a walk has met a reserved name.

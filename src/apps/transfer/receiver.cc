@@ -61,8 +61,13 @@ Result<> ReadManifestFile(const File& file, ManifestReader& reader, Progress& pr
 
 Receiver::Receiver(Options options)
     : options_(std::move(options)), hasher_(options_.transaction.file_system, options_.cache) {
-  options_.transaction.hash_file = [this](const Directory& root, const std::string& path) {
-    return HashFile(root, path);
+  options_.transaction.hash_file = [this](const Directory& root, const std::string& path,
+                                          const std::function<bool()>& may_continue) {
+    const auto check_cancellation = [&](uint64_t, const Segment&) {
+      return may_continue() ? Result<>()
+                            : MakeError(ErrorCode::kReset, "the hashing was cancelled");
+    };
+    return may_continue ? hasher_.HashFile(root, path, check_cancellation) : HashFile(root, path);
   };
   options_.transaction.find_digest = std::bind_front(&DestinationHasher::FindDigest, &hasher_);
 }
@@ -103,18 +108,23 @@ Result<Header> Receiver::ReceiveHeader(MessageStream& messages) {
     return ReceiveEarlyData(messages, *transaction_, options_.progress).and_then(Header::Decode);
   }
   std::optional<Result<Header>> header;
-  const auto poll_header = [&](uint64_t, const Segment& segment) -> Result<> {
-    options_.progress.compared_byte_count += segment.GetSize();
+  const auto is_header_pending = [&] {
     if (const auto message = header ? std::nullopt : messages.TryReceive(); !message) {
       header = tl::unexpected(message.error());
     } else if (*message) {
       header = (*message)->GetPayload(MessageType::kHeader).and_then(Header::Decode);
     }
-    return header ? MakeError(ErrorCode::kReset, "the header has arrived") : Result<>();
+    return !header;
+  };
+  const auto poll_header = [&](uint64_t, const Segment& segment) {
+    options_.progress.compared_byte_count += segment.GetSize();
+    return is_header_pending() ? Result<>()
+                               : MakeError(ErrorCode::kReset, "the header has arrived");
   };
   // While the sender hashes its files, this side hashes those that they will probably replace.
   RETURN_IF_ERROR(messages.Flush());
-  messages.PollInput(kMinScanTime);
+  transaction_->ObserveOpenFiles(is_header_pending);
+  messages.PollInput(header ? 0ms : kMinScanTime);
   old_files_->IndexAllFiles(poll_header);
   return header ? *header : messages.ReceivePayload(MessageType::kHeader).and_then(Header::Decode);
 }

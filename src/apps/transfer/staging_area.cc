@@ -175,7 +175,7 @@ Result<> StagingArea::ExtractTransactions(const std::set<std::string>& paths) co
              : VisitNearbyTransactions(destination_, transaction_.GetId(), extract);
 }
 
-// Another member's upload may only be suspended, and may have other files for the same directory.
+// An upload may only be suspended, and may have other files for the same directory.
 Result<bool> StagingArea::IsSuperseded(const TransactionDirectory& other,
                                        const Manifest& manifest) const {
   const TransactionOptions& options = destination_.options;
@@ -190,8 +190,29 @@ Result<bool> StagingArea::IsSuperseded(const TransactionDirectory& other,
   if (!entry) {
     return options.deletes_extra_entries && !options.excludes.IsBelowExcludedPath(*path);
   }
-  return entry->type != EntryType::kDirectory || options.deletes_extra_entries ||
-         other.IsApplying() || other.GetRecord().member == options.member;
+  if (entry->type != EntryType::kDirectory || other.IsApplying() ||
+      (options.deletes_extra_entries && options.excludes.IsEmpty())) {
+    return true;
+  }
+  if (!options.deletes_extra_entries && other.GetRecord().member != options.member) {
+    return false;
+  }
+  if (!other.GetRecord().is_upload) {
+    return true;
+  }
+  // The name of a staged file does not reveal its path.
+  std::set<std::string> remaining_names;
+  RETURN_IF_ERROR(other.DeleteStagedFiles([&](const std::string& name) {
+    remaining_names.insert(name);
+    return true;
+  }));
+  const auto erase_name = [&](const Entry& descendant) {
+    remaining_names.erase(GetStagedName(
+        JoinPath(other.GetRecord().name, GetRelativePath(descendant.path, *path).value_or(""))));
+    return Result<>();
+  };
+  RETURN_IF_ERROR(remaining_names.empty() ? Result<>() : manifest.VisitSubtree(*entry, erase_name));
+  return remaining_names.empty();
 }
 
 Result<> StagingArea::RetireTransactions(const Manifest& manifest) const {
@@ -371,7 +392,7 @@ Result<bool> StagingArea::IsStaged(const Entry& entry) {
     return true;
   }
   // An attempt that has moved it to a stage and back has changed the stamp too.
-  if (destination_.options.hash_file(directory, name) != entry.digest) {
+  if (destination_.options.hash_file(directory, name, nullptr) != entry.digest) {
     return false;
   }
   ASSIGN_OR_RETURN(const FilePointer file, directory.OpenFile(name, OpenMode::kReadOwn));

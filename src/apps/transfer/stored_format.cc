@@ -3,17 +3,19 @@
 #include <algorithm>
 
 #include "transfer/field_codec.h"
+#include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+// A SnapshotTable of kFormatVersion lacks Snapshot::mode.
+constexpr uint8_t kSnapshotFormatVersion = 2;
 constexpr size_t kChecksumSize = 8;
 
 tl::unexpected<Error> MakeFormatError(std::string_view kind) {
-  return MakeError(ErrorCode::kIo, "the {} is damaged, or its format_version is not {}", kind,
-                   kFormatVersion);
+  return MakeError(ErrorCode::kIo, "the {} is damaged, or its format_version is unknown", kind);
 }
 
 // A stored file is the format version, a payload, and a checksum of both.
@@ -24,11 +26,11 @@ Bytes AppendChecksum(Bytes content) {
 }
 
 // The reader is invalid unless the version and the checksum match.
-ByteReader OpenPayload(ByteView content) {
+ByteReader OpenPayload(ByteView content, uint8_t version = kFormatVersion) {
   const ByteView covered = content.first(content.size() - std::min(content.size(), kChecksumSize));
   const Sha256Digest checksum = ComputeSha256(covered);
   ByteReader reader(covered);
-  if (reader.ReadU8() != kFormatVersion ||
+  if (reader.ReadU8() != version ||
       !std::ranges::equal(content.last(kChecksumSize), ByteView(checksum).first(kChecksumSize))) {
     reader.Invalidate();
   }
@@ -82,8 +84,12 @@ Snapshot Snapshot::FromStatus(const FileStatus& status, VolumeTraits traits) {
   if (status.type == FileType::kDirectory) {
     return {.type = status.type};
   }
-  return {status.type, status.size, status.modification_time, status.change_time,
-          traits.is_native ? status.inode : 0};
+  Snapshot snapshot{status.type, status.size, status.modification_time, status.change_time,
+                    traits.is_native ? status.inode : 0};
+  if (status.type == FileType::kFile) {
+    snapshot.mode = status.mode & kPermissionBits;
+  }
+  return snapshot;
 }
 
 bool Snapshot::HasEqualStamp(const Snapshot& other) const {
@@ -124,16 +130,23 @@ Result<> SnapshotTable::VisitSnapshots(const Visitor& visit) const {
 }
 
 Result<> SnapshotTable::Decode(ByteView content) {
-  ByteReader reader = OpenPayload(content);
+  const bool has_modes = content.empty() || content.front() != kFormatVersion;
+  ByteReader reader = OpenPayload(content, has_modes ? kSnapshotFormatVersion : kFormatVersion);
   while (!reader.IsEmpty()) {
     const std::string_view path = reader.ReadText();
-    RETURN_IF_ERROR(PutSnapshot(path, ReadFields<Snapshot>(reader)));
+    Snapshot snapshot;
+    boost::pfr::for_each_field(snapshot, [&]<typename Field>(Field& field) {
+      if (has_modes || !std::is_same_v<Field, decltype(Snapshot::mode)>) {
+        field = ReadFields<Field>(reader);
+      }
+    });
+    RETURN_IF_ERROR(PutSnapshot(path, snapshot));
   }
   return reader.IsValid() ? Result<>() : MakeFormatError("list of snapshots");
 }
 
 Result<Bytes> SnapshotTable::Encode() const {
-  Bytes content = {kFormatVersion};
+  Bytes content = {kSnapshotFormatVersion};
   ByteWriter writer(content);
   for (Database::Cursor row = database_.RunQuery("SELECT * FROM snapshots"); row.ReadRow();) {
     writer.WriteBlob(row.GetBlob(0));

@@ -99,6 +99,8 @@ struct Snapshot {
   uint64_t inode = 0;
   // Of a file's content or a symlink's target, once that has been read.
   std::optional<Sha256Digest> digest;
+  // A file's permission bits, if they are known.
+  std::optional<uint16_t> mode;
 
   static Snapshot FromStatus(const FileStatus& status, VolumeTraits traits);
   bool HasEqualStamp(const Snapshot& other) const;

@@ -76,7 +76,15 @@ class FileTransaction final : public Transaction {
   }
 
   void ReportCommandAge(Duration age) override {
-    start_time_ = std::min(start_time_, file_system_.GetTime() - age);
+    // A later report only serves to reveal a delay of the first one. The margin keeps a fast clock
+    // of the command from moving the start while that hashes its source or waits.
+    const FileSystem::Time time = file_system_.GetTime();
+    first_age_time_ = first_age_time_.value_or(time);
+    start_time_ = std::min(start_time_, time - age + (time - *first_age_time_) / 1000);
+  }
+  void ObserveOpenFiles(const std::function<bool()>& may_continue) override {
+    const ActivityObserver observer([this] { ReportProgress(); });
+    destination_.ObserveContent([](uint64_t, bool has_writer) { return has_writer; }, may_continue);
   }
   const std::string& GetId() const override { return id_; }
   const std::string& GetTargetPath() const override { return destination_.target_path; }
@@ -252,7 +260,7 @@ class FileTransaction final : public Transaction {
       return {};
     }
     RETURN_IF_ERROR(destination_.DistrustChangesSince(start_time_, MeasureClockLead()));
-    RETURN_IF_ERROR(AdoptAnnouncedCommits(destination_, *directory_, start_time_));
+    RETURN_IF_ERROR(predecessors_.AdoptCommits(destination_, *directory_, start_time_));
     is_backdated_ = true;
     return {};
   }
@@ -299,28 +307,51 @@ class FileTransaction final : public Transaction {
                                                            record, is_disk_full_);
                      }));
     staging_.emplace(destination_, *directory_);
+    static_cast<void>(directory_->GetDirectory().OpenFile(kChangesName, OpenMode::kCreate));
     // A missing file is an empty observation.
     ASSIGN_OR_RETURN(const Bytes content, SnapshotTable().Encode());
     saved_observation_ = ComputeSha256(content);
     return {};
   }
 
-  Result<bool> HasPredecessor() const {
+  Result<bool> HasPredecessor() {
     bool has_predecessor = false;
     const auto test = [&](TransactionDirectory& other, Overlap overlap) -> Result<> {
       if (overlap != Overlap::kNone && other.GetId() < id_ && !other.IsStalled(kProgressTimeout)) {
         ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
-        has_predecessor |= !has_ended;
+        if (!has_ended) {
+          has_predecessor = true;
+          predecessors_.AddPredecessor(destination_, other);
+        }
       }
       return {};
     };
     return VisitNearbyTransactions(destination_, id_, test).map([&] { return has_predecessor; });
   }
 
+  // Uses the wait to hash the files that Observe() has skipped, until no predecessor remains.
+  Result<> ObserveWhileWaiting(const std::function<Result<>()>& report_wait) {
+    Result<bool> is_waiting = true;
+    FileSystem::Time poll_time = file_system_.GetTime();
+    const auto may_continue = [&] {
+      if (is_waiting == true &&
+          std::chrono::abs(file_system_.GetTime() - poll_time) >= kTurnPollInterval) {
+        is_waiting = report_wait().and_then([this] { return HasPredecessor(); });
+        poll_time = file_system_.GetTime();
+      }
+      return is_waiting == true;
+    };
+    destination_.ObserveContent([](uint64_t, bool) { return true; }, may_continue);
+    return is_waiting.map([](bool) {});
+  }
+
   // The wait only spares ordinary scripts a conflict. No guarantee depends on it.
   Result<> WaitForTurn(uint16_t tree_mode,
                        const std::function<Result<>(const std::string& reason)>& on_wait) {
     const ActivityObserver observer([this] { ReportProgress(); });
+    const auto report_wait = [&] {
+      return on_wait(MakeBusyError(GetDisplayPath()).value().message);
+    };
     // The placeholder that Begin() found may be gone.
     RETURN_IF_ERROR(options_.is_tree ? destination_.FindHome() : Result<>());
     for (bool has_waited = false;;) {
@@ -338,7 +369,8 @@ class FileTransaction final : public Transaction {
       RETURN_IF_ERROR(directory_ && !is_observed_ ? Observe() : Result<>());
       ASSIGN_OR_RETURN(const bool has_predecessor, HasPredecessor());
       if (has_predecessor) {
-        RETURN_IF_ERROR(on_wait(MakeBusyError(GetDisplayPath()).value().message));
+        RETURN_IF_ERROR(report_wait());
+        RETURN_IF_ERROR(has_waited ? Result<>() : ObserveWhileWaiting(report_wait));
         file_system_.Sleep(kTurnPollInterval);
         has_waited = true;
         continue;
@@ -526,7 +558,12 @@ class FileTransaction final : public Transaction {
       RETURN_IF_ERROR(FinishRoot(destination_, *manifest_));
       return directory_->WriteRecord(record);
     };
-    Result<> result = RetryWithSpace(finish);
+    Result<> result = finish();
+    if (HasFileError(result, FileError::kNoSpace)) {
+      static_cast<void>(
+          RemoveEntry(directory_->GetDirectory(), kChangesName, /*is_directory=*/false));
+      result = RetryWithSpace(finish);
+    }
     if (!RetainsEntries()) {
       static_cast<void>(directory_->DeleteDisplacedEntries());
       result = HasFileError(result, FileError::kNoSpace) ? finish() : result;
@@ -565,7 +602,10 @@ class FileTransaction final : public Transaction {
   bool is_observed_ = false;
   // The command started no later.
   FileSystem::Time start_time_ = file_system_.GetTime();
+  // When ReportCommandAge() was first called.
+  std::optional<FileSystem::Time> first_age_time_;
   bool is_backdated_ = false;
+  PredecessorList predecessors_;
   // The digest of kObservedName in `directory_`, if it is known.
   std::optional<Sha256Digest> saved_observation_;
   bool is_disk_full_ = false;

@@ -37,9 +37,10 @@ enum class DeletionGuard : uint8_t {
 };
 
 // Returns the digest of the file at `path` in `root`, which is a directory of the destination or
-// holds staged files. A transaction may ask for one file several times.
-using FileHasher =
-    std::function<Result<Sha256Digest>(const Directory& root, const std::string& path)>;
+// holds staged files. A transaction may ask for one file several times. Unless `may_continue` is
+// null, the file is only observed, and a result of false cancels the hashing.
+using FileHasher = std::function<Result<Sha256Digest>(
+    const Directory& root, const std::string& path, const std::function<bool()>& may_continue)>;
 
 struct TransactionOptions {
   FileSystem& file_system;
@@ -96,9 +97,12 @@ class Transaction {
   // may be resumed once this has succeeded.
   virtual Result<> Register(uint16_t tree_mode,
                             const std::function<Result<>(const std::string& reason)>& on_wait) = 0;
-  // Reports that the command started at least `age` ago. For kUnchanged, a change since then is a
+  // Reports that the command started `age` ago or earlier. For kUnchanged, a change since then is a
   // conflict even if it precedes the observation. Call it before Plan(), once or more.
   virtual void ReportCommandAge(Duration age) = 0;
+  // Hashes the large files of the destination that another program may write without changing
+  // their stamps, as long as `may_continue`. Call it while the manifest has not arrived.
+  virtual void ObserveOpenFiles(const std::function<bool()>& may_continue) = 0;
   virtual const std::string& GetId() const = 0;
   // The path in `base` that the source becomes.
   virtual const std::string& GetTargetPath() const = 0;

@@ -84,8 +84,6 @@ struct Command {
   std::chrono::steady_clock::time_point progress_time = std::chrono::steady_clock::now();
 
   Duration GetAge() const { return ReadMonotonicClock() - start_time; }
-  // In microseconds, and 0.1% short, so that it is not too long on the server's clock.
-  uint64_t GetAgeForServer() const { return GetAge() / 1us * 999 / 1000; }
   Duration GetIdleTime() const { return std::chrono::steady_clock::now() - progress_time; }
 
   // Any mount could concern a path that cannot be resolved.
@@ -206,7 +204,7 @@ class RetryLoop {
       return status;
     };
     command_.request.command_age_us =
-        options.operation == Operation::kPut ? command_.GetAgeForServer() : 0;
+        options.operation == Operation::kPut ? command_.GetAge() / 1us : 0;
     Result<> status =
         RunRequest(client, command_.node, command_.request, stall_timeout, exchange_messages);
     may_retry_ = !status && !is_final && IsTransient(client, status.error());
@@ -459,7 +457,7 @@ class Upload {
       command_.progress_time = std::chrono::steady_clock::now();
     }
     Header header = snapshot_->snapshot.header;
-    header.command_age_us = command_.GetAgeForServer();
+    header.command_age_us = command_.GetAge() / 1us;
     messages.QueueMessage(MessageType::kHeader, header.Encode());
     Sender sender(messages, source_, *snapshot_, command_.progress);
     const Result<> status = sender.Run();

@@ -1,0 +1,60 @@
+"""What a transfer's predecessor has committed is no conflict, however the two have met."""
+
+import os
+import signal
+import time
+
+from cluster import TIMEOUT, wait_until
+from shares import LARGE_SIZE, read_texts, write_random_file, write_texts
+
+
+def test_transfer_that_waits_below_a_new_tree_replaces_its_file(transfer):
+    write_random_file(transfer.source / "large", LARGE_SIZE)
+    write_texts(transfer.source, {"data/config": "build"})
+    write_texts(transfer.source_directory, {"patch": "patch"})
+    with transfer.start_staging() as command, transfer.start_waiting("patch", "game/data/config"):
+        command.finish()
+    assert (transfer.destination / "data/config").read_text() == "patch"
+
+
+def test_transfer_that_arrives_during_a_commit_replaces_its_file(transfer):
+    paths = [f"a/{index:04}" for index in range(2000)] + ["z/deep/config"]
+    write_texts(transfer.destination, dict.fromkeys(paths, "old"))
+    write_texts(transfer.source, dict.fromkeys(paths, "build"))
+    write_texts(transfer.source_directory, {"patch/deep/config": "patch"})
+    with transfer.start_paused(0, "--quiet") as first:
+        first.remove_limit()
+        deadline = time.monotonic() + 4 * TIMEOUT
+        # The commit is shorter than the interval of wait_until().
+        while (transfer.destination / paths[0]).read_text() == "old":
+            assert time.monotonic() < deadline, "the commit has not begun"
+        transfer.run("patch", "game/z")
+        first.finish()
+    assert (transfer.destination / paths[-1]).read_text() == "patch"
+
+
+def test_put_that_loses_its_stream_while_it_waits_still_replaces_its_predecessor(upload):
+    write_texts(upload.destination, {"config": "old"})
+    write_random_file(upload.source / "config", LARGE_SIZE)
+    write_texts(upload.source_directory, {"later/config": "later"})
+    with upload.start_staging() as first, upload.start_paused(0, paths=["later"]) as later:
+        later.remove_limit()
+        assert any("another transfer is writing" in line for line in later.process.stderr)
+        later.process.send_signal(signal.SIGSTOP)
+        later.disconnect()
+        wait_until(lambda: len(list(upload.destination.glob(".*/record"))) == 1,
+                   "the server has aborted the waiting put")
+        first.finish()
+        later.process.send_signal(signal.SIGCONT)
+        later.finish()
+    assert read_texts(upload.destination) == {"config": "later"}
+
+
+def test_waiting_transfer_replaces_a_hard_link_of_a_displaced_file(transfer):
+    write_texts(transfer.destination, {"a": "old"})
+    os.link(transfer.destination / "a", transfer.destination / "b")
+    write_random_file(transfer.source / "a", LARGE_SIZE)
+    write_texts(transfer.source_directory, {"later/b": "later"})
+    with transfer.start_staging() as command, transfer.start_waiting("later"):
+        command.finish()
+    assert (transfer.destination / "b").read_text() == "later"
