@@ -4,17 +4,47 @@ import os
 import signal
 import time
 
+import pytest
 from cluster import TIMEOUT, wait_until
-from shares import LARGE_SIZE, read_texts, write_random_file, write_texts
+from disks import mount_directory, mount_tmpfs
+from known_bugs import check_promise, mark_known_bug
+from shares import (LARGE_SIZE, Transfer, read_texts, requires_root, write_random_file,
+                    write_texts)
 
 
-def test_transfer_that_waits_below_a_new_tree_replaces_its_file(transfer):
+def patch_new_tree(transfer):
+    """Returns the final text of a file in a new tree, and the stderr of the waiting transfer."""
     write_random_file(transfer.source / "large", LARGE_SIZE)
     write_texts(transfer.source, {"data/config": "build"})
     write_texts(transfer.source_directory, {"patch": "patch"})
-    with transfer.start_staging() as command, transfer.start_waiting("patch", "game/data/config"):
+    with transfer.start_staging() as command, \
+            transfer.start_waiting("patch", "game/data/config") as process:
         command.finish()
-    assert (transfer.destination / "data/config").read_text() == "patch"
+        stderr = process.communicate(timeout=TIMEOUT)[1]
+    return (transfer.destination / "data/config").read_text(), stderr
+
+
+def test_transfer_that_waits_below_a_new_tree_replaces_its_file(transfer):
+    text, stderr = patch_new_tree(transfer)
+    assert text == "patch", stderr
+
+
+@requires_root
+def test_get_that_waits_below_a_new_tree_on_tmpfs_replaces_its_file(home, share, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", "64M") as disk:
+        text, stderr = patch_new_tree(Transfer("get", home, share, disk))
+    assert text == "patch", stderr
+
+
+@requires_root
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="needs FUSE")
+@mark_known_bug("a get cannot keep its predecessor's list of changes open on a file server")
+def test_get_that_waits_below_a_new_tree_on_fuse_replaces_its_file(home, share, tmp_path):
+    (tmp_path / "lower").mkdir()
+    with mount_directory(["bindfs", tmp_path / "lower"], tmp_path / "disk") as disk:
+        text, stderr = patch_new_tree(Transfer("get", home, share, disk))
+    assert text == "patch" or "conflict: " in stderr
+    check_promise(text == "patch", stderr)
 
 
 def test_transfer_that_arrives_during_a_commit_replaces_its_file(transfer):

@@ -212,9 +212,10 @@ Result<> AnnounceCommit(const Destination& destination, const TransactionDirecto
 void PredecessorList::AddPredecessor(const Destination& destination,
                                      const TransactionDirectory& other) {
   Predecessor& predecessor = predecessors_[other.GetId()];
-  // An open file can prevent the deletion of its directory on other file systems.
-  if (!destination.options.retention && !predecessor.changes_file &&
-      other.GetDirectory().GetVolumeTraits().is_native) {
+  // The open file must not prevent the deletion of its directory.
+  const VolumeTraits traits = other.GetDirectory().GetVolumeTraits();
+  if (!destination.options.retention && !predecessor.changes_file && !traits.is_remote &&
+      !traits.defers_deletion) {
     predecessor = {
         other.GetParent()->ResolvePath().value_or(""),
         other.GetDirectory().OpenFile(kChangesName, OpenMode::kReadWrite).value_or(nullptr)};

@@ -55,6 +55,8 @@ struct VolumeTraits {
   bool is_remote = false;
   // If false, FileStatus::mode is a constant for each type.
   bool has_modes = true;
+  // An open handle can keep a deleted file's name in its directory, as it can if `is_remote`.
+  bool defers_deletion = false;
 };
 
 enum class SyncScope : uint8_t {

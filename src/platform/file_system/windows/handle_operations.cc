@@ -166,7 +166,8 @@ VolumeTraits ReadVolumeTraits(const Descriptor& handle) {
                                FileFsDeviceInformation);
   return {.is_remote = std::wstring_view(name.data()) != L"NTFS" ||
                        (device.Characteristics & kRemoteDeviceFlag) != 0,
-          .has_modes = false};
+          .has_modes = false,
+          .defers_deletion = true};
 }
 
 std::optional<std::wstring> ReadFinalPath(const Descriptor& handle) {
