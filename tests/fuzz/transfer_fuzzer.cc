@@ -83,16 +83,15 @@ void CheckManifest(ByteView input) {
   CheckInvariant(snapshot.manifest.VisitEntries(check_entry).has_value(), "a manifest is readable");
 }
 
-// A mutation breaks the checksum, so this also decodes `input` with a correct one.
+// A mutation breaks the checksum, so `input` is also the payload of an intact record of each
+// format.
 void CheckMountRecord(ByteView input) {
   CheckCodec<transfer::MountRecord>(input);
-  ByteReader reader(input);
-  const uint8_t format_version = reader.ReadU8();
-  std::ignore = reader.ReadU64();
-  const ByteView payload = reader.PeekRemaining();
-  Bytes content = transfer::EncodeFields(format_version, ComputeFingerprint(payload));
-  content.insert(content.end(), payload.begin(), payload.end());
-  CheckCodec<transfer::MountRecord>(content);
+  for (const uint8_t format_version : {1, 2}) {
+    Bytes content = transfer::EncodeFields(format_version, ComputeFingerprint(input));
+    content.insert(content.end(), input.begin(), input.end());
+    CheckCodec<transfer::MountRecord>(content);
+  }
 }
 
 Bytes EncodeManifest(const std::vector<transfer::Entry>& entries,
