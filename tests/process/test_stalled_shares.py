@@ -12,7 +12,7 @@ from cluster import VANTAGE, connect, wait_until
 from disks import mount_directory
 from emulation import requires_emulator
 from servers import assert_echoes, echo, exchange
-from shares import add_share, write_texts
+from shares import Transfer, add_share, write_random_file, write_texts
 
 pytestmark = requires_emulator
 
@@ -112,3 +112,50 @@ def test_daemon_stops_and_starts_beside_a_stalled_transfer(office, home, forward
             ls.kill()
     office.start()
     assert office.stop() == 0
+
+
+@contextlib.contextmanager
+def start_paused_downloads(home, share, local, download_count):
+    download = Transfer("get", home, share, local)
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(download.start_paused(
+            1_000_000, "--quiet", paths=("game", str(index))))
+            for index in range(download_count)]
+
+
+def count_closing_threads(node):
+    count = 0
+    for path in Path(f"/proc/{node.process.pid}/task").glob("*/wchan"):
+        with contextlib.suppress(OSError):
+            count += path.read_text() == "request_wait_answer"
+    return count
+
+
+def test_ended_downloads_close_their_files_on_the_threads_of_their_device(cluster, office, home,
+                                                                          tmp_path):
+    """Which thread holds a download's last reference is a race, so the test has several rounds."""
+    write_random_file(tmp_path / "backing/game", 30_000_000)
+    share = add_share(office, tmp_path / "share", peer_distribution=False)
+    shares = office.config["share"]
+    shares.append({"name": "local", "path": str(write_texts(tmp_path / "local", {"a": "1"})),
+                   "allow": ["*"]})
+    # With lock forwarding, close() waits for the file server.
+    with subprocess.Popen(["bindfs", "-f", "--multithreaded", "--enable-lock-forwarding",
+                           tmp_path / "backing", share]) as server:
+        try:
+            wait_until(lambda: os.path.ismount(share), "the share is mounted")
+            cluster.start()
+            for index in range(4):
+                with start_paused_downloads(home, share, tmp_path / f"copy{index}", 20):
+                    server.send_signal(signal.SIGSTOP)
+                    office.config["share"] = shares[1:]
+                    office.reload()
+                    wait_until(lambda: count_closing_threads(office), "a close() blocks")
+                    home.run("ls", "london:local")
+                server.send_signal(signal.SIGCONT)
+                office.config["share"] = shares
+                office.reload()
+        finally:
+            server.send_signal(signal.SIGCONT)
+            subprocess.run(["umount", "--lazy", share], check=True)
+            server.kill()

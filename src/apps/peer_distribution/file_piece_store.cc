@@ -1,7 +1,5 @@
 #include "peer_distribution/file_piece_store.h"
 
-#include "io/system.h"
-
 namespace vantage {
 
 bool LoopMailbox::Post(EventLoop::Task task) {
@@ -69,6 +67,11 @@ FilePieceStore::~FilePieceStore() {
 }
 
 void FilePieceStore::ReadPiece(swarm::PieceIndex index, Bytes selection, Callback callback) {
+  const transfer::ThreadPool::Reservation reservation = state_->pool.ReserveThread();
+  if (!reservation) {
+    state_->mailbox->Post([callback = std::move(callback)] { callback(std::nullopt); });
+    return;
+  }
   ++read_count_;
   state_->pool.AddTask([&state = *state_, index, selection = std::move(selection),
                         callback = std::move(callback)] {
@@ -80,13 +83,9 @@ void FilePieceStore::ReadPiece(swarm::PieceIndex index, Bytes selection, Callbac
 }
 
 void RunDetached(std::function<void()> task) {
-  const auto shared_task = std::make_shared<std::function<void()>>(std::move(task));
-  const auto run = [shared_task](const std::stop_token&) { std::exchange(*shared_task, {})(); };
-  if (std::jthread thread = TryStartThread(run); thread.joinable()) {
-    thread.detach();
-  } else {
-    run({});
-  }
+  // Never destroyed, because that would wait for tasks that a stalled file system blocks.
+  static auto* const kPool = new transfer::ThreadPool(SIZE_MAX);
+  kPool->AddTask(std::move(task));
 }
 
 }  // namespace vantage

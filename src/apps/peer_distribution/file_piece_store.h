@@ -69,7 +69,8 @@ class FilePieceStore final : public swarm::PieceStore {
   uint64_t read_count_ = 0;
 };
 
-// Runs and destroys `task` on a new thread, which nothing waits for.
+// Runs and destroys `task` on another thread, which nothing waits for. At the thread limit, `task`
+// waits for the thread of an earlier or a later one.
 void RunDetached(std::function<void()> task);
 
 }  // namespace vantage

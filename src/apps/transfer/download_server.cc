@@ -20,8 +20,9 @@ constexpr Duration kMaxWalkPause = 500ms;
 }  // namespace
 
 struct DownloadServer::Reader {
-  AcceptedDownload download;
+  std::optional<AcceptedDownload> download;
   ThreadPool& pool;
+  ThreadPool::Reservation reservation;
   // The events since its task began. Whoever raises it from zero schedules a task.
   std::atomic<int> wake_count = 1;
   std::shared_ptr<const SharedSnapshot> snapshot;
@@ -34,16 +35,34 @@ struct DownloadServer::Reader {
 
   void Fail(const Error& cause) {
     early_sender = {};
-    download.messages.QueueError(cause);
+    download->messages.QueueError(cause);
     error = cause;
+  }
+
+  // Any thread can hold the last reference to this object, and close() can block, so a thread of
+  // `pool` releases everything that holds a file.
+  void CloseFiles() {
+    sender.reset();
+    complete_header = nullptr;
+    download.reset();
+    reservation.reset();
   }
 };
 
 void DownloadServer::AddDownload(AcceptedDownload download) {
   std::unique_lock lock(mutex_);
-  SourceState& state = sources_[download.source_key];
   ThreadPool& pool = pools_[download.device];
-  const auto added = std::make_shared<Reader>(std::move(download), pool);
+  ThreadPool::Reservation reservation = pool.ReserveThread();
+  if (!reservation) {
+    lock.unlock();
+    const Error error{ErrorCode::kOverloaded, "cannot start a thread"};
+    download.messages.QueueError(error);
+    download.messages.TryFlush(/*is_complete=*/true);
+    download.on_end(tl::unexpected(error));
+    return;
+  }
+  SourceState& state = sources_[download.source_key];
+  const auto added = std::make_shared<Reader>(std::move(download), pool, std::move(reservation));
   readers_.insert(added);
   state.waiting_readers.push_back(added);
   if (std::exchange(state.is_scanning, true)) {
@@ -83,10 +102,10 @@ void DownloadServer::StartReaders(const Readers& readers,
   for (const std::shared_ptr<Reader>& reader : readers) {
     reader->early_sender = {};
     reader->snapshot = snapshot;
-    reader->complete_header = reader->download.on_snapshot(snapshot);
+    reader->complete_header = reader->download->on_snapshot(snapshot);
   }
   for (const std::shared_ptr<Reader>& reader : readers) {
-    AcceptedDownload& download = reader->download;
+    AcceptedDownload& download = *reader->download;
     Header header = snapshot->snapshot.header;
     if (reader->complete_header) {
       reader->complete_header(header);
@@ -102,8 +121,8 @@ void DownloadServer::StartReaders(const Readers& readers,
 
 Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(SourceState& state,
                                                                               Readers& readers) {
-  const Source source = readers.back()->download.source;
-  const ExcludeList excludes = readers.back()->download.excludes;
+  const Source source = readers.back()->download->source;
+  const ExcludeList excludes = readers.back()->download->excludes;
   const Instant start_time = ReadMonotonicClock();
   Instant report_time = start_time;
   const auto report_work = [&] {
@@ -127,7 +146,7 @@ Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(So
   const auto send_early_data = [&] {
     // Several readers would each get the same data from this node, instead of from each other.
     if (readers.size() == 1 && !readers.front()->early_sender.joinable()) {
-      AcceptedDownload& download = readers.front()->download;
+      AcceptedDownload& download = *readers.front()->download;
       readers.front()->early_sender =
           SendEarlyData(download.messages, download.source, download.excludes, download.progress);
     }
@@ -156,7 +175,7 @@ Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(So
 
 void DownloadServer::ReportWork(Readers& readers) {
   std::erase_if(readers, [this](const std::shared_ptr<Reader>& reader) {
-    MessageStream& messages = reader->download.messages;
+    MessageStream& messages = reader->download->messages;
     messages.ReportWork();
     const std::optional<Error> error = messages.GetStream().GetError();
     if (error) {
@@ -168,7 +187,7 @@ void DownloadServer::ReportWork(Readers& readers) {
 }
 
 void DownloadServer::Schedule(const std::shared_ptr<Reader>& reader) {
-  reader->download.messages.GetStream().SetEventCallback([this, weak = std::weak_ptr(reader)] {
+  reader->download->messages.GetStream().SetEventCallback([this, weak = std::weak_ptr(reader)] {
     if (const std::shared_ptr<Reader> strong = weak.lock()) {
       Wake(strong);
     }
@@ -184,7 +203,7 @@ void DownloadServer::Wake(const std::shared_ptr<Reader>& reader) {
 
 void DownloadServer::Advance(const std::shared_ptr<Reader>& reader) {
   const int wake_count = reader->wake_count;
-  MessageStream& messages = reader->download.messages;
+  MessageStream& messages = reader->download->messages;
   const std::optional<Error> stream_error = messages.GetStream().GetError();
   Sender::State state = Sender::State::kWaitingForStream;
   if (!reader->error) {
@@ -195,9 +214,9 @@ void DownloadServer::Advance(const std::shared_ptr<Reader>& reader) {
   }
   const bool has_sent_error = reader->error && messages.TryFlush(/*is_complete=*/true);
   if (state == Sender::State::kDone) {
-    reader->download.on_end(reader->sender->GetSummary());
+    reader->download->on_end(reader->sender->GetSummary());
   } else if (has_sent_error || (stream_error && state != Sender::State::kRunnable)) {
-    reader->download.on_end(tl::unexpected(reader->error ? *reader->error : *stream_error));
+    reader->download->on_end(tl::unexpected(reader->error ? *reader->error : *stream_error));
   } else {
     if (state == Sender::State::kRunnable ||
         reader->wake_count.fetch_sub(wake_count) != wake_count) {
@@ -205,6 +224,7 @@ void DownloadServer::Advance(const std::shared_ptr<Reader>& reader) {
     }
     return;
   }
+  reader->CloseFiles();
   const std::lock_guard lock(mutex_);
   readers_.erase(reader);
 }

@@ -14,7 +14,7 @@ namespace vantage::transfer {
 namespace {
 
 constexpr size_t kMaxTransferCount = 8192;
-// A running download has none.
+// Of each share, and of the requests that have not named one yet. A running download has none.
 constexpr size_t kMaxThreadCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
 // Per share. These count towards no other limit, so that a stalled share does not block the others.
@@ -99,7 +99,6 @@ void ShareServer::Reconfigure(const Config& config) {
       worker.stream.Reset("the share's configuration changed");
     }
   }
-  // At the thread limit, Sweep() ends downloads on this thread, and ReleaseWorker() takes the lock.
   lock.unlock();
   downloads_.Sweep();
 }
@@ -240,9 +239,17 @@ Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(AuthorizedRequest authorized,
                    AuthorizeRequest(*config_, request, worker.stream.GetPeer()));
-  const size_t abandoned_count = std::ranges::count_if(threaded_workers_, [&](const Worker* other) {
-    return other->IsAbandoned() && other->request->share_path == authorized.share_path;
-  });
+  size_t thread_count = 0;
+  size_t abandoned_count = 0;
+  for (const Worker* other : threaded_workers_) {
+    if (other->request && other->request->share_path == authorized.share_path) {
+      ++(other->IsAbandoned() ? abandoned_count : thread_count);
+    }
+  }
+  if (thread_count >= kMaxThreadCount) {
+    return MakeError(ErrorCode::kOverloaded, "too many transfers in share {}: max_threads={}",
+                     QuoteText(request.share), kMaxThreadCount);
+  }
   if (abandoned_count >= kMaxAbandonedTransferCount) {
     return MakeError(ErrorCode::kOverloaded,
                      "the file system of share {} does not answer: blocked_transfer_count={}",
@@ -269,9 +276,9 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
   };
   for (auto worker = threaded_workers_.begin(); is_full() && worker != threaded_workers_.end();
        ++worker) {
+    thread_count -= (*worker)->request ? 1 : 0;
     if ((*worker)->IsAbandoned()) {
       --transfer_count;
-      --thread_count;
       peer_transfer_count -= (*worker)->stream.GetPeer().name == peer.name ? 1 : 0;
     }
   }

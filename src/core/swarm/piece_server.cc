@@ -278,7 +278,7 @@ void PieceServer::StartReads(Reader& reader, OfferState& offer) {
     last_served_handle_ = reader.handle;
     auto finish_read = [self = std::weak_ptr(self_), swarm = reader.subscription->swarm,
                         generation = offer.generation, handle = reader.handle,
-                        index = index](Bytes payload) {
+                        index = index](std::optional<Bytes> payload) {
       if (const auto server = self.lock()) {
         (*server)->FinishRead(swarm, generation, handle, index, std::move(payload));
       }
@@ -288,15 +288,16 @@ void PieceServer::StartReads(Reader& reader, OfferState& offer) {
 }
 
 void PieceServer::FinishRead(const SwarmId& swarm, uint64_t generation, StreamHandle handle,
-                             PieceIndex index, Bytes payload) {
+                             PieceIndex index, std::optional<Bytes> result) {
   const auto offer = offers_.find(swarm);
   if (offer == offers_.end() || offer->second.generation != generation) {
     return;
   }
   const bool was_exhausted = offer->second.running_read_count-- == kMaxRunningReadCount;
-  if (payload.empty()) {
+  if (result && result->empty()) {
     offer->second.pieces.Erase(index);
   }
+  Bytes payload = std::move(result).value_or(Bytes());
   if (const auto entry = readers_.find(handle); entry != readers_.end()) {
     Reader& reader = *entry->second;
     --reader.running_read_count;

@@ -13,8 +13,8 @@ namespace vantage::swarm {
 // Supplies the content of one swarm's pieces.
 class PieceStore {
  public:
-  // The payload is empty if the store can no longer supply the piece.
-  using Callback = std::function<void(Bytes payload)>;
+  // The payload is empty if the store can no longer supply the piece, and absent if it may later.
+  using Callback = std::function<void(std::optional<Bytes> payload)>;
 
   virtual ~PieceStore() = default;
   // `selection` is untrusted. `callback` runs at most once, after this call has returned.
@@ -83,7 +83,7 @@ class PieceServer final : private StreamListener, private StreamHandler {
   void AdvanceReaders();
   void StartReads(Reader& reader, OfferState& offer);
   void FinishRead(const SwarmId& swarm, uint64_t generation, StreamHandle handle, PieceIndex index,
-                  Bytes payload);
+                  std::optional<Bytes> result);
   void WriteOutput(Reader& reader, const OfferState& offer);
 
   Runtime& runtime_;
