@@ -195,6 +195,23 @@ TEST(ReleaseTest, AnotherOfficeRelaysBetweenSymmetricNats) {
   EXPECT_LT(WorkloadRunner(scenario).Run().release.end_s, 25);
 }
 
+// The swarm's sessions must go through the far office, and later requests through the origin.
+// The late fetch prolongs the run.
+TEST(ReleaseTest, RequestsBetweenReadersTakeTheBestRouteAfterARelease) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("office", 20, 100, "buffer_ms = 300") + FormatNode("office-b", 100, 100) +
+          FormatNode("home-a", 10, 50, "buffer_ms = 300\nnat = 'symmetric'\ncount = 5") +
+          FormatNode("home-b", 10, 50, "buffer_ms = 300\nnat = 'symmetric'") +
+          FormatNode("office-c", 10, 50) + FormatRelease(5) + FormatLateFetch("office-c", 35) +
+          FormatTraffic("interactive", "home-a*", "home-b", "rate_per_s = 0.2\nstart_s = 20") +
+          FormatPath("*", "*", 40) + FormatPath("*", "office-*", 150),
+      "settle_s = 10\nduration_s = 60");
+  const Metrics metrics = WorkloadRunner(scenario).Run();
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_LT(metrics.release.fetches.at(0).time_s.p99, 15);
+  EXPECT_LT(metrics.labels.at(0).time_ms.p99, 250);
+}
+
 // home-holder has the build by 12 s. The office is then too slow to matter.
 class HolderTest : public testing::Test {
  protected:

@@ -34,6 +34,22 @@ class ReplaceableStreams {
     std::multimap<NodeId, Entry>::iterator entry_;
   };
 
+  // Lives as long as an application that registers streams, also while it has none.
+  class Application {
+   public:
+    explicit Application(ReplaceableStreams& streams) : streams_(streams) {
+      ++streams_.application_count_;
+    }
+    Application(const Application&) = delete;
+    Application& operator=(const Application&) = delete;
+    ~Application() { --streams_.application_count_; }
+
+   private:
+    ReplaceableStreams& streams_;
+  };
+
+  bool HasApplication() const { return application_count_ != 0; }
+
   std::vector<Entry> ListEntries(NodeId peer) const {
     std::vector<Entry> entries;
     for (auto [entry, end] = entries_.equal_range(peer); entry != end; ++entry) {
@@ -44,6 +60,7 @@ class ReplaceableStreams {
 
  private:
   std::multimap<NodeId, Entry> entries_;
+  size_t application_count_ = 0;
 };
 
 }  // namespace vantage

@@ -169,12 +169,18 @@ void SessionRouter::TrackReplaceableStreams() {
   if (auto entries = context_.replaceable_streams.ListEntries(session_.GetPeer());
       !entries.empty()) {
     replaceable_streams_ = std::move(entries);
+  } else if (!context_.replaceable_streams.HasApplication() && circuits_.GetStreamCount() == 0) {
+    replaceable_streams_.clear();
   }
   std::vector<NodeId> origins;
   for (const auto& [service, origin] : replaceable_streams_) {
     if (session_.HasOnlyStreamsTo(service)) {
       origins.push_back(origin);
     }
+  }
+  // The route was chosen without the origin, which may be the best relay for other streams.
+  if (origins.empty() && ranker_.IsReplaceable()) {
+    interactive_.StartConvergence();
   }
   ranker_.SetOrigins(std::move(origins));
 }

@@ -48,7 +48,7 @@ class SessionRouter {
   CircuitRoles roles_;
   // When an application's stream was last active. The control plane's own calls do not count.
   Instant last_use_time_ = kDistantPast;
-  // The last entries for the peer. They outlive their streams, which may still be closing.
+  // The last entries for the peer. They stay while their streams may be closing, or be reopened.
   std::vector<ReplaceableStreams::Entry> replaceable_streams_;
   Instant inspection_end_ = kDistantPast;
   Instant next_probe_time_ = kDistantPast;

@@ -43,6 +43,7 @@ Download::Download(Runtime& runtime, Node& node, Options options, DownloadObserv
       node_(node),
       options_(std::move(options)),
       observer_(observer),
+      application_(node.GetRouter().GetReplaceableStreams()),
       picker_(options_.needs.size(), runtime.GetRandom()),
       needed_(options_.needs.size()),
       origin_lacks_(options_.needs.size()) {
