@@ -11,9 +11,16 @@ when both messages have passed, and closes the stream at the server's end of fil
 request's length, so the home can tell that close from a loss without relying on acknowledgments.
 
 Waiting only for the transport's acknowledgment was rejected: the body can still be in the office's buffers or the server's socket.
-Waiting only for the commit would hang on a library's listener, which need not commit. A server's reset after a whole exchange is no
-failure, because some servers end every connection so.
+Waiting only for the commit would hang on a library's listener, which need not commit.
+
+A second independent, model-run test broke the first version twice. Both fixes give the client what a direct connection would:
+
+- A server that announced a close and then worked for 45 s held the next request for that long. Its client now gets `Connection: close` too.
+- A server's reset after a whole exchange was ignored, because a few servers end every connection so. But a crash with the body in
+  the socket looks the same, and the next request succeeded. The reset now ends the client's connection, and is logged as `outcome_unknown`.
 
 **Cost.** A request with a body ends with one more small packet, and the connection's next request waits for it. Requests without a body are unchanged.
+A persistent server that is slow to close also delays a next request to another host. One that resets every connection can fail a request that follows an upload at once.
 
-**Test.** `test_next_request_waits_for_an_upload_that_was_answered_early`, `test_connection_outlasts_a_server_that_ends_after_each_upload`.
+**Test.** `test_next_request_waits_for_an_upload_that_was_answered_early`, `test_connection_outlasts_a_server_that_ends_after_each_upload`,
+`test_connection_ends_if_its_server_crashes_with_an_unread_upload`, `test_upload_ends_the_connection_if_its_server_keeps_none`.

@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 
 import pytest
 from cluster import TIMEOUT, connect, format_address, wait_until
@@ -280,13 +281,47 @@ def test_next_request_waits_for_an_upload_that_was_answered_early(start_proxy, o
             assert b" 200 " in receive_header(connection)
 
 
-@pytest.mark.parametrize("end_connection", [abort, socket.socket.close])
-def test_connection_outlasts_a_server_that_ends_after_each_upload(start_proxy, end_connection):
+def test_connection_ends_if_its_server_crashes_with_an_unread_upload(start_proxy):
+    may_crash = threading.Event()
+
+    def serve(connection):
+        is_upload = receive_header(connection).startswith(b"PUT")
+        connection.sendall(OK_HEADER % 0)
+        if is_upload:
+            connection.recv(1, socket.MSG_PEEK)
+            may_crash.wait(TIMEOUT)
+            abort(connection)
+
+    with connect(start_proxy(web=serve)) as connection:
+        connection.sendall(format_request(b"web", b"Content-Length: 4\r\n", b"PUT"))
+        assert b" 200 " in receive_header(connection)
+        connection.sendall(b"body" + format_request(b"web"))
+        time.sleep(0.5)
+        may_crash.set()
+        assert receive_until_end(connection)[0] == b""
+
+
+def test_upload_ends_the_connection_if_its_server_keeps_none(start_proxy):
+    may_close = threading.Event()
+
+    def serve(connection):
+        receive_header(connection)
+        receive_exactly(connection, 4)
+        connection.sendall(b"HTTP/1.0 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+        may_close.wait(2 * TIMEOUT)
+
+    with connect(start_proxy(web=serve)) as connection:
+        connection.sendall(format_request(b"web", b"Content-Length: 4\r\n", b"PUT") + b"body")
+        assert b"Connection: close" in receive_header(connection)
+        assert receive_until_end(connection) == (b"", "eof")
+        may_close.set()
+
+
+def test_connection_outlasts_a_server_that_ends_after_each_upload(start_proxy):
     def serve(connection):
         receive_header(connection)
         receive_exactly(connection, 4)
         connection.sendall(OK_HEADER % 0)
-        end_connection(connection)
 
     with connect(start_proxy(web=serve)) as connection:
         for _ in range(50):

@@ -255,6 +255,13 @@ class HttpBridge final : public GatewayConnection, private StreamHandler {
     } else if (ShouldAwaitServer()) {
       has_sent_response_ = true;
       GetStreams().ShutdownWrite(stream_);
+    } else if (const Result<ReadableData> end = GetStreams().Peek(stream_);
+               !end && exchange_.HasRequestBody()) {
+      // The server may have crashed with the body in its socket. As on a direct connection, no
+      // further request follows.
+      GetContext().failures.RecordUnconfirmed(label_, end.error());
+      CloseAfterDelivery(GetContext(), socket_.Release());
+      Destroy();
     } else {
       GetStreams().Close(stream_);
       is_finished_ = true;

@@ -271,11 +271,13 @@ bool HttpExchange::ShouldContinueUpload() const {
          parsers_->response->get().result_int() / 100 == 2 && parsers_->response->keep_alive();
 }
 
-// A proxy keeps no connection of an HTTP/1.0 client (RFC 9112, section 9.3).
+// A proxy keeps no connection of an HTTP/1.0 client (RFC 9112, section 9.3). After a body, the
+// next request waits for the server, which is right only if it would wait on a direct connection.
 bool HttpExchange::ShouldKeepConnection() const {
   const HttpResponseParser& response = *parsers_->response;
   return parsers_->request.get().version() >= 11 && parsers_->request.keep_alive() &&
-         (IsRequestComplete() || ShouldContinueUpload()) && !response.need_eof() &&
+         (IsRequestComplete() || ShouldContinueUpload()) &&
+         (!HasRequestBody() || response.keep_alive()) && !response.need_eof() &&
          !HasAmbiguousBody(response.get().result_int());
 }
 
