@@ -6,7 +6,8 @@
 
 **Fix.** The daemon first shuts down the receiving side of its listener and of each client's socket, and then handles what remains. So each
 frame is either read or refused. `close` fails with `reset` if its frame was refused or the daemon has gone. It still succeeds if the data is committed or
-the peer's end has arrived, so that a finished exchange does not fail. In Python it also does after the stream has raised an error, so that a `finally` block raises no second one.
+an opener wrote it before the peer's end arrived, so that a finished exchange does not fail. The first version exempted any stream whose peer had ended, and an
+independent, model-run test showed that this covered the reply of every server that reads to the end. In Python it also does after the stream has raised an error, so that a `finally` block raises no second one.
 
 **Cost.** `close` has a new error. On Windows, whose pipes have no half-close, a frame that is written during the stop itself can still be missed. A killed daemon logs nothing.
 

@@ -43,6 +43,19 @@ def test_close_fails_once_the_daemon_has_gone(cluster, office, home):
             unanswered.close()
 
 
+def test_close_of_a_reply_fails_once_the_daemon_has_gone(cluster, office, home):
+    cluster.start()
+    with (vantage.Client(office.socket_path) as server, server.listen("notes", ["*"]) as listener,
+          vantage.Client(home.socket_path) as client, client.connect("notes.london") as request):
+        request.shutdown_write()
+        reply = listener.accept(TIMEOUT)
+        assert reply.read(timeout=TIMEOUT) == b""
+        reply.write(b"reply")
+        office.stop(signal.SIGKILL)
+        with pytest.raises(vantage.VantageError, match="lost before the close"):
+            reply.close()
+
+
 def test_stop_counts_the_closed_messages_that_it_has_not_read_yet(cluster, office, home):
     message_count = 200
     cluster.start()

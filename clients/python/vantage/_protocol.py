@@ -71,6 +71,8 @@ class Channel:
         self._credited_offset = 0
         self._write_credit = _frames.WINDOW_SIZE
         self._has_sent_end = False
+        # Of an opened stream: the bytes that were written before the peer's end arrived.
+        self._answered_offset = 0
         self._peer_commit_offset = 0
         self._has_raised_error = False
         self._result: bytes | None = None
@@ -81,8 +83,8 @@ class Channel:
 
     def depends_on_close(self) -> bool:
         """True if the application knows of neither the arrival nor the loss of the written data."""
-        return (self.id in self._protocol.channels and self.write_offset > self._peer_commit_offset
-                and not self._has_received_end and not self._has_raised_error)
+        return (self.id in self._protocol.channels and not self._has_raised_error
+                and self.write_offset > max(self._answered_offset, self._peer_commit_offset))
 
     def try_peek(self, max_size: int) -> ReceivedData | None:
         """Returns the bytes at `read_offset`, which stay unread until consume()."""
@@ -201,6 +203,8 @@ class Channel:
                 self._received += payload
             case FrameType.END:
                 self._has_received_end = True
+                # An opener's end, which even IDs receive, says nothing about the reply.
+                self._answered_offset = self.write_offset if self.id % 2 == 1 else 0
             case FrameType.CREDIT:
                 self._write_credit += int.from_bytes(payload)
             case FrameType.COMMIT:

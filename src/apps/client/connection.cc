@@ -191,8 +191,9 @@ Result<> Connection::DrainOutput(Lock& lock) {
 }
 
 Result<> Connection::CloseStream(Channel& channel, Lock& lock) {
-  const bool depends_on_close = !channel.is_released && !channel.has_received_end &&
-                                channel.write_offset > channel.peer_commit_offset;
+  const bool depends_on_close =
+      !channel.is_released &&
+      channel.write_offset > std::max(channel.answered_offset, channel.peer_commit_offset);
   ReleaseChannel(channel, FrameType::kClose);
   const uint64_t required_size = error_ ? UINT64_MAX : sent_size_ + output_.GetSize();
   Flush();
@@ -277,6 +278,8 @@ Result<> Connection::HandleFrame(const Frame& frame) {
       break;
     case FrameType::kEnd:
       channel.has_received_end = true;
+      // An opener's end, which even IDs receive, says nothing about the reply.
+      channel.answered_offset = channel.id % 2 == 1 ? channel.write_offset : 0;
       break;
     case FrameType::kCredit:
       channel.write_credit += reader.ReadU64();

@@ -40,6 +40,8 @@ struct Channel {
   bool has_sent_end = false;
   std::optional<Error> write_error;
 
+  // Of an opened stream: the bytes that were written before the peer's end arrived.
+  uint64_t answered_offset = 0;
   uint64_t peer_commit_offset = 0;
   std::optional<Error> wait_committed_error;
 
