@@ -183,7 +183,12 @@ TEST_P(PeerAvailabilityTest, OpenerKnowsWhetherItsPeerIsOverloadedOrSilent) {
   };
   OpenLookups(harness, 1500, 2ms);
   const ptrdiff_t earlier_accept_count = count_accepts();
-  OpenLookups(harness, 500, 2ms);
+  double mean_open_fraction = 0;
+  for (int index = 0; index < 50; ++index) {
+    OpenLookups(harness, 10, 2ms);
+    mean_open_fraction += get_availability().open_fraction / 50;
+  }
+  EXPECT_LT(mean_open_fraction, 0.75);
   // The peer's uplink carries a quarter of them.
   EXPECT_LT(count_accepts() - earlier_accept_count, 125);
   // An opener whose downlink is as narrow refuses for that too, which hides demand from the peer.
