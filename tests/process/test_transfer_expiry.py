@@ -4,10 +4,14 @@ import json
 import signal
 import subprocess
 import tarfile
+from pathlib import Path
 
 import pytest
 from cluster import REPOSITORY, wait_until
-from shares import list_files, read_texts, update_share, write_random_file, write_texts
+from disks import mount_tmpfs
+from known_bugs import check_promise, mark_known_bug
+from shares import (list_files, read_texts, requires_root, update_share, write_random_file,
+                    write_texts)
 
 # tests/fixtures/generate_share.py describes it.
 OLD_SHARE = REPOSITORY / "tests/fixtures/share-0.3.0.tar.xz"
@@ -157,3 +161,54 @@ def test_missing_share_elsewhere_holds_no_data_of_release_0_3_0(office, share, t
     (tmp_path / "other").rmdir()
     wait_until(lambda: update_share(office, retention_days=0)
                or not has_text(share, "retained map"), "it has expired")
+
+
+@requires_root
+@pytest.mark.skipif(not Path("/proc/self/ns/time").exists(), reason="needs time namespaces")
+def test_offset_of_a_time_namespace_is_no_uptime(office, home, share):
+    commit_id = displace_text(home, share, "london:builds", "retained")
+    office.stop()
+    wait_for_sweep(share, lambda: office.start(["unshare", "--time", f"--boottime={100 * 86400}"]))
+    assert read_before(home, commit_id, "london:builds") == "retained"
+
+
+def test_get_that_deletes_a_share_spares_its_retained_data(office, home, share, tmp_path):
+    (tmp_path / "srv").mkdir()
+    office.config["share"].append(make_share("art", tmp_path / "srv/art", 90))
+    office.reload()
+    displace_text(home, tmp_path / "srv/art", "london:art", "retained")
+    write_texts(share, {"note": "note"})
+    error = home.run("get", "--delete", "london:builds", tmp_path / "srv", expected_code=1).stderr
+    assert "displaced entries remain" in error and has_text(tmp_path / "srv", "retained")
+
+
+@requires_root
+def test_error_of_a_full_disk_names_the_share_that_retains_the_data(office, home, share, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", "8M") as disk:
+        office.config["share"].append(make_share("former", disk, 7))
+        office.reload()
+        displace_text(home, disk, "london:former", "x" * 5_000_000)
+        office.config["share"][-1] = make_share("renamed", disk, 0)
+        office.reload()
+        arguments = ["put", write_random_file(tmp_path / "large", 5_000_000), "london:renamed/large"]
+        assert 'retention_days of share "former"' in home.run(*arguments, expected_code=1).stderr
+        office.config["share"].append(make_share("former", disk, 0))
+        office.reload()
+        wait_until(lambda: not has_text(disk, "x" * 5_000_000), "the advice has freed the space")
+        home.run(*arguments)
+
+
+@requires_root
+@mark_known_bug("after a reboot, the partial data of a get expires by the wall clock")
+def test_fast_clock_after_a_reboot_keeps_the_partial_data_of_a_get(home, share, download, tmp_path):
+    write_random_file(download.source, 24_000_000)
+    with download.start_staging():
+        pass
+    boot_id_path = write_texts(tmp_path, {"boot_id": "another boot"}) / "boot_id"
+    write_texts(share, {"note": "note"})
+    home.run("get", "london:builds/note", download.destination_directory / "note",
+             wrapper=["unshare", "--mount", "sh", "-c",
+                      'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', boot_id_path,
+                      "env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", "faketime", "-m",
+                      "-f", "+30d"])
+    check_promise(download.run()["transferred_bytes"] < 24_000_000, "the get starts from byte 0")

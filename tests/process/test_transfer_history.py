@@ -12,7 +12,7 @@ import pytest
 from cluster import REPOSITORY, wait_until
 from disks import create_disk, requires_loop_devices
 from interrupted_commits import interrupt_update, make_texts
-from shares import Transfer, add_share, list_files, read_texts, write_texts
+from shares import Transfer, add_share, list_files, read_texts, update_share, write_texts
 from tracing import inject_fault, requires_strace
 
 
@@ -161,3 +161,32 @@ def test_commit_in_a_deleted_subvolume_stays_available(cluster, office, home, tm
 def test_absolute_symlink_is_named_as_a_cause(home, share):
     (share / "latest").symlink_to(write_texts(share / "1", {"a": "a"}))
     assert "absolute" in home.run("ls", "london:builds/latest", expected_code=1).stderr
+
+
+@pytest.mark.parametrize("name, destination", [("builds", "game"), ("renamed", "art")])
+def test_history_follows_its_directory_into_a_wider_share(office, home, share, upload, tmp_path,
+                                                          name, destination):
+    write_texts(share / destination, {"scene": "old"})
+    write_texts(upload.source, {"scene": "new"})
+    commit_id = upload.run("game", destination)["commit_id"]
+    (outer := tmp_path / "outer").mkdir()
+    share.rename(outer / "art")
+    update_share(office, name=name, path=str(outer))
+    path = f"art/{destination}"
+    for root in ("", "art", f"{path}/scene"):
+        assert path in home.run("history", f"london:{name}/{root}").stdout
+    assert commit_id not in home.run("history", f"london:{name}/scene").stdout
+    home.run("get", "--before", commit_id, f"london:{name}/art", tmp_path / "before")
+    assert read_texts(tmp_path / "before") == {f"{destination}/scene": "old"}
+    assert f"{name}/art" in home.run("get", "--before", commit_id, f"london:{name}",
+                                     tmp_path / "root", expected_code=1).stderr
+
+
+def test_history_lists_no_retained_directory(share, upload):
+    write_texts(upload.destination, {"levels/1/map": "old"})
+    write_texts(upload.source, {"note": "note"})
+    commit_id = upload.run(options=["--delete"])["commit_id"]
+    [retained] = share.rglob("levels")
+    os.utime(retained, (1, 2))
+    assert [commit["id"] for commit in upload.list_commits()] == [commit_id]
+    assert retained.stat().st_atime == 1

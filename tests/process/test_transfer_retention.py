@@ -9,9 +9,11 @@ import subprocess
 import pytest
 from cluster import wait_until
 from disks import create_ext4_disk, fill_disk, mount_tmpfs, requires_loop_devices
+from interrupted_commits import interrupt_update, make_texts
 from shares import (RESERVED_PREFIX, Transfer, add_share, back_up_state, describe_tree, is_public,
                     list_files, list_paths, read_texts, restart_node, update_share,
                     write_random_file, write_texts)
+from tracing import requires_strace
 
 SECRET = "displaced secret"
 
@@ -201,26 +203,43 @@ def test_full_disk_fails_a_put_until_the_retention_is_lowered(cluster, office, h
 
 
 @requires_loop_devices
-def test_put_on_an_almost_full_disk_retains_everything_or_changes_nothing(cluster, office, home,
-                                                                          tmp_path):
+@pytest.mark.parametrize("paths, step_size", [
+    pytest.param([f"a/b/c/d/{index}/asset" for index in range(3)], 8192, id="directories"),
+    pytest.param([f"{index:0200}" for index in range(500)], 65536, id="names")])
+def test_put_on_an_almost_full_disk_retains_everything_or_changes_nothing(
+        cluster, office, home, tmp_path, paths, step_size):
     with create_ext4_disk(tmp_path) as disk:
         upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
         cluster.start()
-        old_texts = {f"a/b/c/d/{index}/asset": "old" for index in range(3)}
+        old_texts = dict.fromkeys(paths, "old")
         write_texts(upload.destination, old_texts)
-        write_texts(upload.source, dict.fromkeys(old_texts, "new"))
+        write_texts(upload.source, dict.fromkeys(paths[:3], "new"))
         fill_disk(filler := disk / "filler")
         for attempt_count in itertools.count(1):
-            result = home.run(*upload.get_arguments(), expected_code=None)
+            result = home.run(*upload.get_arguments(), "--delete", expected_code=None)
             if result.returncode == 0:
                 break
             assert "No space left" in result.stderr and "outcome_unknown" not in result.stderr
             assert read_texts(upload.destination) == old_texts
             for partial_data in upload.destination.glob(f"{RESERVED_PREFIX}*"):
                 shutil.rmtree(partial_data)
-            os.truncate(filler, filler.stat().st_size - 8192)
+            os.truncate(filler, filler.stat().st_size - step_size)
         assert attempt_count > 1
         assert read_texts(upload.get_before(upload.list_commits()[0]["id"])) == old_texts
+
+
+@requires_loop_devices
+@requires_strace
+def test_interrupted_commit_expires_on_a_full_disk(cluster, office, home, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        upload = Transfer("put", home, add_share(office, disk), tmp_path / "local")
+        cluster.start()
+        interrupt_update(office, upload)
+        fill_disk(disk / "filler")
+        office.config["share"][0]["retention_days"] = 0
+        office.start(waits_until_ready=False)
+        wait_until(lambda: shutil.disk_usage(disk).free >= 16 * 4096, "the old files are deleted")
+        assert set(read_texts(upload.destination)) == set(make_texts("new"))
 
 
 @requires_loop_devices

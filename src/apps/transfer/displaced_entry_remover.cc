@@ -58,9 +58,7 @@ Result<> DisplacedEntryRemover::RemoveReserved(const DirectoryPointer& parent,
 Result<> DisplacedEntryRemover::RemoveTransaction(TransactionDirectory& other) const {
   ASSIGN_OR_RETURN(const auto displaced,
                    AllowMissing(other.GetDirectory().GetChildStatus(kDisplacedName)));
-  return owner.is_upload && other.GetRecord().is_upload && displaced
-             ? Result<>()
-             : other.Remove().map([](bool) {});
+  return other.GetRecord().is_upload && displaced ? Result<>() : other.Remove().map([](bool) {});
 }
 
 }  // namespace vantage::transfer

@@ -6,7 +6,7 @@
 
 namespace vantage::transfer {
 
-// Deletes the entries that `owner` has displaced, as far as they match `expected`.
+// Deletes the entries that a transaction has displaced, as far as they match `expected`.
 struct DisplacedEntryRemover {
   // Returns true if the entry is gone.
   Result<bool> RemoveExpected(const DirectoryPointer& parent_pointer, const std::string& name,
@@ -19,7 +19,6 @@ struct DisplacedEntryRemover {
   Result<> RemoveTransaction(TransactionDirectory& other) const;
 
   FileSystem& file_system;
-  const TransactionRecord& owner;
   const SnapshotTable& expected;
   bool compares_inodes = false;
 };

@@ -1,91 +1,20 @@
 #include "transfer/history.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/text.h"
 #include "transfer/file_operations.h"
 #include "transfer/record_age.h"
 #include "transfer/result_macros.h"
-#include "transfer/transaction_directory.h"
+#include "transfer/transaction_search.h"
 
 namespace vantage::transfer {
 namespace {
 
-// A displaced tree starts one level below its transaction's home.
-constexpr size_t kMaxSearchDepth = 4 * kMaxDirectoryDepth;
-
-using TransactionVisitor = std::function<Result<>(TransactionDirectory& transaction)>;
-
-// Returns nothing for an entry that this user cannot open as a directory.
-Result<std::optional<DirectoryPointer>> FindDirectory(const Directory& parent,
-                                                      const std::string& path) {
-  Result<DirectoryPointer> directory = parent.OpenDirectory(path);
-  return HasFileError(directory, FileError::kNoPermission) ? std::nullopt
-                                                           : AllowMissing(std::move(directory));
-}
-
-// Finds every transaction that may have changed something at or below `path`. A commit can displace
-// a directory with transactions in it, such as a Btrfs subvolume with its history, so the search
-// continues in the displaced trees. Such a transaction is visited before the one that displaced it.
-struct TransactionSearch {
-  // `root` is the share or a displaced tree.
-  Result<> VisitTree(const Directory& root, size_t depth = 0) const {
-    // No path from the opened directory follows a symlink. A share need not be readable.
-    ASSIGN_OR_RETURN(const auto opened, FindDirectory(root, ""));
-    const Directory& tree = opened ? **opened : root;
-    ASSIGN_OR_RETURN(const auto directory, FindDirectory(tree, path));
-    RETURN_IF_ERROR(directory ? VisitDescendants(*directory, depth) : Result<>());
-    const Result<DirectoryPointer> start = OpenNearestDirectory(tree, path);
-    if (HasFileError(start, FileError::kNoPermission) && depth != 0) {
-      return {};
-    }
-    RETURN_IF_ERROR(start);
-    ASSIGN_OR_RETURN(const auto ancestors, ListAncestors(**start, &tree));
-    for (size_t index = directory ? 1 : 0; index < ancestors.size(); ++index) {
-      RETURN_IF_ERROR(VisitHome(ancestors[index], depth));
-    }
-    return {};
-  }
-
-  Result<> VisitDescendants(const DirectoryPointer& directory, size_t depth) const {
-    ASSIGN_OR_RETURN(const auto children, directory->ListChildren());
-    bool has_reserved_name = false;
-    for (const DirectoryEntry& child : children) {
-      has_reserved_name |= IsReservedName(child.name);
-      if (child.is_directory && !IsReservedName(child.name) && depth < kMaxSearchDepth) {
-        ASSIGN_OR_RETURN(const auto found, FindDirectory(*directory, child.name));
-        RETURN_IF_ERROR(found ? VisitDescendants(*found, depth + 1) : Result<>());
-      }
-    }
-    return has_reserved_name ? VisitHome(directory, depth) : Result<>();
-  }
-
-  // Visits the transactions for which `directory` is the home, and then those in its history.
-  Result<> VisitHome(const DirectoryPointer& directory, size_t depth) const {
-    const auto visit_with_displaced = [&](TransactionDirectory& transaction) -> Result<> {
-      ASSIGN_OR_RETURN(const auto tree,
-                       transaction.GetRecord().is_upload&& depth < kMaxSearchDepth
-                           ? FindDirectory(transaction.GetDirectory(), kDisplacedName)
-                           : std::nullopt);
-      const Result<> result = tree ? VisitTree(**tree, depth + 1) : Result<>();
-      // It can expire meanwhile.
-      RETURN_IF_ERROR(HasFileError(result, FileError::kNotFound) ? Result<>() : result);
-      return visit(transaction);
-    };
-    RETURN_IF_ERROR(TransactionDirectory::VisitAll(file_system, directory, visit_with_displaced));
-    ASSIGN_OR_RETURN(const auto history, FindDirectory(*directory, kHistoryName));
-    return history ? TransactionDirectory::VisitAll(file_system, *history, visit_with_displaced,
-                                                    /*is_history=*/true)
-                   : Result<>();
-  }
-
-  FileSystem& file_system;
-  std::string path;
-  TransactionVisitor visit;
-};
-
-std::string GetCommitPath(const TransactionRecord& record) {
-  return JoinPath(record.home_path, record.name);
+// Returns the path in the share of the commit's destination.
+std::string GetCommitPath(const TransactionRecord& record, const PathMapping& mapping) {
+  return mapping.ToSharePath(JoinPath(record.home_path, record.name)).value_or("");
 }
 
 Duration GetPeriod(const TransactionDirectory& transaction, const Retention& retention) {
@@ -131,8 +60,8 @@ Result<std::vector<std::string>> ListPathMeanings(const Directory& share, const 
   }
 }
 
-using CommitVisitor =
-    std::function<Result<>(TransactionDirectory& commit, const std::string& path)>;
+using CommitVisitor = std::function<Result<>(TransactionDirectory& commit, const std::string& path,
+                                             const PathMapping& mapping)>;
 
 // Visits the unexpired commits at, above or below `path`, each with the meaning of `path` in it.
 // One that has just moved to a history can be visited twice.
@@ -140,9 +69,9 @@ Result<> VisitCommits(FileSystem& file_system, const Directory& share, const std
                       const Retention& retention, const CommitVisitor& visit) {
   ASSIGN_OR_RETURN(const std::vector<std::string> meanings, ListPathMeanings(share, path));
   for (const std::string& meaning : meanings) {
-    const auto visit_commit = [&](TransactionDirectory& transaction) {
+    const auto visit_commit = [&](TransactionDirectory& transaction, const PathMapping& mapping) {
       const TransactionRecord& record = transaction.GetRecord();
-      const std::string commit_path = GetCommitPath(record);
+      const std::string commit_path = GetCommitPath(record, mapping);
       const auto first_related = std::ranges::find_if(meanings, [&](const std::string& other) {
         return GetRelativePath(other, commit_path) || GetRelativePath(commit_path, other);
       });
@@ -150,9 +79,9 @@ Result<> VisitCommits(FileSystem& file_system, const Directory& share, const std
                               first_related != meanings.end() && *first_related == meaning &&
                               retention.IsVisible(record, *transaction.GetParent()) &&
                               !transaction.IsOlderThan(GetPeriod(transaction, retention));
-      return is_visited ? visit(transaction, meaning) : Result<>();
+      return is_visited ? visit(transaction, meaning, mapping) : Result<>();
     };
-    RETURN_IF_ERROR((TransactionSearch{file_system, meaning, visit_commit}.VisitTree(share)));
+    RETURN_IF_ERROR(VisitTransactions(file_system, share, meaning, visit_commit));
   }
   return {};
 }
@@ -192,6 +121,22 @@ Result<bool> DeleteIfExpired(TransactionDirectory& transaction, const Retention&
   return has_entries;
 }
 
+// For a transaction in its home, whose stages a full disk may keep from being collected. Returns
+// true if it has deleted displaced entries.
+Result<bool> DeleteIfInterruptedAndExpired(TransactionDirectory& transaction,
+                                           const Retention& retention) {
+  const auto is_expired = [&] {
+    return transaction.GetRecord().is_upload && transaction.IsApplying() &&
+           transaction.IsOlderThan(GetPeriod(transaction, retention));
+  };
+  ASSIGN_OR_RETURN(const bool has_ended, is_expired() ? transaction.Lock() : false);
+  // Lock() reads the record again.
+  if (!has_ended || !is_expired()) {
+    return false;
+  }
+  return transaction.DeleteUncollectedEntries().map([] { return true; });
+}
+
 Result<> SweepTransaction(FileSystem& file_system, const Directory& share,
                           TransactionDirectory& transaction, const Retention& retention) {
   const TransactionRecord& record = transaction.GetRecord();
@@ -203,7 +148,11 @@ Result<> SweepTransaction(FileSystem& file_system, const Directory& share,
     return DeleteIfExpired(transaction, retention).map([](bool) {});
   }
   if (!transaction.IsAbandoned()) {
-    return CollectInterruptedCommit(transaction).map([](bool) {});
+    const Result<> result = CollectInterruptedCommit(transaction).map([](bool) {});
+    return HasFileError(result, FileError::kNoSpace) &&
+                   DeleteIfInterruptedAndExpired(transaction, retention) == true
+               ? Result<>()
+               : result;
   }
   ASSIGN_OR_RETURN(const bool has_ended, transaction.Lock());
   return has_ended ? transaction.Retire(&share) : Result<>();
@@ -230,13 +179,16 @@ Result<std::string> ResolveSharePath(const Directory& share, const std::string& 
 Result<std::vector<HistoryEntry>> ListHistory(FileSystem& file_system, const Directory& share,
                                               const std::string& path, const Retention& retention) {
   std::vector<HistoryEntry> entries;
-  const auto add_entry = [&](TransactionDirectory& commit, const std::string& meaning) -> Result<> {
+  const auto add_entry = [&](TransactionDirectory& commit, const std::string& meaning,
+                             const PathMapping& mapping) -> Result<> {
     // One commit must not hide the others. OpenRetainedEntry() reports the error.
     const bool is_collected = CollectInterruptedCommit(commit) == true;
     ASSIGN_OR_RETURN(const auto tree, FindDirectory(commit.GetDirectory(), kDisplacedName));
-    ASSIGN_OR_RETURN(const bool has_entry, tree ? HasEntry(**tree, meaning) : false);
+    const std::optional<std::string> record_path = mapping.ToRecordPath(meaning);
+    ASSIGN_OR_RETURN(const bool has_entry,
+                     tree&& record_path ? HasEntry(**tree, *record_path) : false);
     const TransactionRecord& record = commit.GetRecord();
-    const std::string commit_path = GetCommitPath(record);
+    const std::string commit_path = GetCommitPath(record, mapping);
     // An interrupted commit that has displaced nothing has no tree.
     const bool is_inside = (tree || commit.IsApplying()) && GetRelativePath(commit_path, meaning);
     if ((has_entry || is_inside || !is_collected) &&
@@ -256,19 +208,25 @@ Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory
                                         const std::string& id) {
   bool is_known = false;
   std::optional<RetainedEntry> entry;
-  const auto open_entry = [&](TransactionDirectory& commit,
-                              const std::string& meaning) -> Result<> {
+  const auto open_entry = [&](TransactionDirectory& commit, const std::string& meaning,
+                              const PathMapping& mapping) -> Result<> {
     if (commit.GetId() != id) {
       return {};
+    }
+    const std::optional<std::string> record_path = mapping.ToRecordPath(meaning);
+    if (!record_path) {
+      return MakeError(ErrorCode::kIo,
+                       "the files of commit {} have moved in the share; name {} or a path below it",
+                       QuoteText(id), QuoteText(share.GetDisplayPath(mapping.share_prefix)));
     }
     ASSIGN_OR_RETURN(const bool is_collected, CollectInterruptedCommit(commit));
     if (!is_collected) {
       return MakeBusyError(share.GetDisplayPath(path));
     }
     ASSIGN_OR_RETURN(const auto tree, FindDirectory(commit.GetDirectory(), kDisplacedName));
-    ASSIGN_OR_RETURN(const bool has_entry, tree ? HasEntry(**tree, meaning) : false);
+    ASSIGN_OR_RETURN(const bool has_entry, tree ? HasEntry(**tree, *record_path) : false);
     is_known |= tree || commit.IsApplying();
-    entry = has_entry ? RetainedEntry{*tree, meaning} : entry;
+    entry = has_entry ? RetainedEntry{*tree, *record_path} : entry;
     return {};
   };
   RETURN_IF_ERROR(VisitCommits(file_system, share, path, retention, open_entry));
@@ -282,12 +240,12 @@ Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory
 
 Result<> SweepShare(FileSystem& file_system, const Directory& share, const Retention& retention) {
   Result<> first_error;
-  const auto sweep = [&](TransactionDirectory& transaction) {
+  const auto sweep = [&](TransactionDirectory& transaction, const PathMapping& /*mapping*/) {
     const Result<> result = SweepTransaction(file_system, share, transaction, retention);
     first_error = first_error ? result : first_error;
     return Result<>();
   };
-  RETURN_IF_ERROR((TransactionSearch{file_system, "", sweep}.VisitTree(share)));
+  RETURN_IF_ERROR(VisitTransactions(file_system, share, "", sweep));
   return first_error;
 }
 
@@ -318,12 +276,14 @@ Result<bool> FreeShareSpace(FileSystem& file_system, const Directory& share,
   ASSIGN_OR_RETURN(const FileStatus home_status, home.GetStatus());
   ASSIGN_OR_RETURN(const std::string resolved_path, ResolvePath(share, spared_path));
   bool has_deleted = false;
-  const auto free_space = [&](TransactionDirectory& other) -> Result<> {
+  const auto free_space = [&](TransactionDirectory& other,
+                              const PathMapping& /*mapping*/) -> Result<> {
     if (other.IsInHistory()) {
       // After an error, only some of its entries remain.
       has_deleted |= DeleteIfExpired(other, retention).value_or(true);
       return {};
     }
+    has_deleted |= DeleteIfInterruptedAndExpired(other, retention).value_or(true);
     ASSIGN_OR_RETURN(const FileStatus status, other.GetDirectory().GetStatus());
     ASSIGN_OR_RETURN(const std::string home_path, other.GetParent()->ResolvePath());
     if (status.device == home_status.device &&
@@ -332,8 +292,24 @@ Result<bool> FreeShareSpace(FileSystem& file_system, const Directory& share,
     }
     return {};
   };
-  RETURN_IF_ERROR((TransactionSearch{file_system, "", free_space}.VisitTree(share)));
+  RETURN_IF_ERROR(VisitTransactions(file_system, share, "", free_space));
   return has_deleted;
+}
+
+Result<std::set<std::string>> ListRetainingShares(FileSystem& file_system, const Directory& share,
+                                                  const Retention& retention) {
+  std::set<std::string> names;
+  const auto add_name = [&](TransactionDirectory& transaction, const PathMapping& /*mapping*/) {
+    if (transaction.GetDirectory().GetChildStatus(kDisplacedName)) {
+      const auto [period, name] =
+          retention.GetPeriod(transaction.GetRecord(), *transaction.GetParent());
+      if (!transaction.IsOlderThan(period)) {
+        names.insert(name);
+      }
+    }
+    return Result<>();
+  };
+  return VisitTransactions(file_system, share, "", add_name).map([&] { return std::move(names); });
 }
 
 }  // namespace vantage::transfer

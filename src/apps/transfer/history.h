@@ -2,6 +2,7 @@
 
 // What the commits to a share have displaced. Paths are relative to `share`, the share's root.
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,10 @@ Result<> DeleteExpiredCommits(FileSystem& file_system, const DirectoryPointer& h
 Result<bool> FreeShareSpace(FileSystem& file_system, const Directory& share,
                             const Retention& retention, const Directory& home,
                             const std::string& spared_path);
+
+// Returns the names of the shares whose periods keep the retained data in `share`.
+Result<std::set<std::string>> ListRetainingShares(FileSystem& file_system, const Directory& share,
+                                                  const Retention& retention);
 
 // Returns the path in `share` of `absolute_path`, to which `requested_path` has led. Fails if that
 // is outside, or is staged or retained data.

@@ -207,6 +207,28 @@ Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& auth
   });
 }
 
+// Returns the advice for a full disk, or nothing if the share retains no data.
+std::string DescribeRetainedData(const OpenShare& share) {
+  std::set<std::string> names = ListRetainingShares(share.file_system, *share.root, share.retention)
+                                    .value_or(std::set<std::string>());
+  if (share.retention.GetOwnPeriod() > 0s) {
+    names.insert(share.retention.share_name);
+  }
+  std::string list;
+  for (const std::string& name : names) {
+    list += (list.empty() ? "" : ", ") + QuoteText(name);
+  }
+  return list.empty()
+             ? ""
+             : fmt::format(
+                   "; replaced and deleted files stay until they expire, so free other space on "
+                   "the disk, or lower retention_days of share {} and reload its node{}",
+                   list,
+                   names.size() == names.count(share.retention.share_name)
+                       ? ""
+                       : "; a renamed or removed share needs a table with that name again");
+}
+
 // A member that may only write learns no name of the destination.
 Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& authorized,
                           const OpenShare& share, Progress& progress) {
@@ -218,10 +240,8 @@ Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& auth
     summary.error().message = fmt::format("the precondition does not hold for {}; nothing changed",
                                           QuoteText(authorized.request.path));
   }
-  if (HasFileError(summary, FileError::kNoSpace) && share.retention.GetOwnPeriod() > 0s) {
-    summary.error().message +=
-        "; a share keeps replaced and deleted files until they expire, so free other space on its "
-        "disk, or lower its retention_days and reload its node";
+  if (HasFileError(summary, FileError::kNoSpace)) {
+    summary.error().message += DescribeRetainedData(share);
   }
   RETURN_IF_ERROR(summary);
   RETURN_IF_ERROR(messages.Send(MessageType::kDone, summary->Encode()));

@@ -81,6 +81,10 @@ struct TransactionRecord {
   // For an upload: its share, and that share's retention at its start.
   std::string share_name;
   int64_t retention_ns = 0;
+  // If it was written in a history: how many names of `home_path` lead to that history's parent.
+  std::optional<uint16_t> history_depth;
+  // No directory that it has displaced has a reserved name in it, so a search can skip them.
+  bool displaces_no_transaction = false;
 
   static Result<TransactionRecord> Decode(ByteView content);
   Bytes Encode() const;

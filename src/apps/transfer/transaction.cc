@@ -19,6 +19,20 @@ constexpr Duration kTurnPollInterval = 50ms;
 // After this many collisions with other commits, the caller repeats the transfer.
 constexpr int kMaxCommitAttemptCount = 20;
 
+// Returns a bound of the bytes by which directories grow when the changed entries pass through
+// their stages into kDisplacedName. The blocks of an indexed directory are at least half full.
+uint64_t ComputeEntrySpace(const CommitPlan& plan) {
+  // The headers of both directory entries, and the name in the stage.
+  constexpr uint64_t kEntryOverhead = 64;
+  uint64_t size = 0;
+  for (const auto& [path, changes] : plan.changes) {
+    for (const Change& change : changes) {
+      size += change.kind == ChangeKind::kCreate ? 0 : 2 * (change.name.size() + kEntryOverhead);
+    }
+  }
+  return size;
+}
+
 class FileTransaction final : public Transaction {
  public:
   explicit FileTransaction(Destination destination)
@@ -222,7 +236,9 @@ class FileTransaction final : public Transaction {
 
  private:
   std::string GetDisplayPath() const { return destination_.GetDisplayPath(); }
-  bool RetainsEntries() const { return options_.retention && options_.retention->period > 0s; }
+  bool RetainsEntries() const {
+    return options_.retention && options_.retention->GetOwnPeriod() > 0s;
+  }
   Validator MakeValidator() {
     return {destination_, directory_ ? &*directory_ : nullptr, committer_};
   }
@@ -464,6 +480,8 @@ class FileTransaction final : public Transaction {
     TransactionRecord record = old_record;
     record.state = TransactionState::kApplying;
     record.time = IsRecovering() && plan.changes.empty() ? record.time : file_system_.GetTime();
+    record.displaces_no_transaction =
+        plan.displaced_homes.empty() && (!IsRecovering() || record.displaces_no_transaction);
     record.marked_directories = record.staged_directories;
     std::erase_if(record.marked_directories, [&](const std::string& path) {
       return !plan.changes.contains(path) && !plan.marked_directories.contains(path);
@@ -473,7 +491,8 @@ class FileTransaction final : public Transaction {
                                          : directory_->AddExpectedEntries(plan.displaced));
     RETURN_IF_ERROR(SaveObservation());
     RETURN_IF_ERROR(SaveCondition(destination_, *directory_));
-    RETURN_IF_ERROR(RetainsEntries() ? directory_->CheckSpaceToRetain() : Result<>());
+    RETURN_IF_ERROR(RetainsEntries() ? directory_->CheckSpaceToRetain(ComputeEntrySpace(plan))
+                                     : Result<>());
     Result<> result = committer.ActivateMarkers()
                           .and_then([&] { return directory_->WriteRecord(record); })
                           .and_then([&] { return committer.ApplyChanges(plan.displaced); });

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <ranges>
 
 #include "base/text.h"
 #include "transfer/displaced_entry_remover.h"
@@ -155,7 +154,7 @@ Result<Bytes> TransactionDirectory::LoadFile(const Directory& parent, const std:
 
 // The available size is only a hint, because it omits reserved blocks and some FUSE file systems
 // report none.
-Result<> TransactionDirectory::CheckSpaceToRetain() const {
+Result<> TransactionDirectory::CheckSpaceToRetain(uint64_t entry_size) const {
   constexpr uint64_t kBlockSize = 4096;
   // For the record, the history and the directories that grow.
   constexpr uint64_t kFixedBlockCount = 8;
@@ -166,7 +165,7 @@ Result<> TransactionDirectory::CheckSpaceToRetain() const {
       ancestor = GetParentPath(ancestor);
     }
   }
-  const uint64_t size = kBlockSize * (kFixedBlockCount + directories.size());
+  const uint64_t size = entry_size + (kBlockSize * (kFixedBlockCount + directories.size()));
   if (directory_->GetAvailableSize().value_or(0) >= size) {
     return {};
   }
@@ -186,6 +185,9 @@ Result<> TransactionDirectory::ReadRecord() {
 Result<> TransactionDirectory::WriteRecord(TransactionRecord record) {
   ASSIGN_OR_RETURN(record.lock_scope, GetLockScope());
   record.write_uptime = ReadUptime(*file_system_);
+  if (!IsInHistory() || history_depth_) {
+    record.history_depth = IsInHistory() ? history_depth_ : std::nullopt;
+  }
   RETURN_IF_ERROR(record.is_upload ? WriteFile(*directory_, kRecordName, record.Encode())
                                    : SaveFile(*directory_, kRecordName, record.Encode()));
   record_ = std::move(record);
@@ -403,8 +405,8 @@ Result<> TransactionDirectory::CollectStage(const Directory& parent, const std::
                                suffix != kRevertedSuffix;
       const bool is_deleted =
           is_expected && deletable != nullptr &&
-          DisplacedEntryRemover{*file_system_, record_, *deletable}.RemoveExpected(
-              stage_pointer, entry.name, GetDisplacedPath(old_path)) == true;
+          DisplacedEntryRemover{*file_system_, *deletable, /*compares_inodes=*/!has_built_stages_}
+                  .RemoveExpected(stage_pointer, entry.name, GetDisplacedPath(old_path)) == true;
       RETURN_IF_ERROR(is_deleted ? Result<>()
                                  : CollectOldEntry(stage, entry.name, old_path, is_expected));
     }
@@ -471,12 +473,23 @@ Result<bool> DeleteStagedFiles(const Directory& directory, const NameFilter& is_
   return has_deleted;
 }
 
-Result<bool> TransactionDirectory::DeleteDisplacedEntries() const {
+Result<SnapshotTable> TransactionDirectory::ReadExpectedEntries() const {
   ASSIGN_OR_RETURN(const Bytes content, LoadFile(*directory_, kExpectedName));
   SnapshotTable expected;
   RETURN_IF_ERROR(content.empty() ? Result<>() : expected.Decode(content));
+  return expected;
+}
+
+Result<> TransactionDirectory::DeleteUncollectedEntries() const {
+  ASSIGN_OR_RETURN(const SnapshotTable expected, ReadExpectedEntries());
+  RETURN_IF_ERROR(DeleteDisplacedEntries());
+  return CollectStages(*parent_, /*keeps_markers=*/true, &expected).map([](bool) {});
+}
+
+Result<bool> TransactionDirectory::DeleteDisplacedEntries() const {
+  ASSIGN_OR_RETURN(const SnapshotTable expected, ReadExpectedEntries());
   // A commit has compared the inode numbers, unless it was interrupted.
-  const DisplacedEntryRemover remover{*file_system_, record_, expected,
+  const DisplacedEntryRemover remover{*file_system_, expected,
                                       /*compares_inodes=*/IsApplying()};
   ASSIGN_OR_RETURN(const bool is_removed, remover.RemoveExpected(directory_, kDisplacedName, ""));
   ASSIGN_OR_RETURN(const auto children, directory_->ListChildren());
@@ -510,11 +523,13 @@ Result<> TransactionDirectory::MoveToHistory(const Directory& share) {
   ASSIGN_OR_RETURN(const FileStatus status, directory_->GetStatus());
   ASSIGN_OR_RETURN(auto ancestors, ListAncestors(*parent_, &share));
   // Its own share may be inside `share`, and searches no history above its root.
+  const size_t home_depth = SplitPath(record_.home_path).size();
   if (HasRecord()) {
-    ancestors.resize(std::min(ancestors.size(), SplitPath(record_.home_path).size() + 1));
+    ancestors.resize(std::min(ancestors.size(), home_depth + 1));
   }
   Result<> result;
-  for (const DirectoryPointer& ancestor : std::views::reverse(ancestors)) {
+  for (size_t index = ancestors.size(); index-- > 0;) {
+    const DirectoryPointer& ancestor = ancestors[index];
     ASSIGN_OR_RETURN(const FileStatus ancestor_status, ancestor->GetStatus());
     if (ancestor_status.device != status.device || ancestor_status.mount_id != status.mount_id) {
       continue;
@@ -527,6 +542,7 @@ Result<> TransactionDirectory::MoveToHistory(const Directory& share) {
                    .and_then([&] { return ancestor->OpenDirectory(kHistoryName); })
                    .and_then([&](const DirectoryPointer& parent) { return Move(parent, id_); });
       if (!HasFileError(result, FileError::kCrossVolume)) {
+        history_depth_ = home_depth - std::min(index, home_depth);
         break;
       }
     }

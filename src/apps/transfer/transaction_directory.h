@@ -100,8 +100,9 @@ class TransactionDirectory {
   // the displaced entries to a person.
   void AllowUnsavedFiles() { allows_unsaved_files_ = true; }
   // Fails with FileError::kNoSpace if the disk is too full for CollectStages() to retain entries of
-  // the staged directories, so that a commit fails before its first change.
-  Result<> CheckSpaceToRetain() const;
+  // the staged directories, so that a commit fails before its first change. Their names need
+  // `entry_size` bytes.
+  Result<> CheckSpaceToRetain(uint64_t entry_size) const;
   // Writes the file `name` in `parent`, which is this directory or the stage of the one at `path`.
   Result<> SaveFile(const Directory& parent, const std::string& name, Bytes content,
                     const std::string& path = "", bool is_synced = true);
@@ -120,9 +121,11 @@ class TransactionDirectory {
   Result<bool> DeleteStagedFiles(const NameFilter& is_needed = nullptr) const {
     return transfer::DeleteStagedFiles(*directory_, is_needed);
   }
-  // Deletes the displaced entries that are as expected. Returns true if no other entry remains. An
-  // upload leaves what the uploads in its displaced directories retain.
+  // Deletes the displaced entries that are as expected. Returns true if no other entry remains. It
+  // leaves what the uploads in its displaced directories retain.
   Result<bool> DeleteDisplacedEntries() const;
+  // The same for an interrupted commit in its home, and its stages too. Needs no free space.
+  Result<> DeleteUncollectedEntries() const;
   // Deletes the directory, unless DeleteDisplacedEntries() returns false.
   Result<bool> Remove();
   // For an interrupted transaction in its home. Deletes its partial data. Unless it has markers,
@@ -142,6 +145,7 @@ class TransactionDirectory {
         directory_(std::move(directory)) {}
 
   Result<> ReadRecord();
+  Result<SnapshotTable> ReadExpectedEntries() const;
   Result<std::string> GetLockScope() const;
   Result<bool> TryCollectStages(const Directory& home, bool keeps_markers,
                                 const SnapshotTable* deletable) const;
@@ -162,6 +166,8 @@ class TransactionDirectory {
   std::string id_;
   DirectoryPointer directory_;
   TransactionRecord record_;
+  // Set by MoveToHistory(), for the next write of the record.
+  std::optional<uint16_t> history_depth_;
   bool has_exclusive_lock_ = false;
   bool allows_unsaved_files_ = false;
   // The inode numbers in the names of its stages' entries are then those of this disk.

@@ -515,6 +515,22 @@ class PosixFileSystem final : public FileSystem {
     return kBootId;
   }
 
+  // A time namespace shifts the clock, but has the boot ID of its host.
+  std::chrono::nanoseconds GetUptime() override {
+    static const std::chrono::nanoseconds kOffset = [] {
+      std::ifstream file("/proc/self/timens_offsets");
+      int64_t seconds = 0;
+      int64_t nanoseconds = 0;
+      for (std::string clock; file >> clock >> seconds >> nanoseconds;) {
+        if (clock == "boottime") {
+          return std::chrono::seconds(seconds) + std::chrono::nanoseconds(nanoseconds);
+        }
+      }
+      return std::chrono::nanoseconds(0);
+    }();
+    return FileSystem::GetUptime() - kOffset;
+  }
+
   Time GetTime() override { return std::chrono::system_clock::now(); }
   void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
 
