@@ -41,6 +41,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [The erasure code and its size](erasure_code.md)
 - [Ending a forwarded TCP connection](socket_bridge.md)
 - [Real host names and ports, and SMB beside a copy](host_names.md) (0.3.0)
+- [A claimed name must not lead elsewhere](unknown_host_names.md)
 - [The local API](local_api.md)
 - [A wire format that can grow](protocol_evolution.md)
 
@@ -57,10 +58,12 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Failover where the remaining routes are narrow](mass_failure.md)
 - [SERVICE.any and graceful restarts](anycast.md)
 - [When a home's network changes](home_network_changes.md)
+- [Routes to the peers of a release](routes_to_peers.md)
 
 ## Overload, CPU and scale
 
 - [Stable overload](overload_stability.md)
+- [Two overload tests that a redraw failed](marginal_overload_tests.md)
 - [Admission by queueing time](queue_time_admission.md)
 - [Overloads that admission could not see or stop](open_stream_limit.md)
 - [The collapse of a large office](office_collapse.md)
@@ -83,7 +86,11 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 ## Membership, transfers and operation
 
 - [True diagnoses, or "unknown"](status_diagnosis.md)
+- [The health names what makes requests fail](health_of_services.md)
 - [One membership log with named voters](membership_log.md)
+- [Each decision names the state that it rests on](decisions_from_the_log.md)
+- [What an office must know before it answers](catching_up.md)
+- [Removing an office keeps what it confirmed](office_removal.md)
 - [Changing groups without touching the member](groups.md)
 - [Central policy and remote support](policy.md)
 - [One readiness rule and one lease](membership_readiness.md)
@@ -93,11 +100,17 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Enrolment and renewal](enrolment.md)
 - [Replicating the directory](directory.md)
 - [Transfers as transactions](transfer_transactions.md)
+- [The precondition starts with the command](command_age.md)
+- [Telling a missing source from an empty one](absence_is_not_deletion.md)
+- [A record holds only for the storage that it was written for](storage_identity.md)
+- [What may delete retained data](retention_rules.md)
 - [A version is the root of a Merkle manifest](transfer_manifest.md)
 - [The speed of transfers from one source](transfer_speed.md)
 - [Builds travel between their readers](peer_distribution.md)
 - [A transfer is one version of a tree](transfer_versions.md)
 - [Mirrors, `any:`, `--reuse` and rate limits](mirrors.md)
+- [The order of a mirror's builds](mirror_order.md)
+- [Writes that change no timestamp](mirror_unstamped_writes.md)
 - [File transfer](file_transfer.md) (0.1.0)
 - [Running the daemon in an imperfect environment](daemon_operation.md)
 - [A program for older distributions](portable_build.md) (0.3.0)

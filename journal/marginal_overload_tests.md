@@ -26,4 +26,7 @@ while 13 to 91 of 500 lookups were accepted. So the assertion did not measure th
 The replacement requires, at every rate, that under a quarter of the last second's lookups is accepted, which is the link's capacity. It keeps the limit of 0.5 where the opener's
 link is wider, and adds that case at 20 Mbit/s: the fraction was 0.26 to 0.45 in all 50 runs at 20 and 100 Mbit/s.
 
+An independent, model-run review found that this was weaker: at 10 Mbit/s it caught each of four planted faults in 0 of 100 draws. The test now also requires the last second's mean fraction
+to be under 0.75, which catches them in 96 to 100 draws, and fails 3 without a fault. The old assertion failed 31.
+
 The case at 10 Mbit/s still fails in 10 of those 25 draws, at an assertion other than the new one. That is unfixed.

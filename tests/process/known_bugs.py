@@ -1,4 +1,4 @@
-"""Expected failures for the open bugs that docs/known-issues.md lists."""
+"""Expected failures for the open bugs that the README lists."""
 
 import pytest
 
