@@ -230,22 +230,37 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundAmongSimilarOnes) {
   }
 }
 
+// Cuts every route of an upload, and restores only the one through `working`, after `outage`.
+Duration MeasureStallAfterRelayOutage(int relay_count, NodeIndex working, Duration outage) {
+  FaultHarness harness(MakeHomeRelayScenario(relay_count), GetLargeMeshOptions());
+  harness.OpenStream(kClient, kServer, {.request_size = 16'000'000});
+  harness.GetSimulator().RunFor(2s);
+  CutOtherPathsToServer(harness, working);
+  harness.CutPath(working, kServer, outage);
+  harness.DeclareNoRoute(kServer, outage);
+  return harness.DrainAndCheck().longest_stall;
+}
+
 // Once every route has failed, they take turns.
 TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundSoonAfterItsOwnOutage) {
   constexpr int kRelayCount = 12;
   Duration longest_stall{};
   for (int run = 0; run < 3 * kRelayCount && longest_stall < 3s; ++run) {
     const NodeIndex working = kRelay + (run % kRelayCount);
-    FaultHarness harness(MakeHomeRelayScenario(kRelayCount + (run / kRelayCount)),
-                         GetLargeMeshOptions());
-    harness.OpenStream(kClient, kServer, {.request_size = 16'000'000});
-    harness.GetSimulator().RunFor(2s);
-    CutOtherPathsToServer(harness, working);
-    harness.CutPath(working, kServer, 2500ms);
-    harness.DeclareNoRoute(kServer, 2500ms);
-    longest_stall = std::max(longest_stall, harness.DrainAndCheck().longest_stall);
+    longest_stall =
+        std::max(longest_stall,
+                 MeasureStallAfterRelayOutage(kRelayCount + (run / kRelayCount), working, 2500ms));
   }
   EXPECT_LT(ToSeconds(longest_stall), 3);
+}
+
+// Known bug: the races get through only about 50 routes in 2 s.
+TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundSoonAmongAHundredFailedOnes) {
+  Duration longest_stall{};
+  for (NodeIndex working = kRelay; working < kRelay + 20 && longest_stall < 3s; ++working) {
+    longest_stall = MeasureStallAfterRelayOutage(100, working, 5s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ToSeconds(longest_stall), 3), "longest_stall");
 }
 
 // These routes need three races for one turn each.

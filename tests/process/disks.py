@@ -12,10 +12,13 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from cluster import wait_until
 
 requires_loop_devices = pytest.mark.skipif(
     os.geteuid() != 0 or not Path("/dev/loop-control").exists(),
     reason="mounting an image needs root and loop devices")
+requires_fuse = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/fuse").exists(),
+                                   reason="needs root and FUSE")
 
 
 @contextlib.contextmanager
@@ -26,6 +29,18 @@ def mount_directory(command, directory):
         yield directory
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@contextlib.contextmanager
+def run_file_server(export_directory, mount_point, *options):
+    """Yields a bindfs process, which SIGSTOP stalls. Its end fails the calls that wait for it."""
+    with subprocess.Popen(["bindfs", "-f", *options, export_directory, mount_point]) as process:
+        try:
+            wait_until(lambda: os.path.ismount(mount_point), "bindfs has mounted")
+            yield process
+        finally:
+            process.kill()
+            subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
 def mount_tmpfs(directory, size):

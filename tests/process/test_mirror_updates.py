@@ -6,12 +6,12 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from cluster import wait_until
+from disks import requires_fuse, run_file_server
 from shares import (WITHOUT_CAPABILITIES, add_share, read_texts, requires_root, update_share,
                     write_texts)
 from test_mirrors import get_mirror, publish_build, set_mirror, wait_for_state, wait_for_texts
@@ -90,19 +90,7 @@ def test_hours_follow_a_change_of_the_time_zone(office, home, tmp_path):
     wait_for_texts(copy, texts)
 
 
-@contextlib.contextmanager
-def run_file_server(export_directory, mount_point):
-    with subprocess.Popen(["bindfs", "-f", export_directory, mount_point]) as process:
-        try:
-            wait_until(lambda: os.path.ismount(mount_point), "bindfs has mounted")
-            yield process
-        finally:
-            process.kill()
-            subprocess.run(["umount", "--lazy", mount_point], check=True)
-
-
-@requires_root
-@pytest.mark.skipif(not Path("/dev/fuse").exists(), reason="needs FUSE")
+@requires_fuse
 def test_mirror_leaves_an_office_whose_file_server_stalls(cluster, office, home, tmp_path):
     paris = cluster.add_node("paris", "office")
     share = add_share(office, tmp_path / "london", allow=["node:other"])

@@ -18,18 +18,23 @@ def make_fault_wrapper(fault):
 
 
 @contextlib.contextmanager
-def inject_fault(node, fault):
-    """Applies `fault` to the running daemon of `node`."""
-    with subprocess.Popen([*make_fault_wrapper(fault), f"--attach={node.process.pid}"],
+def attach_tracer(node, command):
+    """Yields the process of the strace `command`, once it traces the daemon of `node`."""
+    with subprocess.Popen([*command, f"--attach={node.process.pid}"],
                           stderr=subprocess.PIPE, text=True) as tracer:
         try:
             message = tracer.stderr.readline()
             if "not permitted" in message:
                 pytest.skip("needs ptrace")
             assert "attached" in message
-            yield
+            yield tracer
         finally:
             tracer.kill()
+
+
+def inject_fault(node, fault):
+    """Applies `fault` to the running daemon of `node`."""
+    return attach_tracer(node, make_fault_wrapper(fault))
 
 
 @contextlib.contextmanager

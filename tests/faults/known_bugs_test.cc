@@ -1,0 +1,56 @@
+// Open bugs of routing and of SERVICE.any. Each test fails once its bug no longer shows.
+
+#include <gtest/gtest-spi.h>
+
+#include "anycast_mesh.h"
+#include "network/test_scenarios.h"
+
+namespace vantage::testbed {
+namespace {
+
+// Known bug: a digest that matches one office's counts as proof that no office has a new record.
+TEST(AnycastKnownBugTest, ServiceOfAnOfficeThatIsCutFromTheOthersIsNotDenied) {
+  constexpr NodeIndex kProvider = 4;
+  constexpr NodeIndex kSource = kProvider + 1;
+  bool is_offered = false;
+  FaultHarness harness(MakeScenario({.rtts = {20ms, 40ms, 60ms, 80ms, 100ms}, .home_count = 1}),
+                       {.configure = [&](NodeIndex node, NodeConfig& config) {
+                         if (node != kProvider || !is_offered) {
+                           config.service_names.clear();
+                         }
+                       }});
+  for (NodeIndex office = 0; office < kProvider; ++office) {
+    harness.CutPath(office, kProvider, 1min);
+  }
+  is_offered = true;
+  harness.GetSimulator().ReloadConfig(kProvider);
+  const std::string error = RunLookup(harness, kSource).error;
+  EXPECT_EQ(RunLookups(harness, kProvider, 1, 20ms, kSource).front().error, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, "unknown_service"), "unknown_service");
+}
+
+// Known bug: an office without a link is measured again only after 10 minutes.
+TEST(AnycastKnownBugTest, HomeThatMovesFindsItsNewNearestOffice) {
+  constexpr NodeIndex kOfficeCount = 10;
+  constexpr NodeIndex kSource = kOfficeCount;
+  const auto get_rtt_ms = [](NodeIndex distance) { return 14 + (24 * distance); };
+  MeshOptions options{.rtts = {}, .home_count = 1};
+  for (NodeIndex office = 0; office < kOfficeCount; ++office) {
+    options.rtts.emplace_back(std::chrono::milliseconds(get_rtt_ms(office)));
+  }
+  FaultHarness harness(MakeScenario(options));
+  Simulator& simulator = harness.GetSimulator();
+  EXPECT_EQ(RunLookups(harness, kAnyNode, 50, 2s, kSource).back().acceptor, 0);
+  const auto& nodes = simulator.GetScenario().nodes;
+  for (NodeIndex office = 0; office < kOfficeCount; ++office) {
+    simulator.ApplyEvent({.action = EventAction::kSetPath,
+                          .site_pairs = {{nodes[kSource].site, nodes[office].site}},
+                          .rtt = std::chrono::milliseconds(get_rtt_ms(kOfficeCount - 1 - office))});
+  }
+  simulator.ChangeAddress(kSource);
+  const NodeIndex acceptor = RunLookups(harness, kAnyNode, 30, 2s, kSource).back().acceptor;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(acceptor, kOfficeCount - 1), "acceptor");
+}
+
+}  // namespace
+}  // namespace vantage::testbed

@@ -1,0 +1,137 @@
+"""Descriptors, memory and work that no limit counts yet, and a limit that is too low."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+import vantage
+from background_transfers import (count_started_files, start_commands, wait_for_success,
+                                  wait_until_serving)
+from cluster import TIMEOUT, connect, wait_until
+from known_bugs import check_promise, mark_known_bug
+from servers import echo
+from shares import add_share, write_random_file, write_texts
+from tracing import attach_tracer, requires_strace
+
+WINDOW_SIZE = 128 << 10
+
+
+@mark_known_bug("served files take the descriptors of commands", is_deterministic=False)
+def test_daemon_that_serves_a_build_answers_at_its_connection_limit(office, home, add_tunnel,
+                                                                    tmp_path):
+    write_texts(add_share(office, tmp_path / "share") / "game",
+                {str(index): f"{index:20000}" for index in range(300)})
+    forward = add_tunnel(echo)
+    office.start()
+    home.start(["prlimit", "--nofile=512"])
+    home.run("get", "london:builds/game", tmp_path / "copy")
+    wait_until_serving(home)
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):
+            for _ in range(300):
+                connection = stack.enter_context(connect(forward))
+                connection.sendall(b"x")
+                connection.recv(1)
+        result = home.run("status", expected_code=None)
+    check_promise(result.returncode == 0, result.stderr)
+
+
+@mark_known_bug("transfers are admitted beyond the descriptor limit", is_deterministic=False)
+def test_puts_wait_at_the_descriptor_limit(office, home, tmp_path):
+    share = add_share(office, tmp_path / "share")
+    for root in [tmp_path, *(share / str(index) for index in range(60))]:
+        for index in range(12):
+            write_random_file(root / f"tree/{index % 4}/{index}", 10_000)
+    office.start(["prlimit", "--nofile=200"])
+    home.start()
+    with start_commands(home, [["put", "--max-rate-mbit=1", "--force", tmp_path / "tree",
+                                f"london:builds/{index}/tree"]
+                               for index in range(60)]) as processes:
+        deadline = time.monotonic() + 30
+        for process in processes:
+            check_promise(wait_for_success(process, deadline - time.monotonic()),
+                          f"a put has exit_code={process.returncode}")
+
+
+def check_put_cost(office, home, system_call):
+    """Compares the office's calls for a put into the directory "full" and into an empty one."""
+    source = write_random_file(home.cluster.directory / "small", 1)
+    counts = {}
+    for name in ("empty", "full"):
+        trace = home.cluster.directory / f"{name}.trace"
+        with attach_tracer(office, ["strace", "--follow-forks", f"--trace=/^{system_call}",
+                                    f"--output={trace}"]):
+            home.run("put", source, f"london:builds/{name}/small")
+        counts[name] = trace.read_text().count(f" {system_call}")
+    check_promise(counts["full"] <= 1.5 * counts["empty"], f"{system_call=}, {counts=}")
+
+
+@pytest.fixture
+def full_directory(share):
+    for name in ("empty", "full"):
+        (share / name).mkdir()
+    return share / "full"
+
+
+@requires_strace
+@mark_known_bug("a put reads the record of each other put in its directory", is_deterministic=False)
+def test_cost_of_a_put_does_not_grow_with_other_puts(office, home, full_directory, tmp_path):
+    source = write_random_file(tmp_path / "frame", 2_000_000)
+    with start_commands(home, [["put", "--max-rate-mbit=1", source, f"london:builds/full/{index}"]
+                               for index in range(30)]):
+        wait_until(lambda: count_started_files(full_directory) >= 30, "30 puts have begun")
+        check_put_cost(office, home, "openat")
+
+
+@requires_strace
+@mark_known_bug("a put lists its directory several times", is_deterministic=False)
+def test_cost_of_a_put_does_not_grow_with_its_directory(office, home, full_directory):
+    for index in range(5000):
+        (full_directory / f"{index:0200}").touch()
+    check_put_cost(office, home, "getdents64")
+
+
+@mark_known_bug("a stream's first write is not counted against the limit", is_deterministic=False)
+def test_queued_writes_of_all_streams_stay_within_their_limit(cluster, office, home):
+    cluster.start()
+    with vantage.Client(office.socket_path) as server, vantage.Client(home.socket_path) as client:
+        listener = server.listen("sink", ["*"])
+        streams, accepted_streams = [], []
+        # Their windows exceed the buffers for one peer and the queue, which have 256 MiB each.
+        while len(streams) * WINDOW_SIZE < 640 << 20:
+            streams += [client.connect("sink.london") for _ in range(64)]
+            # A busy host can refuse some.
+            with contextlib.suppress(vantage.VantageError):
+                accepted_streams.extend(listener.accept(timeout=1) for _ in range(64))
+        server.call("status", timeout=TIMEOUT)
+        office.send_signal(signal.SIGSTOP)
+        for stream in streams:
+            with contextlib.suppress(vantage.VantageError):
+                stream.write(bytes(WINDOW_SIZE - 1), timeout=TIMEOUT)
+        client.call("status", timeout=TIMEOUT)
+        is_refused = any(stream.error and stream.error.code == vantage.ErrorCode.OVERLOADED
+                         for stream in streams)
+        resident_bytes = home.get_resident_bytes()
+        for node in (home, office):
+            node.stop(signal.SIGKILL)
+    check_promise(is_refused, f"no write was refused, at {resident_bytes=}")
+
+
+@mark_known_bug("with a pinned class, only 64 KiB leave with the open", is_deterministic=False)
+@pytest.mark.parametrize("traffic_class",
+                         [vantage.TrafficClass.INTERACTIVE, vantage.TrafficClass.BULK])
+def test_all_early_data_arrives_before_the_accept(cluster, office, home, traffic_class):
+    cluster.start()
+    with vantage.Client(office.socket_path) as server:
+        listener = server.listen("inbox", ["*"])
+        with vantage.Client(home.socket_path) as client:
+            client.connect("inbox.london", bytes(WINDOW_SIZE), traffic_class).close()
+        time.sleep(2)
+        home.stop()
+        size = 0
+        with contextlib.suppress(vantage.VantageError):
+            stream = listener.accept(timeout=5)
+            while data := stream.read(timeout=5):
+                size += len(data)
+    check_promise(size == WINDOW_SIZE, f"{size=}")

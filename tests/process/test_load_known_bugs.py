@@ -1,0 +1,145 @@
+"""Uneven loads under which requests are still refused or queued, in the simulator."""
+
+import pytest
+from emulation import make_lookups, make_node, make_path, make_traffic, write_scenario
+from known_bugs import check_promise, mark_known_bug
+
+from bench.programs import BINARY_DIRECTORY
+from simulator.check_recovery import run_scenario
+from simulator.sweep import decode_number
+
+RTT_MS = 60
+
+
+@pytest.fixture
+def simulate(tmp_path):
+    def run(*tables, duration_s):
+        scenario = write_scenario(tmp_path, *tables, settle_s=10, duration_s=duration_s)
+        return run_scenario(str(BINARY_DIRECTORY / "vantage-sim"), scenario.read_text())
+    return run
+
+
+def make_limited_node(name, role, up_mbit, down_mbit, **fields):
+    return make_node(name, role, up_mbit=up_mbit, down_mbit=down_mbit, buffer_ms=100, **fields)
+
+
+def make_lossy_path(first_site, second_site, rtt_ms=RTT_MS):
+    return make_path(first_site, second_site, rtt_ms, loss_percent=0.5)
+
+
+def make_direct_mesh(mbit):
+    return [make_limited_node("home", "home", mbit, mbit),
+            make_limited_node("office", "office", 200, 200), make_path("home", "office", RTT_MS)]
+
+
+def make_relayed_mesh(relay_mbit):
+    """The nodes "home" and "other" reach the office only through a relay."""
+    return [make_limited_node("office", "office", 500, 200),
+            make_limited_node("relay", "office", relay_mbit, relay_mbit),
+            *(make_limited_node(name, "home", 20, 200) for name in ("home", "other")),
+            *(make_lossy_path("relay", name, RTT_MS / 2) for name in ("office", "home", "other"))]
+
+
+def make_file_copies(connection_count, **fields):
+    """The node "other" keeps each of its connections busy, since requests wait for a free one."""
+    return make_lookups("copy", connection="persistent", pool_size=connection_count, start_s=5,
+                        **{"from": "other"}, **fields)
+
+
+def get_lookups(metrics):
+    return next(label for label in metrics["labels"] if label["label"] == "lookup")
+
+
+def check_few_refusals(metrics):
+    lookups = get_lookups(metrics)
+    refused_count, count = lookups["refused_count"], lookups["time_ms"]["count"]
+    check_promise(refused_count <= 0.05 * count, f"{refused_count=}, {count=}")
+
+
+def check_accepted_time(metrics, percentile, max_ratio):
+    """Compares the time of the lookups that were not refused with `max_ratio` times their floor."""
+    ratio = decode_number(get_lookups(metrics)["accepted_floor_ratio"][percentile])
+    check_promise(ratio <= max_ratio, f"{percentile=}, {ratio=}, {max_ratio=}")
+
+
+@mark_known_bug("a session leaves a home relay for a narrower path", is_deterministic=False)
+def test_session_stays_on_a_home_relay_that_carries_its_load(simulate):
+    metrics = simulate(
+        make_limited_node("home", "home", 20, 100), make_limited_node("relay", "home", 20, 100),
+        make_limited_node("office", "office", 200, 200),
+        make_lossy_path("home", "relay", RTT_MS / 2),
+        make_lossy_path("relay", "office", RTT_MS / 2),
+        make_path("home", "office", 150, loss_percent=1, rate_mbit=5, buffer_ms=200),
+        make_lookups(rate_per_s=90, connection="persistent", pool_size=32), duration_s=60)
+    check_accepted_time(metrics, "p95", max_ratio=10)
+
+
+@mark_known_bug("small uploads get another member's lookups refused", is_deterministic=False)
+def test_small_uploads_cause_no_refusal_at_another_home(simulate):
+    homes = ("home", "other", "pusher")
+    check_few_refusals(simulate(
+        make_limited_node("office", "office", 200, 50),
+        *(make_limited_node(name, "home", 100 if name == "other" else 20, 100) for name in homes),
+        *(make_lossy_path(name, "office") for name in homes),
+        make_traffic("bulk", direction="push", **{"from": "pusher"}),
+        make_file_copies(32, rate_per_s=300, request_bytes=30_000, response_bytes=100),
+        make_lookups(rate_per_s=10), duration_s=30))
+
+
+@mark_known_bug("small downloads get another member's lookups refused", is_deterministic=False)
+def test_small_downloads_cause_no_refusal_at_another_home_of_their_relay(simulate):
+    check_few_refusals(simulate(
+        *make_relayed_mesh(20), make_file_copies(64, rate_per_s=150, response_bytes=30_000),
+        make_lookups(rate_per_s=10), duration_s=30))
+
+
+@mark_known_bug("a relay treats over 40 Mbit/s of interactive traffic as one pull",
+                is_deterministic=False)
+def test_fast_interactive_session_passes_the_pulls_of_its_relay(simulate):
+    metrics = simulate(
+        *make_relayed_mesh(200), make_traffic("bulk", streams=12, **{"from": "other"}),
+        make_lookups(rate_per_s=560, arrivals="periodic", connection="persistent", pool_size=64,
+                     start_s=3), duration_s=12)
+    check_accepted_time(metrics, "p50", max_ratio=1.5)
+
+
+@mark_known_bug("uploads keep the rate of a dip that has ended", is_deterministic=False)
+def test_uploads_recover_from_a_dip_of_the_office_rate(simulate):
+    metrics = simulate(
+        make_limited_node("office", "office", 100, 100),
+        make_limited_node("home", "home", 10, 50, count=8),
+        make_path("home", "office", RTT_MS, loss_percent=1),
+        make_traffic("bulk", direction="push", **{"from": "home-*"}),
+        make_lookups(rate_per_s=5, start_s=3, **{"from": "home-*"}),
+        *(("event", {"at_s": time_s, "action": "set_rate", "node": "office", "up_mbit": mbit,
+                     "down_mbit": mbit}) for time_s, mbit in [(10, 5), (13, 100)]), duration_s=24)
+    rates_mbit = [second["goodput_mbit"] for second in metrics["seconds"]]
+    before_mbit, after_mbit = sum(rates_mbit[5:10]) / 5, sum(rates_mbit[19:24]) / 5
+    check_promise(after_mbit >= before_mbit / 2, f"{before_mbit=}, {after_mbit=}")
+
+
+@mark_known_bug("messages of over 48 KiB are queued instead of refused", is_deterministic=False)
+@pytest.mark.parametrize("size_key", ["request_bytes", "response_bytes"])
+def test_overload_of_large_messages_is_refused(simulate, size_key):
+    sizes = {"request_bytes": 200, "response_bytes": 200, size_key: 50_000}
+    metrics = simulate(*make_direct_mesh(10), make_lookups(rate_per_s=75, **sizes), duration_s=20)
+    check_accepted_time(metrics, "p50", max_ratio=20)
+
+
+@mark_known_bug("the first requests of an overload are queued", is_deterministic=False)
+def test_onset_of_an_overload_queues_no_request(simulate):
+    metrics = simulate(*make_direct_mesh(10), make_lookups(rate_per_s=1000), duration_s=3)
+    check_accepted_time(metrics, "max", max_ratio=10)
+
+
+@mark_known_bug("uploads on open connections delay other homes", is_deterministic=False)
+def test_overload_by_open_connections_delays_no_other_home(simulate):
+    metrics = simulate(
+        make_node("office", "office", down_mbit=20, buffer_ms=500),
+        make_limited_node("home", "home", 20, 100),
+        make_limited_node("other", "home", 20, 100, count=20),
+        make_lossy_path("home", "office"), make_lossy_path("other", "office"),
+        make_lookups("upload", connection="persistent", pool_size=16, rate_per_s=50, start_s=5,
+                     request_bytes=10_000, response_bytes=200, **{"from": "other-*"}),
+        make_lookups(connection="persistent", pool_size=64), duration_s=12)
+    check_accepted_time(metrics, "p95", max_ratio=5)

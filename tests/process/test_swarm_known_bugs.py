@@ -1,0 +1,76 @@
+"""The readers of a swarm whose origin stalls."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from background_transfers import (count_started_files, start_commands, wait_for_success,
+                                  wait_until_serving)
+from cluster import TIMEOUT, wait_until
+from disks import requires_fuse, run_file_server
+from known_bugs import check_promise, mark_known_bug
+from shares import add_share, update_share, write_random_file
+from tracing import attach_tracer, requires_strace
+
+pytestmark = requires_fuse
+
+
+@pytest.fixture
+def file_server(office, tmp_path):
+    """Serves the office's share, with a build that is large enough for a swarm."""
+    write_random_file(tmp_path / "export/game/data", 6_000_000)
+    share = add_share(office, tmp_path / "share", allow=["*"], allow_write=[])
+    with run_file_server(tmp_path / "export", share,
+                         "-o", "attr_timeout=0,entry_timeout=0,direct_io") as process:
+        yield process
+
+
+@mark_known_bug("a swarm waits 2 minutes for its stalled origin", is_deterministic=False)
+def test_several_readers_leave_an_office_whose_share_stalls(cluster, office, file_server, tmp_path):
+    paris = cluster.add_node("paris", "office")
+    subprocess.run(["cp", "-a", tmp_path / "export", tmp_path / "paris"], check=True)
+    # The gets begin at london, because paris denies them until the stall.
+    add_share(paris, tmp_path / "paris", allow=["node:london"], allow_write=[])
+    copies = {cluster.add_node(f"reader-{index}"): tmp_path / f"copy-{index}" for index in range(3)}
+    cluster.start()
+    wait_until(lambda: all(reader.run("ls", "any:builds", expected_code=None).returncode == 0
+                           for reader in copies), "the readers know the share")
+    with contextlib.ExitStack() as stack:
+        processes = [stack.enter_context(start_commands(reader, [
+            ["get", "--max-rate-mbit=8", "any:builds/game", copy / "game"]]))[0]
+            for reader, copy in copies.items()]
+        wait_until(lambda: all(process.poll() is not None or count_started_files(copy)
+                               for process, copy in zip(processes, copies.values())),
+                   "the gets have begun")
+        if any(process.returncode is not None for process in processes):
+            pytest.skip("a get has ended before the stall, as on a busy host")
+        file_server.send_signal(signal.SIGSTOP)
+        update_share(paris, allow=["*"])
+        deadline = time.monotonic() + 25
+        for process in processes:
+            check_promise(wait_for_success(process, deadline - time.monotonic()),
+                          "a get has not succeeded 25 s after the stall")
+
+
+@requires_strace
+@mark_known_bug("a reader that meets a late origin never uses peers", is_deterministic=False)
+def test_reader_uses_peers_after_its_origin_was_late(cluster, office, home, file_server, tmp_path):
+    reader = cluster.add_node("reader")
+    cluster.start()
+    home.run("get", "london:builds/game", tmp_path / "first-copy")
+    wait_until_serving(home)
+    file_server.send_signal(signal.SIGSTOP)
+    with start_commands(reader, [["get", "--json", "--max-rate-mbit=12", "london:builds/game",
+                                  tmp_path / "copy"]]) as [process]:
+        wait_until(lambda: "reader" in office.run("transfers").stdout, "the get has arrived")
+        # A stopped tracer without --follow-forks blocks only the event loop's thread.
+        with attach_tracer(office, ["strace", f"--output={os.devnull}"]) as tracer:
+            tracer.send_signal(signal.SIGSTOP)
+            file_server.send_signal(signal.SIGCONT)
+            time.sleep(4)
+        summary = json.loads(process.communicate(timeout=TIMEOUT)[0])
+    check_promise(summary["peer_bytes"] > 0, f"{summary=}")
