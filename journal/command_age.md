@@ -18,9 +18,14 @@ No clocks are compared. The command measures its own age, on a clock that counts
 |---|---|---|
 | The age in the request | Too late by the request's delay | That delay is the bug |
 | The age at the arrival of `ACCEPT`, subtracted from the time of its sending | Too early by the delay of `ACCEPT` | Misses nothing, but one lost packet makes a script's second `put` conflict with its first |
-| The earlier of the starts that the ages in the request and in the header imply | Too late by the smaller delay | Chosen. It is never too early, and one pause cannot delay both messages |
+| The earlier of the starts that the ages in the request and in the header imply | Too late by the smaller delay, with the two terms below | Chosen. One pause cannot delay both messages |
 
-Ages are reported 0.1% short, which covers the difference between two clocks' rates. The window ends at the observation, because a change time in the
+The first version reported both ages 0.1% short, so that a fast clock could not cause a false conflict. That made the start too late by 0.1% of the whole age, without a bound
+(`bug_long_delayed_put_replaced_early_edit.md`). Ages are now exact, and the server shortens only the header's, by 0.1% of the time T between the two messages.
+The start is then too late by min(the request's delay, the header's delay + T/1000). The drift between the two clocks during the request's age adds to that, in either
+direction: 0.18 s per hour at 50 ppm. Lengthening the ages would remove the unsafe half, but a script's `put` that an outage delays for some minutes would then conflict with its previous one.
+
+The window ends at the observation, because a change time in the
 future, as after a step of the clock, would otherwise make every repetition fail.
 
 A file server stamps files by its own clock. The window moves forward by the lead that a probe shows, and never backward: SFTP rounds
@@ -33,7 +38,8 @@ times down to seconds, which would look like a lag and cause false conflicts.
 | Observe again after the wait (0.3.0) | Destroys every edit made meanwhile |
 | Observe again only below the awaited transfer's path | Destroys edits there, even the one that made the awaited transfer fail |
 | Adopt nothing | The wait is useless, and scripts that start transfers in turn break |
-| The commit writes what it changed into each later transaction's directory | Chosen. `confirmed-*` already does that for earlier ones |
+| The commit writes what it changed into each later transaction's directory | Chosen. `confirmed-*` already does that for earlier ones. It misses a waiter without a directory |
+| The waiter also reads the list from the commit's own directory | Added (`bug_waiter_conflicted_with_predecessor.md`) |
 
 A command that started over 1 s after the waiting one is not adopted. Otherwise a delayed put would still replace a later one that
 it finds running. The bound cannot be 0, because commands that start together arrive in any order (`bug_briefly_delayed_put_overwrote_later_put.md`).
@@ -47,6 +53,6 @@ earlier put then got ahead of a later one, which failed although it had only wai
   replaced one that started 20 or 50 ms later in 8 of 8 runs, and one that started 100 to 500 ms later in 0 of 20.
 - A put through a symlink changes only the symlink's target. An earlier, delayed `put --delete` may still replace the symlink, and the target keeps that data.
 - A file keeps its change time when its directory is moved. If that happens before the observation, deleting the directory is a conflict, but replacing a file in it is not.
-- A waiting transfer whose directory does not exist yet cannot be told, so it conflicts with different content that its predecessor puts there.
+- On a file server and on Windows, a waiting `get` whose directory does not exist yet, or that arrives during the commit, cannot be told, so it conflicts with its predecessor's files.
 
-**Tests.** `tests/process/test_transfer_age.py`.
+**Tests.** `tests/process/test_transfer_age.py` and `test_transfer_predecessors.py`. `CommandAgeTest` covers delays of 5 to 300 ms on a simulated clock.

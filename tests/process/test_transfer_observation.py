@@ -1,6 +1,7 @@
 """The observation covers modes and stores to mapped pages, and skips large, unrelated files."""
 
 import mmap
+import time
 
 import pytest
 from cluster import TIMEOUT, wait_until
@@ -52,7 +53,13 @@ def test_store_to_a_new_mapping_on_tmpfs_during_the_wait_is_a_conflict(home, sha
         scene = write_texts(download.destination, {"scene": "o" * size}) / "scene"
         with download.start_paused(1_000_000, "--quiet", paths=["game/assets"] * 2) as command, \
                 download.start_waiting() as process:
-            wait_until(lambda: count_read_bytes(process) >= size, "the get has read the file")
+            def has_read_file():
+                # A stall of the predecessor would end the wait.
+                command.set_allowance(1)
+                time.sleep(0.3)
+                return count_read_bytes(process) >= size
+
+            wait_until(has_read_file, "the get has read the file")
             with scene.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
                 assert mapping[:3] == b"ooo"
                 mapping[:3] = b"own"

@@ -63,10 +63,10 @@ def test_transfer_that_arrives_during_a_commit_replaces_its_file(transfer):
     assert (transfer.destination / paths[-1]).read_text() == "patch"
 
 
-def test_put_that_loses_its_stream_while_it_waits_still_replaces_its_predecessor(upload):
-    write_texts(upload.destination, {"config": "old"})
+def run_put_that_loses_its_stream(upload, name):
+    """Returns the stderr of a put of `name` that retries after another has replaced "config"."""
     write_random_file(upload.source / "config", LARGE_SIZE)
-    write_texts(upload.source_directory, {"later/config": "later"})
+    write_texts(upload.source_directory, {f"later/{name}": "later"})
     with upload.start_staging() as first, upload.start_paused(0, paths=["later"]) as later:
         later.remove_limit()
         assert any("another transfer is writing" in line for line in later.process.stderr)
@@ -76,8 +76,24 @@ def test_put_that_loses_its_stream_while_it_waits_still_replaces_its_predecessor
                    "the server has aborted the waiting put")
         first.finish()
         later.process.send_signal(signal.SIGCONT)
-        later.finish()
-    assert read_texts(upload.destination) == {"config": "later"}
+        return later.finish(expected_code=None)[1]
+
+
+def test_put_that_loses_its_stream_while_it_waits_still_replaces_its_predecessor(upload):
+    write_texts(upload.destination, {"config": "old"})
+    stderr = run_put_that_loses_its_stream(upload, "config")
+    assert read_texts(upload.destination) == {"config": "later"}, stderr
+
+
+@mark_known_bug("the retry observes the link after its change time has been set",
+                is_deterministic=False)
+def test_put_that_loses_its_stream_replaces_a_hard_link_of_a_displaced_file(upload):
+    write_texts(upload.destination, {"config": "old"})
+    os.link(upload.destination / "config", upload.destination / "link")
+    stderr = run_put_that_loses_its_stream(upload, "link")
+    is_replaced = (upload.destination / "link").read_text() == "later"
+    assert is_replaced or "conflict: " in stderr
+    check_promise(is_replaced, stderr)
 
 
 def test_waiting_transfer_replaces_a_hard_link_of_a_displaced_file(transfer):

@@ -1,0 +1,16 @@
+# A waiting put conflicted with its predecessor
+
+**Found by** an independent, model-run test of the changed preconditions.
+
+**Symptom.** Four regressions against 0.3.0. A put waited for another and then failed with `conflict`: below a new tree, after its daemon's restart, after arriving during the commit, and on a hard link of a replaced file.
+
+**Cause.** A commit told only the transactions whose directories it found. The first waiter has none, the second loses it with its stream, and the third creates it too late. In the fourth, displacing one link sets the change time of the others.
+
+**Fix.** The commit also writes its list to `changes` in its own directory, so adoption no longer depends on being found. A put reads that in the history, for each commit since its start.
+One that it has not waited for must have started before it: the tolerance of 1 s would let a briefly delayed put replace a later, confirmed one. A `get` has no history, so it opens the file while it waits.
+The list also has the stamp and digest of each displaced file with further links, which gives the waiter a digest for those. Hashing all linked files at the observation would read a whole deduplicated tree.
+
+**Cost.** Each put keeps an unsynced list of its changes and directories, 1.7 MB for 20,000 files. Such a put on tmpfs took 0.88-0.95 s of CPU time at the office instead of 0.59-1.06 s (three alternating runs, loaded machine).
+A put that loses its stream still conflicts on a hard link, because it observes again after the change.
+
+**Test.** `test_transfer_predecessors.py`.
