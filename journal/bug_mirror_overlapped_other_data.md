@@ -11,6 +11,6 @@ The policy is merged on the event loop, so there the same list is compared as te
 
 Accepting a mirror inside a writable share, and refusing only the uploads that touch it, would have kept more configurations valid. It needs a second rule for a `put` above the mirror, which could delete it or replace its parent by a symlink.
 
-**Cost.** A file with a mirror in a writable share, or with either inside `state_dir`, is now refused. Each update compares its path with every writable share and earlier mirror.
+**Cost.** A file with a mirror in a writable share, or with either inside `state_dir`, was refused, until [a later fix](bug_overlap_stopped_upgraded_daemon.md) added that rule. Each update compares its path with every writable share and earlier mirror.
 
 **Tests.** `test_path_overlap.py`, and `test_mirrors_may_not_overlap_in_another_case` on Windows.

@@ -25,6 +25,7 @@ A sweep every 6 hours would credit nothing to a machine that is up for 5 hours a
 
 **What it does not cover.** No daemon watches the partial data of a `get`. Within one boot it has the same proof. After a reboot it goes by a progress time that is 7 days in the past,
 so a boot with a fast clock, followed by another transfer beside it, costs a new download. Counting only observed uptime there would keep abandoned downloads for ever on a laptop.
+`test_fast_clock_after_a_reboot_keeps_the_partial_data_of_a_get` is an expected failure.
 
 ## The share
 
@@ -60,4 +61,4 @@ Three alternating runs on tmpfs, on four cores of a busy machine, in ms. The new
 | `history` of one file, with 211 commits in the share | 13, 12, 9 | 19, 15, 14 |
 | `history` of the share, which retains 10,000 directories | 32, 22, 19 | 98, 71, 75 |
 
-The last row is the search of displaced trees. Listing their nested histories in the record would avoid it, but not for the records of 0.3.0.
+The last row is the search of displaced trees. A [field of the record](bug_history_walked_retained_trees.md) now avoids it, but not for the records of 0.3.0.

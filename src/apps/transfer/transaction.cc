@@ -605,10 +605,11 @@ class FileTransaction final : public Transaction {
                         ? Result<>()
                         : directory_->WriteRecord(record));
     if (const Result<bool> is_removed = directory_->Remove(); !is_removed || !*is_removed) {
-      record.summary.failures.AddItem(fmt::format(
-          "displaced entries remain in {}: {}",
-          QuoteText(directory_->GetDirectory().GetDisplayPath()),
-          is_removed ? "another program has written to them" : is_removed.error().message));
+      record.summary.failures.AddItem(
+          fmt::format("displaced entries remain in {}: {}",
+                      QuoteText(directory_->GetDirectory().GetDisplayPath()),
+                      is_removed ? "another program has written to them, or a share retains them"
+                                 : is_removed.error().message));
     }
     return FinishRoot(destination_, *manifest_);
   }
