@@ -1,7 +1,5 @@
 #include "daemon/service_monitor.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -24,26 +22,10 @@ constexpr int kNoQuorumAlarmCount = OfficeLease::kAlarmAge / kCheckInterval;
 // Fails at a ready office whose log cannot commit.
 Result<> CheckQuorum(const DaemonView& daemon) {
   Router& router = daemon.node.GetRouter();
-  const ControlContext& context = router.GetContext();
-  if (!context.is_office || !router.GetDirectory().GetCatchUpMonitor().IsReady()) {
+  if (!router.GetContext().is_office || !router.GetDirectory().GetCatchUpMonitor().IsReady()) {
     return {};
   }
-  const MemberLog& log = router.GetDirectory().GetLog();
-  return log.CheckCurrent().and_then([&]() -> Result<> {
-    const std::vector<Voter> voters = log.GetVoters();
-    std::vector<std::string> missing_names;
-    for (const Voter& voter : voters) {
-      if (voter.GetId() != context.self && !context.FindLink(voter.GetId())) {
-        missing_names.push_back(voter.name);
-      }
-    }
-    if (voters.size() - missing_names.size() > log.GetState().voters.size() / 2) {
-      return {};
-    }
-    return MakeError(ErrorCode::kUnreachable,
-                     "this office has no quorum of the voting offices: no link to {}",
-                     fmt::join(missing_names, ", "));
-  });
+  return router.GetDirectory().GetLog().CheckQuorum();
 }
 
 }  // namespace
@@ -115,6 +97,9 @@ void ServiceMonitor::RunChecks() {
     ProbeShares();
   }
   no_quorum_count_ = CheckQuorum(daemon_) ? 0 : std::min(no_quorum_count_ + 1, kNoQuorumAlarmCount);
+  if (no_quorum_count_ > 0) {
+    daemon_.node.GetRouter().GetDirectory().GetLog().ProbeMissingVoters();
+  }
   LogNewProblems(ListProblems(), logged_problems_);
   timer_.ArmAfter(kCheckInterval);
 }

@@ -94,6 +94,25 @@ Result<> MemberLog::CheckCurrent() const {
   return IsCurrent() ? Result<>() : tl::unexpected(DescribeMissingQuorum());
 }
 
+Result<> MemberLog::CheckQuorum() const {
+  const size_t up_count = std::ranges::count_if(
+      GetVoters(), [this](const Voter& voter) { return peers_.IsUp(voter.GetId()); });
+  return IsCurrent() && up_count > GetState().voters.size() / 2
+             ? Result<>()
+             : tl::unexpected(DescribeMissingQuorum());
+}
+
+void MemberLog::ProbeMissingVoters() {
+  if (!IsCurrent() || CheckQuorum()) {
+    return;
+  }
+  for (const Voter& voter : GetVoters()) {
+    if (!peers_.IsUp(voter.GetId())) {
+      peers_.SendHead(voter.GetId());
+    }
+  }
+}
+
 Error MemberLog::DescribeMissingQuorum() const {
   const std::string& name = context_.identity.certificate.name;
   const auto describe = [&](std::string_view cause) {

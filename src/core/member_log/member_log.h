@@ -43,6 +43,12 @@ class MemberLog {
   bool IsCurrent() const;
   // Fails with kUnreachable, and names the voters that are missing, unless IsCurrent().
   Result<> CheckCurrent() const;
+  // Fails with kUnreachable unless IsCurrent(), and most voters have a link or have just sent a
+  // message.
+  Result<> CheckQuorum() const;
+  // If only the latter is lacking, exchanges heads with the missing voters, so that those behind a
+  // relay count. Commits nothing.
+  void ProbeMissingVoters();
   // Fails if the stored log is unreadable. This office then neither votes nor submits.
   Result<> CheckWritable() const { return log_.CheckWritable(); }
   // True from the loss or restore of the stored log until it is confirmed, also across restarts.
