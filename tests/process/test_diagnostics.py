@@ -15,7 +15,9 @@ import time
 
 import pytest
 from cluster import VANTAGE, wait_until
-from disks import create_ext4_disk, fill_disk, mount_tmpfs, requires_loop_devices
+from disks import create_ext4_disk, fill_disk, mount_directory, mount_tmpfs, requires_loop_devices
+from emulation import requires_emulator
+from hosts import create_host
 from known_bugs import check_promise, mark_known_bug
 from members import wait_until_voting
 from shares import (WITHOUT_CAPABILITIES, add_share, allow_group_access, make_user_wrapper,
@@ -121,6 +123,7 @@ def test_share_that_fails_requests_is_named_until_its_repair(cluster, office, ho
 def test_share_with_only_a_writable_subdirectory_is_healthy(cluster, office, home, tmp_path):
     share = add_share(office, tmp_path / "share", retention_days=0)
     (share / "team").mkdir()
+    (share / "lost+found").mkdir(0)
     source = write_texts(tmp_path / "source", {"file": "data"}) / "file"
     with change_mode(share, 0o555), change_mode(share / "team", 0o555):
         office.start(WITHOUT_CAPABILITIES)
@@ -129,6 +132,37 @@ def test_share_with_only_a_writable_subdirectory_is_healthy(cluster, office, hom
         (share / "team").chmod(0o755)
         wait_until_healthy(office)
         home.run("put", source, "london:builds/team/file")
+
+
+@requires_root
+@pytest.mark.parametrize("layout", ["nested", "unlistable", "large", "no_size", "inner_disk"])
+def test_share_that_accepts_a_put_is_healthy(cluster, office, home, tmp_path, layout):
+    source = write_texts(tmp_path / "source", {"file": "data"}) / "file"
+    (tmp_path / "share").mkdir()
+    with contextlib.ExitStack() as stack:
+        file_system = "ramfs" if layout == "no_size" else "tmpfs"
+        share = add_share(office, stack.enter_context(mount_directory(
+            ["mount", "-t", file_system, "-o", "mode=755", file_system], tmp_path / "share")),
+            retention_days=0)
+        (share / "projects/incoming").mkdir(parents=True)
+        if layout == "large":
+            for index in range(300):
+                (share / f"archive-{index}").mkdir(0o555)
+        if layout == "inner_disk":
+            stack.enter_context(mount_tmpfs(share / "projects/incoming", "4M"))
+            stack.enter_context(remount_read_only(share))
+        elif layout != "no_size":
+            share.chmod(0o555)
+            (share / "projects").chmod(0o111 if layout == "unlistable" else 0o555)
+        # A second share fails, which shows that the probes have run.
+        office.config["share"].append(office.config["share"][0] | {
+            "name": "other", "path": str(tmp_path / "missing")})
+        office.start(WITHOUT_CAPABILITIES)
+        home.start()
+        home.run("put", source, "london:builds/projects/incoming/file")
+        wait_for_problem(office, "share", '"other"')
+        assert len(office.get_status()["service_problems"]) == 1
+        office.stop()
 
 
 @requires_loop_devices
@@ -182,6 +216,26 @@ def test_joins_that_wait_for_a_voter_are_named(cluster, office):
     tokyo.start()
     wait_until_healthy(paris)
     office.run("ca", "invite")
+
+
+@requires_emulator
+def test_office_that_reaches_the_voters_through_a_relay_is_healthy(cluster, office):
+    others = [cluster.add_node(f"office-{index}", "office", ["--intermediate"])
+              for index in range(4)]
+    ports = ", ".join(str(node.address[1]) for node in others[1:])
+    with create_host() as host:
+        for node in cluster.nodes:
+            node.start(host.wrapper, waits_until_ready=False)
+        for node in cluster.nodes:
+            node.wait_until_ready()
+        wait_until_voting(*cluster.nodes)
+        host.run_nft("table ip filter { chain input { type filter hook input priority 0; "
+                     f"udp sport {office.address[1]} udp dport {{ {ports} }} drop; "
+                     f"udp dport {office.address[1]} udp sport {{ {ports} }} drop; }}; }}")
+        # The links' timeout, and the 45 s after which a missing quorum is reported.
+        time.sleep(60)
+        assert office.get_status()["health"] == "ok"
+        office.run("ca", "invite")
 
 
 def test_servers_start_after_a_shortage_of_local_clients(cluster, office, home, tmp_path):

@@ -177,7 +177,10 @@ class Directory : public FileHandle {
   // Equal for two directories if a file that is created in one and moved to the other has the
   // group and ACL that it would have got there.
   virtual std::string DescribeInheritance() const = 0;
+  // Fails if the file system reports no size.
   virtual Result<uint64_t> GetAvailableSize() const = 0;
+  // True if it is known that the mount or its file system is read-only.
+  virtual bool IsReadOnly() const { return false; }
   // Fails if it is known that this process cannot open entries here or, with `includes_writing`,
   // create them.
   virtual Result<> CheckAccess(bool /*includes_writing*/) const { return {}; }

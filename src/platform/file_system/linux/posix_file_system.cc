@@ -13,6 +13,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
@@ -427,9 +428,18 @@ class PosixDirectory final : public PosixHandle<Directory> {
 
   Result<uint64_t> GetAvailableSize() const override {
     struct statfs status{};
-    return CheckCall(fstatfs(GetDescriptor(), &status) == 0, "inspect", *this).map([&] {
-      return static_cast<uint64_t>(status.f_bavail * status.f_bsize);
-    });
+    return CheckCall(fstatfs(GetDescriptor(), &status) == 0, "inspect", *this)
+        .and_then([&]() -> Result<uint64_t> {
+          if (status.f_blocks == 0) {
+            return MakeError(ErrorCode::kIo, "the file system reports no size");
+          }
+          return static_cast<uint64_t>(status.f_bavail * status.f_bsize);
+        });
+  }
+
+  bool IsReadOnly() const override {
+    struct statvfs status{};
+    return fstatvfs(GetDescriptor(), &status) == 0 && (status.f_flag & ST_RDONLY) != 0;
   }
 
   Result<> CheckAccess(bool includes_writing) const override {
