@@ -70,6 +70,27 @@ TEST_F(AccessLogTest, CountsTheLinesBeyondAFullBatch) {
   EXPECT_THAT(text, EndsWith(fmt::format(" dropped_count={}\n", kStreamCount - logged_count)));
 }
 
+TEST_F(AccessLogTest, CountsTheLinesBeyondTheBacklogWhileTheDiskIsBehind) {
+  // A write's completion needs a turn of the loop, so the first batch stays in flight.
+  const auto run_write_timer = [&] {
+    Runtime& runtime = loop.GetRuntime();
+    runtime.SetTime(runtime.GetNextDeadline(), runtime.GetWallTime());
+    runtime.RunExpiredTimers();
+  };
+  log->Record(kAccess);
+  run_write_timer();
+  log->Record(kAccess);
+  run_write_timer();
+  for (int64_t index = 2; index < kStreamCount; ++index) {
+    log->Record(kAccess);
+  }
+  log.reset();
+  const std::string text = ReadLog();
+  EXPECT_LT(text.size(), AccessLog::kMaxBacklogSize + 300);
+  const int64_t logged_count = std::ranges::count(text, '\n') - 1;
+  EXPECT_THAT(text, EndsWith(fmt::format(" dropped_count={}\n", kStreamCount - logged_count)));
+}
+
 TEST_F(AccessLogTest, KeepsTheLatestTwoFiles) {
   log->SetMaxSize(300);
   for (const char* service : {"first", "second"}) {
