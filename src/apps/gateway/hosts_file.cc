@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/native_socket.h"
@@ -96,6 +97,30 @@ std::string RemoveManagedLines(std::string_view text) {
                                                                      : CommentOutManagedLines(text);
 }
 
+// Restores the comments of `text` that were one of `lines`, and removes those from `lines`. So the
+// file never has a second copy of a line.
+void ReuseCommentedLines(std::string& text, std::string& lines) {
+  // By the line without its first byte.
+  std::map<std::string_view, size_t> comment_offsets;
+  for (std::string_view rest = text; !rest.empty();) {
+    const size_t offset = text.size() - rest.size();
+    if (const std::string_view line = TakeLine(rest); HasMarker(line)) {
+      comment_offsets.emplace(line.substr(1), offset);
+    }
+  }
+  std::string new_lines;
+  for (std::string_view rest = lines; !rest.empty();) {
+    const std::string_view line = TakeLine(rest);
+    if (const auto comment = comment_offsets.find(line.substr(1));
+        comment != comment_offsets.end()) {
+      text[comment->second] = line.front();
+    } else {
+      new_lines += line;
+    }
+  }
+  lines = std::move(new_lines);
+}
+
 // Returns the size of `text` without the managed lines at its end.
 size_t FindEndOfOtherLines(std::string_view text) {
   size_t end_offset = 0;
@@ -138,14 +163,18 @@ std::vector<std::string> PlanHostsEdit(std::string_view text, HostEntries entrie
   // A power loss during a truncation can leave zeros in place of the removed lines.
   const std::string_view content = text.substr(0, text.find_last_not_of('\0') + 1);
   const std::string_view head = content.substr(0, FindEndOfOtherLines(content));
-  const std::string kept = RemoveManagedLines(head);
+  std::string kept = RemoveManagedLines(head);
   for (std::string_view rest = kept; !rest.empty() && !entries.empty();) {
     RemoveOverriddenNames(TakeLine(rest), entries);
   }
-  std::string lines = entries.empty() || kept.empty() || kept.ends_with('\n') ? "" : "\n";
+  std::string lines;
   for (const auto& [name, address] : entries) {
     // Without the second line, a host that has only IPv6 asks the public DNS for the name.
     lines += fmt::format("{0} {1}{2}::ffff:{0} {1}{2}", FormatIpv4(address), name, kLineSuffix);
+  }
+  ReuseCommentedLines(kept, lines);
+  if (!lines.empty() && !kept.empty() && !kept.ends_with('\n')) {
+    lines.insert(0, "\n");
   }
   if (text == kept + lines) {
     return {};

@@ -148,6 +148,24 @@ TEST(HostsFileTest, PowerLossInAnyStepKeepsOtherLinesAndLeavesNoDamagedEntry) {
   }
 }
 
+TEST(HostsFileTest, KeepsOneCopyOfEachLineWhileOtherLinesAreAppended) {
+  HostEntries entries;
+  for (uint32_t index = 0; index < 50; ++index) {
+    entries[fmt::format("host-{}.example", index)] = kHostNetwork + index;
+  }
+  std::string text = ApplyEdit("::1 x\n", entries);
+  for (int index = 0; index < 3; ++index) {
+    text += fmt::format("10.0.0.{0} own-{0}\n", index);
+    EXPECT_TRUE(PlanHostsEdit(text, entries).empty());
+    const std::string stopped_text = ApplyEdit(text, {});
+    EXPECT_EQ(ListActiveLines(stopped_text).size(), index + 2);
+    EXPECT_EQ(ApplyEdit(stopped_text, entries), text);
+  }
+  // A line of the user wins over a managed line that precedes it.
+  EXPECT_EQ(ListActiveLines(ApplyEdit(text + "10.0.0.9 host-7.example\n", entries)).size(),
+            ListActiveLines(text).size() - 1);
+}
+
 TEST(HostsFileTest, AcceptsOnlyLoopbackAddressesOfClaimableNames) {
   for (const std::string line :
        {"10.0.0.1 a.example", "127.0.0.1 a.example", "127.128.0.1 localhost",
