@@ -21,6 +21,12 @@ constexpr uint16_t kDnsPort = 53;
 constexpr size_t kMaxExchangeCount = 1024;
 // The default of resolv.conf(5). The client then has its own timeout, and asks the next server.
 constexpr Duration kReplyTimeout = 5s;
+// A cache on this machine may read the same file, and pass a question back. If it merges equal
+// queries, each side waits for the other until a retransmission makes it ask its other servers.
+constexpr Duration kLocalRetransmissionDelay = 50ms;
+// If it does not, the loop ends at this many exchanges. On TCP, where dnsmasq starts a process for
+// each query and has only 20, it ends at the first.
+constexpr int kMaxEqualUdpQuestionCount = 128;
 
 }  // namespace
 
@@ -50,7 +56,9 @@ struct DnsForwarder::Exchange final : GatewayConnection {
       : GatewayConnection(forwarder.context_),
         query(std::move(initial_query)),
         timer(forwarder.context_.loop.GetRuntime(),
-              [this, &forwarder] { forwarder.FinishExchange(*this, {}); }) {}
+              [this, &forwarder] { forwarder.FinishExchange(*this, {}); }),
+        retransmission_timer(forwarder.context_.loop.GetRuntime(),
+                             [this, &forwarder] { forwarder.SendQuery(*this); }) {}
 
   Query query;
   std::optional<SocketAddress> server;
@@ -59,6 +67,7 @@ struct DnsForwarder::Exchange final : GatewayConnection {
   // The part of the reply that has arrived.
   Bytes input;
   Timer timer;
+  Timer retransmission_timer;
 };
 
 void DnsForwarder::ForwardQuery(Query query) {
@@ -91,14 +100,19 @@ bool DnsForwarder::ConnectToServer(Exchange& exchange) {
   if (!socket) {
     return false;
   }
-  // A cache on this machine may read the same file, and pass the question back.
-  const bool is_local =
-      IsLoopback(*exchange.server) || GetLocalAddress(socket->Get()).ip == exchange.server->ip;
-  const auto is_same_question = [&](const std::shared_ptr<Exchange>& other) {
-    return other->socket && HasSameQuestion(other->query.refusal, exchange.query.refusal);
-  };
-  if (is_local && std::ranges::any_of(exchanges_, is_same_question)) {
-    return false;
+  if (IsLoopback(*exchange.server) || GetLocalAddress(socket->Get()).ip == exchange.server->ip) {
+    const bool is_udp = exchange.query.protocol == Protocol::kUdp;
+    const auto equal_count = std::ranges::count_if(exchanges_, [&](const auto& other) {
+      return other->socket && other->query.protocol == exchange.query.protocol &&
+             HasSameQuestion(other->query.refusal, exchange.query.refusal);
+    });
+    if (equal_count >= (is_udp ? kMaxEqualUdpQuestionCount : 1)) {
+      return false;
+    }
+    // Only the first, because a retransmission can come back as a further exchange.
+    if (is_udp && equal_count == 0) {
+      exchange.retransmission_timer.ArmAfter(kLocalRetransmissionDelay);
+    }
   }
   exchange.socket.emplace(
       context_.loop, std::move(*socket), [this, &exchange](Readiness readiness) {

@@ -29,24 +29,41 @@ class DnsServer::Connection final : public GatewayConnection {
         socket_(std::make_shared<WatchedDescriptor>(server.context_.loop, std::move(socket),
                                                     [this](Readiness) { ReceiveQueries(); })),
         timer_(server.context_.loop.GetRuntime(), [this] { Destroy(); }) {
+    sender_->weak_socket = socket_;
     EnableOrderlyClose(socket_->Get());
     socket_->Wait(Readiness::kReadable);
     timer_.ArmAfter(kIdleTimeout);
   }
 
  private:
-  // The stream ends after a reply that does not fit, because the client has stopped reading.
-  static void SendReply(const std::weak_ptr<WatchedDescriptor>& weak_socket, ByteView reply) {
-    const Bytes frame = FrameDnsMessage(reply);
-    if (const auto socket = weak_socket.lock();
-        socket && SendBytes(socket->Get(), frame.data(), frame.size()) != std::ssize(frame)) {
-      ShutdownSend(socket->Get());
+  // Shared with the queries that await a reply. The stream ends after the last of them.
+  struct ReplySender {
+    ~ReplySender() {
+      if (const auto socket = weak_socket.lock()) {
+        ShutdownSend(socket->Get());
+      }
     }
-  }
+
+    // The stream ends after a reply that does not fit, because the client has stopped reading.
+    void SendReply(ByteView reply) const {
+      const Bytes frame = FrameDnsMessage(reply);
+      if (const auto socket = weak_socket.lock();
+          socket && SendBytes(socket->Get(), frame.data(), frame.size()) != std::ssize(frame)) {
+        ShutdownSend(socket->Get());
+      }
+    }
+
+    std::weak_ptr<WatchedDescriptor> weak_socket;
+  };
 
   void ReceiveQueries() {
     std::array<uint8_t, kMaxReadSize> buffer;
     const ssize_t size = ReceiveBytes(socket_->Get(), buffer.data(), buffer.size());
+    if (size == 0 && sender_.use_count() > 1) {
+      // The client has half-closed. `timer_` destroys the connection.
+      sender_.reset();
+      return;
+    }
     if (size == 0 || (size < 0 && errno != EAGAIN)) {
       Destroy();
       return;
@@ -54,7 +71,7 @@ class DnsServer::Connection final : public GatewayConnection {
     input_.insert(input_.end(), buffer.begin(), buffer.begin() + std::max<ssize_t>(size, 0));
     while (const std::optional<Bytes> query = TakeDnsMessage(input_)) {
       server_.HandleQuery(Protocol::kTcp, *query,
-                          std::bind_front(&SendReply, std::weak_ptr(socket_)));
+                          std::bind_front(&ReplySender::SendReply, sender_));
       timer_.ArmAfter(kIdleTimeout);
     }
     socket_->Wait(Readiness::kReadable);
@@ -62,6 +79,7 @@ class DnsServer::Connection final : public GatewayConnection {
 
   DnsServer& server_;
   std::shared_ptr<WatchedDescriptor> socket_;
+  std::shared_ptr<ReplySender> sender_ = std::make_shared<ReplySender>();
   Timer timer_;
   Bytes input_;
 };
