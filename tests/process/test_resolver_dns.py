@@ -21,11 +21,13 @@ REFUSED = 5
 @pytest.fixture
 def start_office(office, tmp_path):
     """Runs the test in a namespace with an echo server on port 8000."""
-    def start(resolv_conf):
+    def start(resolv_conf, host_sources="files dns"):
         (tmp_path / "resolv.conf").write_text(resolv_conf)
+        (tmp_path / "nsswitch.conf").write_text(f"hosts: {host_sources}\n")
         office.config["resolver"] = {"domains": ["studio.test"], "listen": f"{RESOLVER_HOST}:53"}
-        office.start([*host.wrapper, "sh", "-c", 'mount --bind "$0" /etc/resolv.conf && exec "$@"',
-                      tmp_path / "resolv.conf"])
+        mounts = (f'mount --bind "$0/{name}" /etc/{name} && '
+                  for name in ("resolv.conf", "nsswitch.conf"))
+        office.start([*host.wrapper, "sh", "-c", "".join(mounts) + 'exec "$@"', tmp_path])
 
     with create_host() as host, host.enter_namespace(), \
             contextlib.closing(TcpServer(("127.0.0.1", 8000), echo)):
@@ -84,14 +86,86 @@ def test_tcp_queries_are_answered_or_forwarded_over_tcp(office, start_office):
             assert receive_message(connection) == QUERY.ljust(65_535)
 
 
-def test_question_that_a_local_cache_passes_back_is_refused(start_office):
+def test_tcp_client_that_half_closes_gets_its_forwarded_reply(start_office):
     start_office(RESOLVER_FIRST)
-    with socket.socket(type=socket.SOCK_DGRAM) as cache, \
-            socket.socket(type=socket.SOCK_DGRAM) as client:
-        cache.bind((NEXT_HOST, 53))
+    frame = len(QUERY).to_bytes(2) + QUERY
+    with socket.create_server((NEXT_HOST, 53)) as listener, \
+            connect((RESOLVER_HOST, 53)) as client:
+        listener.settimeout(TIMEOUT)
+        client.sendall(frame)
+        client.shutdown(socket.SHUT_WR)
+        with listener.accept()[0] as connection:
+            connection.sendall(receive_exactly(connection, len(frame)))
+            assert receive_exactly(client, len(frame)) == frame
+        assert client.recv(1) == b""
+
+
+@contextlib.contextmanager
+def open_udp_socket(address=("127.0.0.1", 0)):
+    with socket.socket(type=socket.SOCK_DGRAM) as result:
+        result.bind(address)
+        result.settimeout(TIMEOUT)
+        yield result
+
+
+def test_equal_concurrent_questions_all_reach_a_local_cache(start_office):
+    start_office(RESOLVER_FIRST)
+    queries = {bytes([0, index]) + QUERY[2:] for index in range(8)}
+    with open_udp_socket((NEXT_HOST, 53)) as cache, open_udp_socket() as client:
+        for query in queries:
+            client.sendto(query, (RESOLVER_HOST, 53))
+        forwarded_queries = set()
+        while len(forwarded_queries) < len(queries):
+            forwarded_queries.add(cache.recvfrom(512))
+        for query, source in forwarded_queries:
+            cache.sendto(query, source)
+        assert {client.recv(512) for _ in queries} == queries
+
+
+def test_local_cache_that_asks_the_resolver_first_gets_a_reply(start_office):
+    """Like dnsmasq, the cache merges a query with its own, and asks again at a retransmission."""
+    start_office(RESOLVER_FIRST)
+    with open_udp_socket((NEXT_HOST, 53)) as cache, open_udp_socket() as upstream_socket:
+        upstream_socket.sendto(QUERY, (RESOLVER_HOST, 53))
+        query, source = cache.recvfrom(512)
+        assert cache.recvfrom(512) == (query, source)
+        cache.sendto(query, source)
+        assert upstream_socket.recv(512) == QUERY
+
+
+def test_question_that_a_local_cache_keeps_passing_back_is_refused(start_office):
+    start_office(RESOLVER_FIRST)
+    with open_udp_socket((NEXT_HOST, 53)) as cache:
+        cache.sendto(QUERY, (RESOLVER_HOST, 53))
+        # The limit of equal questions, one retransmission, and the refusal.
+        for _ in range(130):
+            message = cache.recv(512)
+            if message[3] & 0xF == REFUSED:
+                return
+            cache.sendto(message, (RESOLVER_HOST, 53))
+    pytest.fail("the loop does not end")
+
+
+def test_question_that_a_local_cache_passes_back_on_tcp_is_refused(start_office):
+    start_office(RESOLVER_FIRST)
+    frame = len(QUERY).to_bytes(2) + QUERY
+    with socket.create_server((NEXT_HOST, 53)) as cache, connect((RESOLVER_HOST, 53)) as client:
         cache.settimeout(TIMEOUT)
-        client.sendto(QUERY, (RESOLVER_HOST, 53))
-        assert query_resolver(b"ID" + cache.recv(512)[2:])[3] & 0xF == REFUSED
+        client.sendall(frame)
+        with cache.accept()[0], connect((RESOLVER_HOST, 53)) as upstream_connection:
+            upstream_connection.sendall(frame)
+            assert receive_exactly(upstream_connection, len(frame))[5] & 0xF == REFUSED
+
+
+@pytest.mark.parametrize("host_sources", ["files dns", "dns files"])
+def test_target_keeps_its_address_while_dns_is_down(office, start_office, name_server, tmp_path,
+                                                    host_sources):
+    office.add_service("echo", ("desk.lan.test", 8000))
+    start_office(f"nameserver {NEXT_HOST}\n", host_sources)
+    assert call_service(office) == "ping"
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.98\n")
+    wait_until(lambda: office.reload() or "cannot resolve" in office.read_log(), "a lookup fails")
+    assert call_service(office) == "ping"
 
 
 def test_removed_name_of_a_target_loses_its_address(office, start_office, name_server):

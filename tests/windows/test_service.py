@@ -27,8 +27,8 @@ def test_program_needs_only_windows_and_has_the_notices_of_its_libraries(home):
     headers = subprocess.check_output(
         ["x86_64-w64-mingw32-objdump", "-p", home.directory / "vantage.exe"], text=True)
     assert {"kernel32"} <= set(re.findall(r"dll name: (\S+)\.dll", headers.lower())) <= {
-        "advapi32", "bcrypt", "iphlpapi", "kernel32", "msvcrt", "mswsock", "netapi32", "ntdll",
-        "shell32", "user32", "ws2_32"}
+        "advapi32", "bcrypt", "dnsapi", "iphlpapi", "kernel32", "msvcrt", "mswsock", "netapi32",
+        "ntdll", "shell32", "user32", "ws2_32"}
     assert_notices_are_complete(home.directory / "THIRD-PARTY-NOTICES.txt", BUILD_DIRECTORY)
 
 

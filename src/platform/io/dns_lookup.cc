@@ -6,6 +6,7 @@
 #include <mutex>
 #include <utility>
 
+#include "io/dns_query.h"
 #include "io/native_address.h"
 #include "io/socket_address.h"
 #include "io/system.h"
@@ -91,7 +92,8 @@ DnsLookup::Addresses ResolveHost(const std::string& host, uint16_t port,
                                  std::vector<SocketAddress> previous_addresses) {
   std::vector<SocketAddress> addresses;
   if (const int status = AppendAddresses(host, port, AF_UNSPEC, addresses); status != 0) {
-    const bool is_absent = status == EAI_NONAME || status == EAI_NODATA;
+    const bool is_absent = (status == EAI_NONAME || status == EAI_NODATA) &&
+                           !previous_addresses.empty() && IsAbsentFromDns(host);
     return is_absent ? DnsLookup::Addresses() : MakeLookupError(host, gai_strerror(status));
   }
   std::erase_if(previous_addresses, [&](const SocketAddress& address) {

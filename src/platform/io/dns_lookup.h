@@ -16,7 +16,7 @@ namespace vantage {
 // cancels the callback.
 class DnsLookup {
  public:
-  // In the order of RFC 6724. Empty if the name has no address; an error if that is unknown.
+  // In the order of RFC 6724. Empty if a name server denies a name that has `previous_addresses`.
   using Addresses = Result<std::vector<SocketAddress>>;
 
   // Starts the one thread that stays, so that lookups still work at a limit on threads. Lookup
