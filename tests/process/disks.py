@@ -43,6 +43,15 @@ def run_file_server(export_directory, mount_point, *options):
             subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
+@contextlib.contextmanager
+def freeze_disk(directory):
+    subprocess.run(["/sbin/fsfreeze", "--freeze", directory], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["/sbin/fsfreeze", "--unfreeze", directory], check=True)
+
+
 def mount_tmpfs(directory, size):
     return mount_directory(["mount", "-t", "tmpfs", "-o", f"size={size},mode=755", "tmpfs"],
                            directory)

@@ -8,11 +8,15 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster import VANTAGE, connect, wait_until
-from disks import mount_directory
+import vantage
+from background_transfers import start_commands, wait_for_success
+from cluster import TIMEOUT, VANTAGE, connect, wait_until
+from disks import (create_ext4_disk, freeze_disk, mount_directory, requires_loop_devices,
+                   run_file_server)
 from emulation import requires_emulator
+from known_bugs import check_promise, mark_known_bug
 from servers import assert_echoes, echo, exchange
-from shares import Transfer, add_share, write_random_file, write_texts
+from shares import CACHEABLE_AGE_S, Transfer, add_share, write_random_file, write_texts
 
 pytestmark = requires_emulator
 
@@ -140,22 +144,62 @@ def test_ended_downloads_close_their_files_on_the_threads_of_their_device(cluste
     shares.append({"name": "local", "path": str(write_texts(tmp_path / "local", {"a": "1"})),
                    "allow": ["*"]})
     # With lock forwarding, close() waits for the file server.
-    with subprocess.Popen(["bindfs", "-f", "--multithreaded", "--enable-lock-forwarding",
-                           tmp_path / "backing", share]) as server:
-        try:
-            wait_until(lambda: os.path.ismount(share), "the share is mounted")
-            cluster.start()
-            for index in range(4):
-                with start_paused_downloads(home, share, tmp_path / f"copy{index}", 20):
-                    server.send_signal(signal.SIGSTOP)
-                    office.config["share"] = shares[1:]
-                    office.reload()
-                    wait_until(lambda: count_closing_threads(office), "a close() blocks")
-                    home.run("ls", "london:local")
-                server.send_signal(signal.SIGCONT)
-                office.config["share"] = shares
+    with run_file_server(tmp_path / "backing", share, "--multithreaded",
+                         "--enable-lock-forwarding") as server:
+        cluster.start()
+        for index in range(4):
+            with start_paused_downloads(home, share, tmp_path / f"copy{index}", 20):
+                server.send_signal(signal.SIGSTOP)
+                office.config["share"] = shares[1:]
                 office.reload()
-        finally:
+                wait_until(lambda: count_closing_threads(office), "a close() blocks")
+                home.run("ls", "london:local")
             server.send_signal(signal.SIGCONT)
-            subprocess.run(["umount", "--lazy", share], check=True)
-            server.kill()
+            office.config["share"] = shares
+            office.reload()
+
+
+def test_other_share_works_while_a_stalled_one_has_all_its_threads(cluster, office, home, forward,
+                                                                   tmp_path):
+    readers = [cluster.add_node(f"reader-{index}", "home", ["--group", "artists"])
+               for index in range(16)]
+    for reader in readers:
+        reader.start()
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(vantage.Client(home.socket_path)).listen(
+            "vantage-share", ["*"])
+        with start_commands(home, [["get", f"{home.name}:builds/a", tmp_path / "copy"]]):
+            request = listener.accept(TIMEOUT).read(timeout=TIMEOUT)
+        clients = [stack.enter_context(vantage.Client(reader.socket_path)) for reader in readers]
+        streams = []
+
+        def has_all_threads():
+            """Replaces the streams that a busy office has refused."""
+            for index, client in enumerate(clients):
+                count = sum(owner == index and not stream.error for owner, stream in streams)
+                streams.extend((index, client.connect("vantage-share.london", request))
+                               for _ in range(64 - count))
+            return len(os.listdir(f"/proc/{office.process.pid}/task")) > 1024
+        wait_until(has_all_threads, "1,024 gets wait for the share")
+        home.run("ls", "london:local")
+
+
+@requires_loop_devices
+@mark_known_bug("scans wait for the hash cache in state_dir", is_deterministic=False)
+def test_share_works_beside_a_stalled_state_disk(office, home, tmp_path):
+    share = add_share(office, tmp_path / "share")
+    for name in ("first", "second"):
+        write_random_file(share / name / "data", 4_000_000)
+    time.sleep(CACHEABLE_AGE_S)
+    with create_ext4_disk(tmp_path) as disk:
+        subprocess.run(["cp", "-a", office.state_directory, disk / "state"], check=True)
+        office.config |= {"state_dir": str(disk / "state"), "socket": str(tmp_path / "socket")}
+        office.start(waits_until_ready=False)
+        office.run("force-ready")
+        home.start()
+        home.run("get", "london:builds/first", tmp_path / "first")
+        with freeze_disk(disk), start_commands(
+                home, [["get", "london:builds/second", tmp_path / "second"]]) as [process]:
+            has_succeeded = wait_for_success(process, timeout_s=8)
+        office.stop()
+    check_promise(has_succeeded, "the get has not ended after 8 s")
