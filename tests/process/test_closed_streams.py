@@ -291,3 +291,20 @@ def test_message_that_a_server_reads_before_its_reset_is_not_logged_as_lost(clus
     home.stop()
     assert all("closed stream to service log: outcome_unknown: " in line
                for line in home.read_log().splitlines() if "closed stream" in line)
+
+
+@pytest.mark.parametrize("traffic_class", list(vantage.TrafficClass))
+def test_all_early_data_arrives_before_the_accept(cluster, office, home, traffic_class):
+    early_data_size = 128 << 10
+    cluster.start()
+    with vantage.Client(office.socket_path) as server:
+        listener = server.listen("inbox", ["*"])
+        with vantage.Client(home.socket_path) as client:
+            client.connect("inbox.london", bytes(early_data_size), traffic_class).close()
+        wait_until(lambda: office.get_status()["counters"]["bytes_received"] > early_data_size,
+                   "the office has received the message")
+        home.stop()
+        stream, size = listener.accept(TIMEOUT), 0
+        while data := stream.read(timeout=TIMEOUT):
+            size += len(data)
+    assert size == early_data_size

@@ -1,4 +1,4 @@
-"""Descriptors, memory and work that no limit counts yet, and a limit that is too low."""
+"""Descriptors, memory and work that no limit counts yet."""
 
 import contextlib
 import signal
@@ -116,22 +116,3 @@ def test_queued_writes_of_all_streams_stay_within_their_limit(cluster, office, h
         for node in (home, office):
             node.stop(signal.SIGKILL)
     check_promise(is_refused, f"no write was refused, at {resident_bytes=}")
-
-
-@mark_known_bug("with a pinned class, only 64 KiB leave with the open", is_deterministic=False)
-@pytest.mark.parametrize("traffic_class",
-                         [vantage.TrafficClass.INTERACTIVE, vantage.TrafficClass.BULK])
-def test_all_early_data_arrives_before_the_accept(cluster, office, home, traffic_class):
-    cluster.start()
-    with vantage.Client(office.socket_path) as server:
-        listener = server.listen("inbox", ["*"])
-        with vantage.Client(home.socket_path) as client:
-            client.connect("inbox.london", bytes(WINDOW_SIZE), traffic_class).close()
-        time.sleep(2)
-        home.stop()
-        size = 0
-        with contextlib.suppress(vantage.VantageError):
-            stream = listener.accept(timeout=5)
-            while data := stream.read(timeout=5):
-                size += len(data)
-    check_promise(size == WINDOW_SIZE, f"{size=}")

@@ -29,6 +29,8 @@ constexpr Duration kBulkRequestLifetime = 5s;
 constexpr uint64_t kMaxSessionOverdraft = uint64_t{16} << 20;
 // A stream overdraws only this far beyond its sent data, because the rest may turn out to be bulk.
 constexpr uint64_t kOverdraftLead = kInitialStreamWindow;
+// What the client libraries send with an open.
+constexpr uint64_t kMaxEarlyDataSize = uint64_t{128} << 10;
 
 LargeMessageBudget::Sender MakeSender(const Stream& stream) {
   return {stream.id, stream.classifier.IsSelfPaced(), stream.is_successor};
@@ -321,12 +323,14 @@ bool StreamMultiplexer::IsBulkLatencySensitive() const {
 }
 
 void StreamMultiplexer::OverdrawCredit(Stream& stream) {
-  // The frames of a pinned stream cannot refuse an overdraft.
-  if (stream.classifier.GetPriority() == Priority::kBulk || is_overdraft_refused_ ||
-      stream.classifier.GetPinnedClass() != StreamClass::kAuto) {
+  SendBuffer& send = stream.send;
+  // The frames of a pinned stream cannot refuse an overdraft, so only its early data gets one.
+  const bool may_overdraw = stream.classifier.GetPinnedClass() == StreamClass::kAuto
+                                ? stream.classifier.GetPriority() != Priority::kBulk
+                                : stream.is_opener && send.GetWrittenOffset() <= kMaxEarlyDataSize;
+  if (!may_overdraw || is_overdraft_refused_) {
     return;
   }
-  SendBuffer& send = stream.send;
   overdraft_bytes_ +=
       send.OverdrawCredit(std::min(send.GetWrittenOffset(), send.GetSentOffset() + kOverdraftLead),
                           kMaxSessionOverdraft - overdraft_bytes_);
