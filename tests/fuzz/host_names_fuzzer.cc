@@ -54,7 +54,8 @@ void RunInput(ByteView input) {
   CheckDnsQuery(input);
   CheckHostsFile(AsText(input));
   const SocketAddress own_address = SocketAddress::FromIpv4(kAddress, 53);
-  CheckInvariant(FindNextNameServer(AsText(input), own_address) != own_address,
+  const std::optional<NameServer> server = FindNextNameServer(AsText(input), own_address);
+  CheckInvariant(!server || server->address != own_address,
                  "the resolver never forwards to itself");
   if (const Result<HostTable> table = DecodeHostTable(input)) {
     CheckInvariant(DecodeHostTable(EncodeHostTable(*table)).value() == *table,

@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import subprocess
 
 import pytest
 from cluster import TIMEOUT, connect, wait_until
@@ -60,6 +61,13 @@ def test_other_names_go_to_the_server_that_follows_in_resolv_conf(start_office, 
                  f"nameserver {RESOLVER_HOST}\nnameserver 127.0.0.98\n"):
         (tmp_path / "resolv.conf").write_text(text)
         assert query_resolver()[3] & 0xF == REFUSED, text
+
+
+def test_next_server_may_be_link_local_and_follow_an_invalid_line(start_office):
+    subprocess.run(["ip", "address", "add", "fe80::1/64", "dev", "lo", "nodad"], check=True)
+    with contextlib.closing(NameServer("fe80::1%lo")):
+        start_office(f"nameserver {RESOLVER_HOST}\nnameserver invalid\nnameserver fe80::1%lo\n")
+        assert query_resolver().endswith(socket.inet_aton("127.0.0.1"))
 
 
 def test_tcp_queries_are_answered_or_forwarded_over_tcp(office, start_office):

@@ -30,8 +30,8 @@ constexpr int kMaxEqualUdpQuestionCount = 128;
 
 }  // namespace
 
-std::optional<SocketAddress> FindNextNameServer(std::string_view text,
-                                                const SocketAddress& own_address) {
+std::optional<NameServer> FindNextNameServer(std::string_view text,
+                                             const SocketAddress& own_address) {
   std::istringstream lines{std::string(text)};
   bool has_own_address = false;
   for (std::string line; std::getline(lines, line);) {
@@ -41,11 +41,12 @@ std::optional<SocketAddress> FindNextNameServer(std::string_view text,
     if (keyword != "nameserver") {
       continue;
     }
-    const std::optional<SocketAddress> server = ParseIpAddress(value, kDnsPort);
+    const std::optional<SocketAddress> server =
+        ParseIpAddress(value.substr(0, value.find('%')), kDnsPort);
     if (server == own_address) {
       has_own_address = true;
-    } else if (has_own_address) {
-      return server;
+    } else if (has_own_address && server) {
+      return NameServer{*server, ParseScopeId(value)};
     }
   }
   return std::nullopt;
@@ -61,7 +62,7 @@ struct DnsForwarder::Exchange final : GatewayConnection {
                              [this, &forwarder] { forwarder.SendQuery(*this); }) {}
 
   Query query;
-  std::optional<SocketAddress> server;
+  std::optional<NameServer> server;
   // Each query has its own, and so a random source port.
   std::optional<WatchedDescriptor> socket;
   // The part of the reply that has arrived.
@@ -94,13 +95,14 @@ bool DnsForwarder::ConnectToServer(Exchange& exchange) {
   if (!exchange.server) {
     return false;
   }
+  const auto& [address, scope_id] = *exchange.server;
   Result<Descriptor> socket = exchange.query.protocol == Protocol::kTcp
-                                  ? ConnectTcp(*exchange.server, std::nullopt)
-                                  : ConnectUdp(*exchange.server, /*queues_errors=*/false);
+                                  ? ConnectTcp(address, std::nullopt, /*will_send=*/false, scope_id)
+                                  : ConnectUdp(address, /*queues_errors=*/false, scope_id);
   if (!socket) {
     return false;
   }
-  if (IsLoopback(*exchange.server) || GetLocalAddress(socket->Get()).ip == exchange.server->ip) {
+  if (IsLoopback(address) || GetLocalAddress(socket->Get()).ip == address.ip) {
     const bool is_udp = exchange.query.protocol == Protocol::kUdp;
     const auto equal_count = std::ranges::count_if(exchanges_, [&](const auto& other) {
       return other->socket && other->query.protocol == exchange.query.protocol &&

@@ -12,10 +12,16 @@
 
 namespace vantage {
 
+struct NameServer {
+  SocketAddress address;
+  // The interface of a link-local address.
+  uint32_t scope_id = 0;
+};
+
 // Returns the name server that follows `own_address` in `text`, which has the format of
 // resolv.conf(5).
-std::optional<SocketAddress> FindNextNameServer(std::string_view text,
-                                                const SocketAddress& own_address);
+std::optional<NameServer> FindNextNameServer(std::string_view text,
+                                             const SocketAddress& own_address);
 
 // Passes the queries that the resolver cannot answer to the server that follows it in
 // /etc/resolv.conf. Only glibc does that itself after a refusal: other clients fail, or stop asking

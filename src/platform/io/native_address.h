@@ -12,7 +12,7 @@ union NativeAddress {
   sockaddr generic;
 
   // `family` may be AF_INET only for an IPv4 address.
-  static NativeAddress From(const SocketAddress& address, int family);
+  static NativeAddress From(const SocketAddress& address, int family, uint32_t scope_id = 0);
   socklen_t GetSize() const { return generic.sa_family == AF_INET ? sizeof(ipv4) : sizeof(ipv6); }
 };
 

@@ -94,7 +94,8 @@ Result<Descriptor> ListenTcp(const SocketAddress& address) {
 }
 
 Result<Descriptor> ConnectTcp(const SocketAddress& target,
-                              const std::optional<SocketAddress>& source, bool will_send) {
+                              const std::optional<SocketAddress>& source, bool will_send,
+                              uint32_t scope_id) {
   Descriptor connection = OpenSocket(target, SOCK_STREAM, kTargetReceiveBufferSize);
   if (!connection.IsOpen()) {
     return MakeSocketError("open a socket for", target);
@@ -116,7 +117,7 @@ Result<Descriptor> ConnectTcp(const SocketAddress& target,
       return MakeSocketError("bind", *source);
     }
   }
-  if (ConnectSocket(connection.Get(), target) || errno == EINPROGRESS) {
+  if (ConnectSocket(connection.Get(), target, scope_id) || errno == EINPROGRESS) {
     return connection;
   }
   if (errno == EADDRNOTAVAIL) {
@@ -206,9 +207,10 @@ bool IsUnassignedAddress(const SocketAddress& address) {
   return !BindSocket(probe.Get(), {.ip = address.ip}) && errno == EADDRNOTAVAIL;
 }
 
-Result<Descriptor> ConnectUdp(const SocketAddress& target, bool queues_errors) {
+Result<Descriptor> ConnectUdp(const SocketAddress& target, bool queues_errors, uint32_t scope_id) {
   Descriptor result = OpenSocket(target, SOCK_DGRAM);
-  if (result.IsOpen() && ConnectSocket(result.Get(), target) && VerifyDistinctPeer(result.Get())) {
+  if (result.IsOpen() && ConnectSocket(result.Get(), target, scope_id) &&
+      VerifyDistinctPeer(result.Get())) {
     SetSocketHint(result.Get(),
                   target.IsIpv4() ? SocketHint::kQueueIpv4Errors : SocketHint::kQueueIpv6Errors,
                   queues_errors ? 1 : 0);

@@ -19,9 +19,11 @@ namespace vantage {
 Result<Descriptor> ListenTcp(const SocketAddress& address);
 // Starts a connection, from `source` if given. Fails with kOverloaded if no local port is free.
 // With `will_send`, the caller must send as soon as it is established: that data completes the
-// handshake, which saves a segment and a wake-up of the server.
+// handshake, which saves a segment and a wake-up of the server. A link-local `target` needs the
+// `scope_id` of its interface.
 Result<Descriptor> ConnectTcp(const SocketAddress& target,
-                              const std::optional<SocketAddress>& source, bool will_send = false);
+                              const std::optional<SocketAddress>& source, bool will_send = false,
+                              uint32_t scope_id = 0);
 // As the two above, but with buffers that grow for a long path. Either unspecified address listens
 // on IPv4 and IPv6.
 Result<Descriptor> ListenWideAreaTcp(const SocketAddress& address);
@@ -46,7 +48,8 @@ bool HasPendingOutput(int socket);
 
 Result<Descriptor> BindUdp(const SocketAddress& address);
 // With `queues_errors`, the socket reports a failure until ReceiveUdpError() has returned them all.
-Result<Descriptor> ConnectUdp(const SocketAddress& target, bool queues_errors);
+Result<Descriptor> ConnectUdp(const SocketAddress& target, bool queues_errors,
+                              uint32_t scope_id = 0);
 struct UdpError {
   int error_number = 0;
   // The prefix of the datagram that the ICMP message contains.

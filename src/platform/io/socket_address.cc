@@ -12,7 +12,7 @@ constexpr size_t kIpv4Offset = 12;
 
 }  // namespace
 
-NativeAddress NativeAddress::From(const SocketAddress& address, int family) {
+NativeAddress NativeAddress::From(const SocketAddress& address, int family, uint32_t scope_id) {
   NativeAddress native{};
   if (family == AF_INET) {
     native.ipv4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
@@ -20,6 +20,7 @@ NativeAddress NativeAddress::From(const SocketAddress& address, int family) {
   } else {
     native.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
     std::memcpy(&native.ipv6.sin6_addr, address.ip.data(), sizeof(in6_addr));
+    native.ipv6.sin6_scope_id = scope_id;
   }
   return native;
 }
@@ -54,6 +55,17 @@ std::optional<SocketAddress> ParseIpAddress(const std::string& text, uint16_t po
     return address;
   }
   return std::nullopt;
+}
+
+uint32_t ParseScopeId(const std::string& text) {
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_family = AF_INET6};
+  addrinfo* list = nullptr;
+  if (getaddrinfo(text.c_str(), /*service=*/nullptr, &hints, &list) != 0) {
+    return 0;
+  }
+  const uint32_t scope_id = reinterpret_cast<const sockaddr_in6*>(list->ai_addr)->sin6_scope_id;
+  freeaddrinfo(list);
+  return scope_id;
 }
 
 size_t HashAddress(const SocketAddress& address) {

@@ -17,6 +17,8 @@ SocketAddress GetLocalAddress(int socket);
 
 // Returns std::nullopt unless `text` is a numeric IPv4 or IPv6 address.
 std::optional<SocketAddress> ParseIpAddress(const std::string& text, uint16_t port);
+// Returns the interface index of a numeric address such as "fe80::1%eth0", or 0.
+uint32_t ParseScopeId(const std::string& text);
 size_t HashAddress(const SocketAddress& address);
 bool IsLoopback(const SocketAddress& address);
 // True for 0.0.0.0 and ::.

@@ -38,7 +38,7 @@ Descriptor OpenSpareDescriptor();
 bool BindSocket(int socket, const SocketAddress& address);
 bool ListenOnSocket(int socket, int backlog);
 // Fails with EINPROGRESS for a TCP connection that is under way.
-bool ConnectSocket(int socket, const SocketAddress& address);
+bool ConnectSocket(int socket, const SocketAddress& address, uint32_t scope_id = 0);
 // Fails with EAGAIN while the connection is under way. Includes VerifyDistinctPeer().
 bool VerifyEstablished(int socket);
 

@@ -57,8 +57,8 @@ bool BindSocket(int socket, const SocketAddress& address) {
 
 bool ListenOnSocket(int socket, int backlog) { return listen(socket, backlog) == 0; }
 
-bool ConnectSocket(int socket, const SocketAddress& address) {
-  const NativeAddress native = NativeAddress::From(address, GetFamily(address));
+bool ConnectSocket(int socket, const SocketAddress& address, uint32_t scope_id) {
+  const NativeAddress native = NativeAddress::From(address, GetFamily(address), scope_id);
   return connect(socket, &native.generic, native.GetSize()) == 0;
 }
 

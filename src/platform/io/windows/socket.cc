@@ -54,8 +54,8 @@ bool ListenOnSocket(int socket, int /*backlog*/) {
   return CheckWin32Call(listen(socket, SOMAXCONN) == 0);
 }
 
-bool ConnectSocket(int socket, const SocketAddress& address) {
-  const NativeAddress native = NativeAddress::From(address, GetFamily(address));
+bool ConnectSocket(int socket, const SocketAddress& address, uint32_t scope_id) {
+  const NativeAddress native = NativeAddress::From(address, GetFamily(address), scope_id);
   if (CheckWin32Call(connect(socket, &native.generic, native.GetSize()) == 0)) {
     return true;
   }
