@@ -10,4 +10,4 @@
 
 **Cost.** A glibc lookup of another name on loopback takes a median of 104-108 µs instead of 81-90 µs (three runs of 1,000). If the next server is silent, a client waits for it twice.
 
-**Test.** The first three tests of `test_resolver_dns.py`.
+**Test.** The tests of forwarding in `test_resolver_dns.py`.

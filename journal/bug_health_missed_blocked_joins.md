@@ -6,7 +6,7 @@
 
 **Cause.** The health checked the lease, which needs fewer offices than the membership log does.
 
-**Fix.** A ready office reports a log that it has not confirmed, or links to no majority of the voters, once that has lasted 45 s. [The options](health_of_services.md#the-quorum).
+**Fix.** A ready office reports a log that it has not confirmed, or links to or answers from no majority of the voters, once that has lasted 45 s. [The options](health_of_services.md#the-quorum).
 
 **Cost.** The remaining office of two fails `/healthz` while it lacks the other's vote, although it serves streams.
 

@@ -6,7 +6,7 @@
 
 **Cause.** "No such name" and "DNS is down" were one error, which kept the last addresses.
 
-**Fix.** `EAI_NONAME` and `EAI_NODATA` remove the addresses. A reload looks the targets up again.
+**Fix.** `EAI_NONAME` and `EAI_NODATA` remove the addresses, [once a name server confirms them](bug_dns_outage_removed_a_target.md). A reload looks the targets up again.
 
 **Cost.** A name server that wrongly denies a name stops the service until it is corrected. The old address is still used until the next lookup, at most 90 s later.
 

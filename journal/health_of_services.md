@@ -20,13 +20,14 @@ It tests writing with `faccessat` and the free space. A temporary file would als
 Those two therefore stay undetected.
 
 We assumed at first that a writable share needs a writable root. A trial showed that two `put` commands below a read-only root succeed, so a writable directory in the root is enough.
+That was still too strict, and the probe now [searches the tree](bug_working_share_was_unhealthy.md).
 
 An idle office with ten writable shares used 38 to 42 ms of CPU time in 30 s, against 10 to 11 ms on 0.3.0, in three concurrent runs of each. That is about 0.5 ms for each probe.
 
 ## The quorum
 
 A periodic read barrier would test exactly what a join needs. It would also commit entries at every voter for as long as one has no link, and the health would then change what it observes.
-The check is passive: an office has confirmed its log, and has links to most voters. An office whose own log is confirmed cannot see that a rebooted voter does not count yet. That voter reports it.
+The check commits nothing: an office has confirmed its log, and has links to most voters or, [behind a relay](bug_relayed_office_reported_no_quorum.md), answers from them. An office whose own log is confirmed cannot see that a rebooted voter does not count yet. That voter reports it.
 
 ## The result of a transfer
 

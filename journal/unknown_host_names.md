@@ -25,7 +25,7 @@ A rename [was rejected earlier](host_names.md). Padding the shorter text with li
 4. restores those first bytes.
 
 Each step is synced, and the lease hides them from readers. The steps are a pure function, so a unit test tears each one at every block boundary. This assumes that the disk writes 4 KiB atomically,
-which matters only in step 2. Comments from that step stay in the file, which is the price of never risking the owner's lines.
+which matters only in step 2. Comments from that step stay in the file, which is the price of never risking the owner's lines. They are [reused](bug_hosts_file_grew_with_each_edit.md).
 
 ## Other names at the DNS server
 
@@ -37,5 +37,17 @@ which matters only in step 2. Comments from that step stay in the file, which is
 
 It forwards only if `/etc/resolv.conf` lists it, and only to the next server, so it asks whom glibc would have asked. Behind dnsmasq or a routing domain it still refuses, where forwarding would loop.
 The file is read for each query, on a worker thread, because a laptop's changes with its network.
+
+### A local cache as the next server
+
+A dnsmasq that reads the same file has the resolver among its own servers, and merges equal queries. A loop can begin at either of the two.
+
+| Option | Result |
+|---|---|
+| Refuse a question that is already at the local server | The first design. It refused 7 of 8 concurrent lookups, and missed the loop that begins at the cache |
+| Refuse the cache's own sockets | Not built: an unprivileged daemon cannot map another user's socket to its process |
+| Skip the local server, or refuse whenever it is next | Not built: the first loses the cache's local names, and the second fails Node.js again |
+| Mark the forwarded name by the case of its last letter, and refuse the mark | Built. The cache passed the mark on, and a test server that compares case denied every name. A real one may have that defect too |
+| **Retransmit once after 50 ms, and bound the equal questions** | Chosen. The query stays unchanged. dnsmasq takes the retransmission for a failure of its server, and asks the others, also with `--strict-order` |
 
 No server can keep a client from asking another one. `options rotate` does so by design, and systemd-resolved after a failure such as a restart of the daemon. The manual recommends the hosts file for both.
