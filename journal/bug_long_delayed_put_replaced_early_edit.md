@@ -6,8 +6,9 @@
 
 **Cause.** The command reported its age 0.1% short, as a margin for clock drift. That hid 43 s after a night.
 
-**Fix.** Ages are exact. The margin applies only to the time between the request and the header, where it cannot make the start later than the request shows (`command_age.md`).
+**Fix.** Ages are exact. The margin applies only to the time between the request and the header, and is at most 20 ms (`command_age.md`).
+Without that cap the first case still failed: a stopped daemon had delayed its request, and the suspend preceded its header.
 
-**Cost.** A command with a fast clock that is delayed for long can conflict with a change from just before its start.
+**Cost.** A command with a fast clock that is delayed or hashes for long can conflict with a change from just before its start.
 
-**Test.** `test_edit_just_after_the_start_of_a_put_that_is_suspended_for_a_day_is_a_conflict`.
+**Test.** `test_edit_just_after_the_start_of_a_put_that_is_suspended_for_a_day_is_a_conflict`, and `CommandAgeTest`.

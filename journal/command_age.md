@@ -21,8 +21,8 @@ No clocks are compared. The command measures its own age, on a clock that counts
 | The earlier of the starts that the ages in the request and in the header imply | Too late by the smaller delay, with the two terms below | Chosen. One pause cannot delay both messages |
 
 The first version reported both ages 0.1% short, so that a fast clock could not cause a false conflict. That made the start too late by 0.1% of the whole age, without a bound
-(`bug_long_delayed_put_replaced_early_edit.md`). Ages are now exact, and the server shortens only the header's, by 0.1% of the time T between the two messages.
-The start is then too late by min(the request's delay, the header's delay + T/1000). The drift between the two clocks during the request's age adds to that, in either
+(`bug_long_delayed_put_replaced_early_edit.md`). Ages are now exact, and the server shortens only the header's, by 0.1% of the time between the two messages and at most 20 ms.
+The start is then too late by min(the request's delay, the header's delay + 20 ms). The drift between the two clocks during the age adds to that, in either
 direction: 0.18 s per hour at 50 ppm. Lengthening the ages would remove the unsafe half, but a script's `put` that an outage delays for some minutes would then conflict with its previous one.
 
 The window ends at the observation, because a change time in the

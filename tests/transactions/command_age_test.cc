@@ -10,7 +10,7 @@ namespace {
 
 // Returns the final content of a file that one put writes between two steps of `interval`, and then
 // a delayed put, which has started before or after the other.
-std::string RunDelayedPut(Duration interval, bool is_started_first) {
+std::string RunDelayedPut(Duration interval, bool is_started_first, Duration header_interval = 0s) {
   Simulation simulation(0, {}, AddDirectories({{"tree/a", "old"}}));
   FileSystem::Time& time = simulation.GetDisk().time;
   const FileSystem::Time first_time = time += 1s;
@@ -20,6 +20,7 @@ std::string RunDelayedPut(Duration interval, bool is_started_first) {
   time += interval;
   Client& client = simulation.AddClient({"tree", AddDirectories({{"tree/a", "delayed"}})});
   client.start_time = is_started_first ? first_time : second_time;
+  client.header_interval = header_interval;
   simulation.RunClient(client);
   EXPECT_EQ(client.operation.error.starts_with("conflict"), is_started_first);
   return simulation.DumpTree().at("tree/a");
@@ -30,6 +31,11 @@ TEST(CommandAgeTest, BrieflyDelayedPutReplacesOnlyAnEarlierOne) {
     EXPECT_EQ(RunDelayedPut(interval, /*is_started_first=*/true), "other");
     EXPECT_EQ(RunDelayedPut(interval, /*is_started_first=*/false), "delayed");
   }
+}
+
+TEST(CommandAgeTest, HeaderRevealsTheDelayOfTheRequestEvenAfterADay) {
+  EXPECT_EQ(RunDelayedPut(50ms, /*is_started_first=*/true, 24h), "other");
+  EXPECT_EQ(RunDelayedPut(50ms, /*is_started_first=*/false, 24h), "delayed");
 }
 
 }  // namespace

@@ -289,11 +289,16 @@ Result<> Simulation::RunAttempt(Client& client, MemoryFileSystem& process,
   if (client.transaction_id.empty() || (request.is_download && !transaction)) {
     ASSIGN_OR_RETURN(transaction, Transaction::Begin(std::move(options)));
     if (client.start_time) {
-      transaction->ReportCommandAge(process.GetTime() - *client.start_time);
+      transaction->ReportCommandAge(
+          client.header_interval > 0s ? 0s : process.GetTime() - *client.start_time);
     }
     RETURN_IF_ERROR(transaction->Register(0755, [](const std::string&) { return Result<>(); }));
     client.transaction_id = transaction->GetId();
     operation.observation_time = ++logical_time_;
+    if (client.start_time) {
+      disk_.time += client.header_interval;
+      transaction->ReportCommandAge(process.GetTime() - *client.start_time);
+    }
   } else if (!transaction) {
     ASSIGN_OR_RETURN(transaction, Transaction::Resume(std::move(options), client.transaction_id));
   }

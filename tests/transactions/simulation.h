@@ -26,6 +26,8 @@ struct Client {
   std::function<void(Duration duration)> on_sleep;
   // When the command started, if that was before its first attempt.
   std::optional<FileSystem::Time> start_time;
+  // If not zero, the request shows no age, and the header with the age follows after this time.
+  Duration header_interval{};
   std::string transaction_id;
   std::optional<Summary> summary;
   uint64_t transferred_size = 0;

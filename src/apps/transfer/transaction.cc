@@ -16,6 +16,8 @@ namespace vantage::transfer {
 namespace {
 
 constexpr Duration kTurnPollInterval = 50ms;
+// A margin for clock drift hides the changes of an equally long time after a command's start.
+constexpr Duration kMaxDriftMargin = 20ms;
 // After this many collisions with other commits, the caller repeats the transfer.
 constexpr int kMaxCommitAttemptCount = 20;
 
@@ -94,7 +96,9 @@ class FileTransaction final : public Transaction {
     // of the command from moving the start while that hashes its source or waits.
     const FileSystem::Time time = file_system_.GetTime();
     first_age_time_ = first_age_time_.value_or(time);
-    start_time_ = std::min(start_time_, time - age + (time - *first_age_time_) / 1000);
+    const Duration margin =
+        std::clamp<Duration>((time - *first_age_time_) / 1000, 0s, kMaxDriftMargin);
+    start_time_ = std::min(start_time_, time - age + margin);
   }
   void ObserveOpenFiles(const std::function<bool()>& may_continue) override {
     const ActivityObserver observer([this] { ReportProgress(); });
