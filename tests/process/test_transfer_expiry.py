@@ -190,7 +190,7 @@ def test_error_of_a_full_disk_names_the_share_that_retains_the_data(office, home
         displace_text(home, disk, "london:former", "x" * 5_000_000)
         office.config["share"][-1] = make_share("renamed", disk, 0)
         office.reload()
-        arguments = ["put", write_random_file(tmp_path / "large", 5_000_000), "london:renamed/large"]
+        arguments = ["put", write_random_file(tmp_path / "large", 5_000_000), "london:renamed/"]
         assert 'retention_days of share "former"' in home.run(*arguments, expected_code=1).stderr
         office.config["share"].append(make_share("former", disk, 0))
         office.reload()
@@ -208,7 +208,7 @@ def test_fast_clock_after_a_reboot_keeps_the_partial_data_of_a_get(home, share, 
     write_texts(share, {"note": "note"})
     home.run("get", "london:builds/note", download.destination_directory / "note",
              wrapper=["unshare", "--mount", "sh", "-c",
-                      'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', boot_id_path,
-                      "env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", "faketime", "-m",
-                      "-f", "+30d"])
+                      'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"',
+                      boot_id_path, "env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
+                      "faketime", "-m", "-f", "+30d"])
     check_promise(download.run()["transferred_bytes"] < 24_000_000, "the get starts from byte 0")

@@ -34,7 +34,8 @@ std::optional<fs::path> LocateByIdentity(const fs::path& path, const fs::path& d
   const fs::path canonical_directory = fs::weakly_canonical(directory, error) / "";
   fs::path ancestor;
   for (const fs::path& name : path) {
-    if ((ancestor /= name) / "" == canonical_directory ||
+    ancestor /= name;
+    if (ancestor / "" == canonical_directory ||
         (ancestor.is_absolute() && fs::equivalent(ancestor, directory, error))) {
       return path.lexically_relative(ancestor);
     }
