@@ -32,7 +32,7 @@ An office decides only [while the command's client is connected](bug_abandoned_c
 | One fence for all settings | A repeated command would fail unrelated ones that run beside it |
 | A fence for each setting | Chosen. The log keeps the latest 1,024, and the oldest stands for those before it |
 
-A repetition at another office does sign again, so that what it confirmed does not depend on the first.
+A repetition at another office does sign again, [once for a group](bug_repetitions_used_up_group_changes.md), so that what it confirmed does not depend on the first.
 
 **Cost.** A command that changes nothing takes two entries instead of one. An entry of 0.3.0 has neither new field, and is applied as before.
 

@@ -31,7 +31,7 @@ The only quorum rule is:
 
 Two quorums of the first kind share a process that remembers everything. A quorum of the second kind contains the whole of any other
 quorum, so one member that was not rolled back suffices. Two triples of four share two voters. Safety therefore needs only that fewer than half of the voters are rolled back at once, where a voter counts until it has
-been confirmed and has saved. If a majority *knows* that its disk is empty or a copy, the second kind is refused too. Ballots contain a random number, because a
+been confirmed and has saved. That argument omits [revoked voters](office_removal.md#a-revoked-voter-and-a-rollback). If a majority *knows* that its disk is empty or a copy, the second kind is refused too. Ballots contain a random number, because a
 proposer cannot remember those that it has used.
 
 **Voters.** Up to five of the offices that have run. A voter that is revoked, retired or down for two minutes is replaced

@@ -14,12 +14,12 @@ those again on a 5 s timer, until its revocation. `ca revoke` did not wait for t
 | Adopt from every office that is revoked without `--revoke-homes` | A thief's additions would be kept if the administrator forgot the option |
 | The revocation has a flag, `keeps_changes` | Chosen |
 
-`ca revoke` sets the flag for a retired office unless `--revoke-homes` is given. Adoption goes on while every revocation of that intermediate has it, and reads the log, which the
+`ca revoke` sets the flag for a retired office unless `--stolen` is given ([at first](bug_confirming_homes_ended_adoption.md), `--revoke-homes`). Adoption goes on while every revocation of that intermediate has it, and reads the log, which the
 revoked office can no longer reach. Nodes keep applying its policy meanwhile. The command refuses an office that is not retired and has such changes. For a retired one it waits until
 they are adopted, or for 6 s without progress, and then goes on only if that office is down.
 
 **Cost.** If the office is down and the others have no quorum, its additions do not apply from the revocation until the adoption, and streams that need them end. A revocation from `--out` has the flag whenever
-the CA has retired the office, because `--revoke-homes` is mandatory there.
+the CA has retired the office, with the same exception.
 
 ## The vote
 
@@ -29,5 +29,25 @@ The obvious rule, a majority of the valid voters if it is at least half of all, 
 revocation, are three of four intact disks, and choose another entry. `AgreesIfOneOfFourIsRevokedAndAnotherIsRolledBack` finds this with one rollback, and finds no conflict with the present rule. Those three
 cannot tell this state from a restart with B down, so no rule allows both.
 
-So the quorum rule stays, and `ca revoke` first shows the signed revocation to the offices, which remove the voter while it can still vote. It does so only if another office is silent, and for at most
+So the quorum rule stays, and `ca revoke` first shows the signed revocation to the offices, which remove the voter while it can still vote. It does so for [every running voter](bug_consecutive_revocations_stopped_log.md), for at most
 4 s and one more query. The first version asked the offices whether the majority needed that vote. They count a voter as up for seconds after it has stopped, so the process test failed in one of two runs. If the voter is down too, two of four are up, which was no quorum before the revocation either. Revoking both ends that.
+
+## A revoked voter and a rollback
+
+An independent, model-run test ran the model with both, and found a conflict with fewer than half of the voters rolled back. We found a smaller one.
+
+| Voters | Execution |
+|---|---|
+| Four | C and D are revoked, and A and B commit as all valid voters. A is rolled back. A, C and D, which have not heard of the revocations, choose another entry |
+| Three | A and B commit. A is rolled back and B is revoked. A and C, as all valid voters, choose another entry |
+
+The last quorum of each cannot tell its state from a reboot with B down. So a safe rule must refuse one of the two quorums.
+
+| Option | Verdict |
+|---|---|
+| No quorum of three unconfirmed voters of four | Joins stop after a power failure with one of four down. It leaves the case of three |
+| All valid voters are a quorum only if forced, unless two are named | Makes the promise true as worded. But the operator whose voters are gone can only run `force-ready`, which forms the same quorum, so both executions remain, with one more command |
+| Keep the rule, and correct the promise | Chosen. With any rollback, a revoked voter counts as rolled back until an entry removes it |
+
+`ca revoke` removes a running voter first, which avoids both. The fork that remains heals as [any other](membership_log.md), but can give a name or a use of a token twice.
+`FindsAConflictIfHalfOfTheVotersAreRolledBackOrRevoked` has both executions. Neither was shown on daemons.

@@ -2,6 +2,7 @@
 
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import vantage
@@ -104,6 +105,66 @@ def test_repetition_at_another_office_outlasts_the_first_office(office, start_me
     mesh.assert_changes_apply()
 
 
+def test_each_office_signs_a_repeated_addition_once(office, start_mesh):
+    mesh = start_mesh()
+
+    def is_addition_stored(node):
+        path = office.state_directory / "revocations.state"
+        previous_size = path.stat().st_size
+        node.run("group", "add", "leads", "home-17")
+        return path.stat().st_size > previous_size
+
+    nodes = (office, mesh.paris) * 2
+    assert list(map(is_addition_stored, nodes)) == [True, False, False, False]
+    # The removal outranks both earlier signatures.
+    office.run("group", "remove", "leads", "home-17")
+    assert list(map(is_addition_stored, nodes)) == [True, True, False, False]
+    apply_policy(office, format_forward("node:home-17", mesh.address))
+    revoke(office, "paris")
+    mesh.assert_changes_apply()
+
+
+def test_concurrent_repetitions_do_not_conflict(office, start_mesh):
+    mesh = start_mesh()
+    with ThreadPoolExecutor() as pool:
+        for _ in range(4):
+            list(pool.map(mesh.apply_changes, (office, mesh.paris)))
+    assert mesh.list_leads() == ["home-17"]
+
+
+def test_removal_outranks_an_addition_that_awaits_adoption(office, start_mesh):
+    mesh = start_mesh()
+    mesh.paris.stop(signal.SIGKILL)
+    office.stop()
+    office.start(waits_until_ready=False)
+    retire_paris(office)
+    revoke(office, "paris", expected_code=None)
+    office.run("group", "remove", "leads", "home-17")
+    wait_until(lambda: "signed by london" in mesh.home.run("policy", "show").stderr,
+               "london has adopted the policy")
+    assert mesh.list_leads() == []
+
+
+@pytest.mark.parametrize("option", ["--revoke-homes", "--stolen"])
+def test_retired_office_with_unknown_homes_keeps_its_changes_unless_stolen(office, start_mesh,
+                                                                           option):
+    mesh = start_mesh("rome")
+    for node in office.cluster.nodes:
+        if node.name in ("paris", "rome"):
+            node.stop(signal.SIGKILL)
+    retire_paris(office)
+    assert "unknown number" in revoke(office, "paris", expected_code=1).stderr
+    revoke(office, "paris", option, expected_code=None)
+    revoke(office, "rome", "--revoke-homes")
+    office.run("force-ready")
+    if option == "--stolen":
+        wait_until(lambda: get_policy_state(mesh.home)["problems"], "the policy is suspended")
+        office.run("group", "add", "other", "home-17")
+        assert mesh.list_leads() == []
+    else:
+        mesh.assert_changes_apply()
+
+
 def test_command_that_timed_out_at_a_paused_office_does_not_undo_a_later_one(office, start_mesh):
     mesh = start_mesh("rome")
     mesh.paris.send_signal(signal.SIGSTOP)
@@ -132,3 +193,14 @@ def test_two_of_three_offices_commit_after_the_revocation_of_a_fourth(cluster, o
     assert "Revoked" in revoke(office, "rome", expected_code=1).stdout
     wait_until(lambda: office.run("ca", "invite", expected_code=None).returncode == 0,
                "london and paris have a quorum")
+
+
+@pytest.mark.parametrize("office_count", [3, 5])
+def test_log_continues_after_consecutive_revocations_of_most_voters(cluster, office, office_count):
+    others = [cluster.add_node(f"office-{index}", "office") for index in range(1, office_count)]
+    cluster.start()
+    wait_until_voting(office, *others)
+    for node in others[:office_count // 2 + 1]:
+        revoke(office, node.name)
+    wait_until(lambda: office.run("ca", "invite", expected_code=None).returncode == 0,
+               "the remaining offices have a quorum")

@@ -1,10 +1,12 @@
 """The manual's procedures for offices that are stolen, or lost for good."""
 
+import json
 import signal
 import subprocess
 
 import pytest
 from cluster import format_address, wait_until
+from known_bugs import check_promise, mark_known_bug
 from members import (add_joined_node, copy_disk, invite, is_ready_after_startup, join, open_stream,
                      restart_with_disk, revoke, wait_until_voting)
 from servers import echo
@@ -40,6 +42,41 @@ def test_revocation_needs_confirmation_if_a_lost_office_may_have_renewed_a_home(
     wait_until(lambda: "home-17" in paris.run("members").stdout, "paris knows the home")
     revoke(paris, "london", "--revoke-homes")
     wait_until(lambda: "revoked" in home.get_status()["health"], "the home is revoked with london")
+
+
+@mark_known_bug("the renewals of a retired office that does not answer count as known")
+def test_revocation_needs_confirmation_if_a_retired_office_renewed_a_home_alone(cluster, office):
+    others = [cluster.add_node(name, "office", ["--intermediate"]) for name in ("paris", "tokyo")]
+    cluster.start()
+    wait_until_voting(office, *others)
+    for node in others:
+        node.stop()
+    home = cluster.add_node("home-17", "home", ["--lifetime", "10d", "--renewable"])
+    home.start()
+    home.wait_for_log("certificate renewed")
+    for node in (home, office):
+        node.stop(signal.SIGKILL)
+    for node in others:
+        node.start(waits_until_ready=False)
+    wait_until_voting(*others)
+
+    others[0].run("ca", "retire", "--dir", cluster.ca_directory, "london", expected_code=None)
+    result = revoke(others[0], "london", expected_code=None)
+    assert "--revoke-homes" in result.stderr or "while it was cut off" in result.stderr
+    check_promise("Revoked" not in result.stdout, "home-17 is revoked without a confirmation")
+
+
+def test_office_without_links_to_the_voters_reports_incomplete_lists(cluster, office):
+    others = [cluster.add_node(name, "office") for name in ("paris", "tokyo")]
+    cluster.start()
+    wait_until_voting(office, *others)
+    for node in others:
+        node.stop()
+    for command in (("ca", "invitations"), ("group", "list")):
+        wait_until(lambda: not json.loads(office.run(*command, "--json").stdout)["complete"],
+                   f"{command} is incomplete")
+    others[0].start(waits_until_ready=False)
+    wait_until_voting(office)
 
 
 def test_home_of_a_stolen_office_is_revoked_although_another_has_renewed_it(cluster, office,

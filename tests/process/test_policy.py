@@ -205,6 +205,10 @@ def test_revoking_the_signer_suspends_the_policy_unless_it_was_retired(cluster, 
         wait_until(lambda: not is_listening(address), "the policy is suspended")
         assert "office paris is revoked" in get_policy_state(home)["problems"][0]
     is_adopted_by_rome = "signed by rome" in home.run("policy", "show").stderr
-    assert apply_policy(rome if is_adopted_by_rome else office, rule)["version"] == 2
-    wait_for_echo(address)
-    assert get_policy_state(home) == {"version": 2, "problems": [], "owner_keys": []}
+    signer, other_office = (rome, office) if is_adopted_by_rome else (office, rome)
+    for node, version in ((signer, 2), (other_office, 3), (other_office, 3)):
+        assert apply_policy(node, rule)["version"] == version
+        wait_for_policy(version, home)
+        wait_for_echo(address)
+        assert f"signed by {node.name}" in home.run("policy", "show").stderr
+        assert get_policy_state(home) == {"version": version, "problems": [], "owner_keys": []}

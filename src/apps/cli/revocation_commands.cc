@@ -32,6 +32,8 @@ struct RevocationOptions {
   // Unix seconds.
   uint32_t min_issued_until = 0;
   bool revokes_homes = false;
+  // Implies `revokes_homes`.
+  bool is_stolen = false;
   std::shared_ptr<const bool> is_json;
 };
 
@@ -146,6 +148,13 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
   if ((home_count > 0 || is_count_unknown) && !options.revokes_homes) {
     return MakeConfirmationError(name, is_count_unknown ? std::nullopt : std::optional(home_count));
   }
+  if (is_office && !options.revokes_homes && inspection.at("retired") == true &&
+      IsSilent(inspection, name)) {
+    fmt::print(stderr,
+               "vantage: warning: {} does not answer. If it renewed a home while it was cut off "
+               "from the other offices, and that home has not run since, this revokes it too\n",
+               name);
+  }
   if (inspection.at("disconnects_node") == true && !options.directory.empty()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "revoking {} revokes this node, to which no office could then confirm it. "
@@ -215,8 +224,8 @@ Result<> CheckCoverage(const Config& config, const Revocation& revocation,
 }
 
 // A revoked voter still counts towards the majority, and cannot vote for its own removal, which
-// matters if another one is down. The revocation is more urgent than the log, so it follows even if
-// this fails.
+// matters if another one is down or is revoked next. The revocation is more urgent than the log, so
+// it follows even if this fails.
 void RemoveVoter(const Config& config, const Revocation& revocation) {
   const json::object request = {
       {"name", revocation.name}, {"quick", true}, {"revocation", EncodeHex(revocation.Encode())}};
@@ -236,7 +245,6 @@ void RemoveVoter(const Config& config, const Revocation& revocation) {
 Result<> DistributeRevocation(const RevocationOptions& options, const Config& config,
                               const Revocation& revocation, const json::value& inspection) {
   if (!revocation.is_retirement && inspection.at("voter") == true &&
-      !inspection.at("silent_offices").as_array().empty() &&
       !IsSilent(inspection, revocation.name)) {
     RemoveVoter(config, revocation);
   }
@@ -278,7 +286,7 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
                      config_path);
   }
   return LoadConfig(config_path).and_then([&](const Config& config) {
-    const bool may_keep_changes = !revocation.is_retirement && !options.revokes_homes;
+    const bool may_keep_changes = !revocation.is_retirement && !options.is_stolen;
     return InspectTarget(config, revocation.name, may_keep_changes)
         .and_then([&](const json::value& inspection) {
           revocation.keeps_changes = may_keep_changes && inspection.at("retired") == true;
@@ -296,8 +304,8 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
 
 // A new office gets the CA directory's revocations, so signing one needs the confirmation too.
 Result<> RevokeOffline(const RevocationOptions& options, Revocation revocation) {
-  revocation.keeps_changes =
-      !revocation.is_retirement && IsRetiredOffice(options.directory, revocation.name);
+  revocation.keeps_changes = !revocation.is_retirement && !options.is_stolen &&
+                             IsRetiredOffice(options.directory, revocation.name);
   if (!revocation.is_retirement && !options.revokes_homes &&
       IsIssuedOffice(options.directory, revocation.name)) {
     return MakeConfirmationError(revocation.name, std::nullopt);
@@ -366,7 +374,8 @@ Result<> RunPublish(const RevocationOptions& options, const Config& config) {
 void AddRevokeHomesFlag(Command& command, RevocationOptions& options) {
   command.AddFlag(
       "--revoke-homes", options.revokes_homes,
-      "Confirm that the homes, group additions and policy that this office signed end too");
+      "Confirm that this office's homes end too and, unless it is retired, its group additions "
+      "and policy");
 }
 
 void AddSigningCommand(Command command, bool is_retirement) {
@@ -377,12 +386,15 @@ void AddSigningCommand(Command command, bool is_retirement) {
       .AddOption("--out", options->path,
                  "Write a file for \"vantage ca publish\" instead of using a daemon")
       .SetAction([command, options, is_retirement] {
+        options->revokes_homes |= options->is_stolen;
         return RunRevoke(*options, command.GetConfigPath(), is_retirement);
       });
   if (!is_retirement) {
     command.AddOption("--issued-until", options->min_issued_until,
                       "Cover certificates issued until this Unix time, if it is later");
     AddRevokeHomesFlag(command, *options);
+    command.AddFlag("--stolen", options->is_stolen,
+                    "Like --revoke-homes, and also stop the adoption from a retired office");
   }
 }
 

@@ -91,7 +91,7 @@ Result<json::object> GroupService::DescribeGroups(const json::object& request) c
                                       {"members", json::array(members.begin(), members.end())}});
       }
     }
-    return json::object{{"complete", directory.IsLogCurrent()}, {"groups", std::move(groups)}};
+    return json::object{{"complete", directory.IsLogComplete()}, {"groups", std::move(groups)}};
   });
 }
 

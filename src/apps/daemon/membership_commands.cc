@@ -158,7 +158,7 @@ Result<json::object> ListInvitations(const DaemonView& daemon) {
                         {"members", ToJsonArray(uses, &Certificate::name)}};
   };
   return log.CheckWritable().map([&] {
-    return json::object{{"complete", directory.IsLogCurrent()},
+    return json::object{{"complete", directory.IsLogComplete()},
                         {"invitations", ToJsonArray(invitations, describe)}};
   });
 }

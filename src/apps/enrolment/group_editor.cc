@@ -9,6 +9,8 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxAdoptionCount = Batch::kMaxSize;
+// Above this number of stored changes, a repetition stores no further one.
+constexpr size_t kMaxChangeCountForRepetition = RevocationSet::kMaxGroupChangeCount / 2;
 
 // True if `certificate` is valid, or may be renewed.
 bool IsMember(const Certificate& certificate, const RevocationSet& revocations, WallTime now) {
@@ -30,7 +32,7 @@ GroupEditor::GroupEditor(Runtime& runtime, const Identity& identity, MemberStore
 void GroupEditor::ChangeMembership(std::string member, std::string group, bool is_addition,
                                    ClientCheck has_client, Callback callback) {
   auto decide = [this, member = std::move(member), group = std::move(group), is_addition,
-                 callback = std::move(callback)](const Result<>& signer) {
+                 has_client, callback = std::move(callback)](const Result<>& signer) {
     const Result<Revocation> change =
         signer.and_then([&] { return CreateChange(member, group, is_addition); });
     if (signer && !change && !is_addition && directory_.GetMinChangeVersion() > 0) {
@@ -46,7 +48,14 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
     log_.Submit(change && registry.IsNew(GroupFact{*change})
                     ? Operation(ChangeGroup{{*change}, log_.GetHead().index})
                     : ConfirmSetting{{member, group}, registry.GetGroupVersion(member, group)},
-                [change, callback](const Result<>& committed) {
+                [=, this](const Result<>& committed) {
+                  // A concurrent command with the same effect is no conflict.
+                  if (const Revocation* latest = log_.GetRegistry().FindGroupChange(member, group);
+                      !committed && committed.error().code == ErrorCode::kDenied &&
+                      latest != nullptr && latest->group_change->is_addition == is_addition) {
+                    ChangeMembership(member, group, is_addition, has_client, callback);
+                    return;
+                  }
                   callback(committed ? change : tl::unexpected(committed.error()));
                 });
   };
@@ -96,11 +105,15 @@ Result<Revocation> GroupEditor::CreateChange(const std::string& member, const st
     if (entry.group_change->is_addition == is_addition &&
         entry.group_change->version >= std::max(log_.GetRegistry().GetGroupVersion(member, group),
                                                 directory_.GetMinChangeVersion()) &&
-        entry.intermediate == identity_.issuer.value().intermediate) {
+        !NeedsOwnSignature(entry)) {
       return entry;
     }
   } else if (!is_addition && std::ranges::none_of(holders, [&](const Certificate& holder) {
-               return Contains(revocations.GetGroups(holder), group);
+               // The addition of a revoked office is only in the log until it is adopted.
+               const Revocation* logged = log_.GetRegistry().FindGroupChange(member, group);
+               return Contains(revocations.GetGroups(holder), group) ||
+                      (logged != nullptr && logged->group_change->is_addition &&
+                       holder.issued_at <= logged->issued_until);
              })) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is not in the group {}", member, group);
   }
@@ -117,6 +130,17 @@ Result<Revocation> GroupEditor::CreateChange(const std::string& member, const st
            is_addition ? latest.issued_at
                        : std::max(latest.issued_at, directory_.GetCatchUpMonitor().GetRepairTime()),
        .group_change = {{group, version, is_addition}}});
+}
+
+// An office that repeats `change` signs it once, so that it outlasts the other signers.
+bool GroupEditor::NeedsOwnSignature(const Revocation& change) const {
+  return log_.GetRegistry().GetGroupChanges().size() < kMaxChangeCountForRepetition &&
+         std::ranges::none_of(
+             members_.GetRevocations().ListEquivalentChanges(change),
+             [&](const Revocation* entry) {
+               return entry->intermediate == identity_.issuer.value().intermediate &&
+                      entry->group_change->version >= directory_.GetMinChangeVersion();
+             });
 }
 
 // Raises the version above that of `change` and of the log, and any that the log has lost.

@@ -34,6 +34,7 @@ class GroupEditor {
                             const Callback& callback);
   Result<Revocation> CreateChange(const std::string& member, const std::string& group,
                                   bool is_addition) const;
+  bool NeedsOwnSignature(const Revocation& change) const;
   Result<Revocation> SignSuccessor(Revocation change) const;
   void AdoptRetiredAdditions();
 

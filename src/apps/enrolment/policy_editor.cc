@@ -16,20 +16,32 @@ PolicyEditor::PolicyEditor(Runtime& runtime, const Identity& identity, MemberSto
       adoption_timer_(runtime, members, [this] { AdoptRetiredPolicy(); }) {}
 
 void PolicyEditor::CommitDocument(std::string document, ClientCheck has_client, Callback callback) {
-  auto decide = [this, document = std::move(document),
+  auto decide = [this, document = std::move(document), has_client,
                  callback = std::move(callback)](const Result<>& current) {
-    const SignedPolicy* latest = directory_.GetLog().GetRegistry().FindPolicy();
+    MemberLog& log = directory_.GetLog();
+    // A concurrent command with the same document is no conflict.
+    const Callback finish = [this, &log, head = log.GetHead(), document, has_client,
+                             callback](const Result<SignedPolicy>& policy) {
+      if (const SignedPolicy* held = log.GetRegistry().FindPolicy();
+          !policy && policy.error().code == ErrorCode::kDenied && log.GetHead() != head &&
+          held != nullptr && held->document == document) {
+        CommitDocument(document, has_client, callback);
+      } else {
+        callback(policy);
+      }
+    };
+    const SignedPolicy* latest = log.GetRegistry().FindPolicy();
     if (!current) {
       callback(tl::unexpected(current.error()));
     } else if (latest != nullptr && latest->document == document &&
                latest->version >= directory_.GetMinChangeVersion() &&
                latest->signer == identity_.issuer.value().intermediate) {
-      directory_.GetLog().Submit(ConfirmSetting{.version = latest->version},
-                                 [policy = *latest, callback](const Result<>& confirmed) {
-                                   callback(confirmed.map([&] { return policy; }));
-                                 });
+      log.Submit(ConfirmSetting{.version = latest->version},
+                 [policy = *latest, finish](const Result<>& confirmed) {
+                   finish(confirmed.map([&] { return policy; }));
+                 });
     } else {
-      CommitSuccessor(document, callback);
+      CommitSuccessor(document, finish);
     }
   };
   AwaitCommandBarrier(directory_.GetLog(), identity_, revocations_, std::move(has_client),

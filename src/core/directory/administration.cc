@@ -21,6 +21,19 @@ constexpr size_t kMaxWaitingJobCount = 64;
 // Bounds the signatures that one response makes this node verify.
 constexpr size_t kMaxOfficeCount = 512;
 
+// True if `office` signed `addition`, and no office that still signs has an equivalent one.
+bool DependsOnOffice(const Revocation& addition, const std::string& office,
+                     const RevocationSet& revocations) {
+  const auto is_signed_by_office = [&](const Revocation& entry) {
+    return entry.intermediate && entry.intermediate->name == office;
+  };
+  return is_signed_by_office(addition) &&
+         std::ranges::all_of(
+             revocations.ListEquivalentChanges(addition), [&](const Revocation* entry) {
+               return is_signed_by_office(*entry) || revocations.IsRetired(entry->intermediate);
+             });
+}
+
 struct ListJob {
   std::function<void(Result<MemberList>)> callback;
   std::map<std::string, ListedMember> members;
@@ -239,7 +252,7 @@ NameResponse Administration::Respond(const NameRequest& request) const {
         request.name, context_.members, context_.runtime.GetWallTime()));
     response.dependent_addition_count = static_cast<uint32_t>(std::ranges::count_if(
         log.GetRegistry().ListGroupAdditions(revocations), [&](const Revocation* addition) {
-          return addition->intermediate && addition->intermediate->name == request.name;
+          return DependsOnOffice(*addition, request.name, revocations);
         }));
     const SignedPolicy* policy = log.GetRegistry().FindPolicy();
     response.has_dependent_policy = policy != nullptr && policy->signer.name == request.name &&

@@ -126,6 +126,14 @@ bool Directory::MayBeRevoked(NodeId peer) const {
           catch_up_.MayBeRevokedOffline(peer));
 }
 
+bool Directory::IsLogComplete() const {
+  const std::vector<Voter> voters = log_.GetVoters();
+  const auto linked_count = std::ranges::count_if(voters, [this](const Voter& voter) {
+    return voter.GetId() == context_.self || context_.FindLink(voter.GetId());
+  });
+  return IsLogCurrent() && 2 * linked_count >= std::ssize(voters);
+}
+
 bool Directory::CanDenyMember(NodeId member) const {
   return IsLogCurrent() &&
          std::ranges::none_of(

@@ -32,6 +32,8 @@ class Directory {
   // True at an office that is ready, and whose log has everything that was committed before its
   // start.
   bool IsLogCurrent() const { return IsReady() && log_.IsCurrent(); }
+  // True if this office is also linked to half of the voters, and so learns of every later entry.
+  bool IsLogComplete() const;
   // True if the public records are known to include every change that was made before `time`.
   bool HasPublicRecords(Instant time) const;
   // Compares the public records with those of other offices, unless that was just done.

@@ -351,6 +351,12 @@ TEST(ConsensusModelTest, FindsAConflictIfHalfOfTheVotersAreRolledBack) {
   EXPECT_TRUE(HasConflict({.voter_count = 4, .rollback_count = 2}));
 }
 
+// Known issue: a revocation discards a voter's votes as a rollback does, until an entry removes it.
+TEST(ConsensusModelTest, FindsAConflictIfHalfOfTheVotersAreRolledBackOrRevoked) {
+  EXPECT_TRUE(HasConflict({.rollback_count = 1, .revoked_count = 1}));
+  EXPECT_TRUE(HasConflict({.voter_count = 4, .rollback_count = 1, .revoked_count = 2}));
+}
+
 TEST(ElectorateTest, RemainingMinorityNeedsAnOverride) {
   EXPECT_FALSE((Electorate{3, {NodeId{0}}}.IsQuorum({{NodeId{0}, DiskTrust::kConfirmed}})));
   EXPECT_TRUE((Electorate{3, {NodeId{0}}}.IsQuorum({{NodeId{0}, DiskTrust::kForced}})));

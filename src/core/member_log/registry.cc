@@ -105,11 +105,16 @@ bool Registry::IsNewFact(const PolicyFact& fact) const {
 
 void Registry::InsertFact(const GroupFact& fact) { group_changes_.emplace(GetKey(fact), fact); }
 
-uint32_t Registry::GetGroupVersion(const std::string& member, const std::string& group) const {
+const Revocation* Registry::FindGroupChange(const std::string& member,
+                                            const std::string& group) const {
   const auto end = group_changes_.upper_bound({member, group, UINT32_MAX, UINT64_MAX});
-  return end != group_changes_.lower_bound({member, group, 0, 0})
-             ? std::prev(end)->second.change.group_change->version
-             : 0;
+  return end != group_changes_.lower_bound({member, group, 0, 0}) ? &std::prev(end)->second.change
+                                                                  : nullptr;
+}
+
+uint32_t Registry::GetGroupVersion(const std::string& member, const std::string& group) const {
+  const Revocation* change = FindGroupChange(member, group);
+  return change != nullptr ? change->group_change->version : 0;
 }
 
 std::vector<const Revocation*> Registry::ListGroupAdditions(

@@ -96,7 +96,9 @@ class Registry {
   // Changes with the certificates of `name`. Is not 0.
   uint64_t GetNameDigest(std::string_view name) const;
 
-  // The highest version of the changes of `member` and `group`, or 0.
+  // A change of `member` and `group` with the highest version, or null.
+  const Revocation* FindGroupChange(const std::string& member, const std::string& group) const;
+  // The version of FindGroupChange(), or 0.
   uint32_t GetGroupVersion(const std::string& member, const std::string& group) const;
   // Keyed by the member, the group, the version and the fingerprint.
   using GroupChangeMap =

@@ -33,6 +33,8 @@ std::vector<Voter> VoterSelector::SelectVoters(const std::vector<Batch>& batches
   }
   std::ranges::copy(log_.GetState().offices, std::back_inserter(offices));
 
+  std::erase_if(exclusion_deadlines_,
+                [this](const auto& entry) { return context_.GetNow() >= entry.second; });
   std::vector<Candidate> candidates;
   std::set<NodeId> candidate_ids;
   std::map<NodeId, Instant> failure_times;
@@ -42,8 +44,7 @@ std::vector<Voter> VoterSelector::SelectVoters(const std::vector<Batch>& batches
                         .is_voter = std::ranges::count(voters, office) > 0,
                         .is_up = peers_.IsUp(id),
                         .is_retired = revocations.IsRetired(FormerSigner{id, office.issued_at})};
-    if ((!candidate.is_voter && !candidate.is_up) ||
-        (id == exclusion_.first && context_.GetNow() < exclusion_.second) ||
+    if ((!candidate.is_voter && !candidate.is_up) || exclusion_deadlines_.contains(id) ||
         !office.IsValid(revocations, context_.runtime.GetWallTime()) ||
         !candidate_ids.insert(id).second) {
       continue;

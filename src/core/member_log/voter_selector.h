@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <utility>
 #include <vector>
 
 #include "member_log/log_peers.h"
@@ -23,7 +22,9 @@ class VoterSelector {
   // every few seconds, because it also notes which voters are up.
   std::vector<Voter> SelectVoters(const std::vector<Batch>& batches);
   // Treats `office` as revoked for kExclusionTime, in which its revocation follows.
-  void ExcludeVoter(NodeId office) { exclusion_ = {office, context_.GetNow() + kExclusionTime}; }
+  void ExcludeVoter(NodeId office) {
+    exclusion_deadlines_[office] = context_.GetNow() + kExclusionTime;
+  }
 
  private:
   static constexpr Duration kExclusionTime = 30s;
@@ -34,7 +35,7 @@ class VoterSelector {
   // Since when each voter that is down has been so.
   std::map<NodeId, Instant> failure_times_;
   // The office, and the end of its exclusion.
-  std::pair<NodeId, Instant> exclusion_ = {NodeId(), kDistantPast};
+  std::map<NodeId, Instant> exclusion_deadlines_;
 };
 
 }  // namespace vantage

@@ -52,6 +52,11 @@ Bytes EncodeSignedFields(const Revocation& revocation) {
   return encoded;
 }
 
+// Of the changes of one name and group, the one with the highest rank applies.
+std::pair<uint32_t, bool> GetGroupRank(const Revocation& entry) {
+  return {entry.group_change->version, IsGroupRemoval(entry)};
+}
+
 }  // namespace
 
 Result<Revocation> Revocation::Sign(const Issuer& issuer, Revocation revocation) {
@@ -143,16 +148,33 @@ Result<bool> RevocationSet::Insert(Revocation revocation, Source source) {
 
 std::map<std::string, const Revocation*> RevocationSet::FindGroupChanges(const std::string& name,
                                                                          WallTime issued_at) const {
-  const auto get_rank = [](const Revocation& entry) {
-    return std::pair(entry.group_change->version, IsGroupRemoval(entry));
-  };
   std::map<std::string, const Revocation*> changes;
   for (auto [index, end] = group_changes_.equal_range(name); index != end; ++index) {
     if (const Revocation& entry = entries_.at(index->second); issued_at <= entry.issued_until) {
       const Revocation*& latest = changes[entry.group_change->group];
-      latest = latest == nullptr || get_rank(entry) > get_rank(*latest) ? &entry : latest;
+      latest = latest == nullptr || GetGroupRank(entry) > GetGroupRank(*latest) ? &entry : latest;
     }
   }
+  return changes;
+}
+
+std::vector<const Revocation*> RevocationSet::ListEquivalentChanges(
+    const Revocation& change) const {
+  std::vector<const Revocation*> changes;
+  std::pair<uint32_t, bool> contrary_rank;
+  for (auto [index, end] = group_changes_.equal_range(change.name); index != end; ++index) {
+    const Revocation& entry = entries_.at(index->second);
+    if (entry.group_change->group != change.group_change->group) {
+      continue;
+    }
+    if (IsGroupRemoval(entry) != IsGroupRemoval(change)) {
+      contrary_rank = std::max(contrary_rank, GetGroupRank(entry));
+    } else if (entry.issued_until >= change.issued_until) {
+      changes.push_back(&entry);
+    }
+  }
+  std::erase_if(changes,
+                [&](const Revocation* entry) { return GetGroupRank(*entry) < contrary_rank; });
   return changes;
 }
 

@@ -89,6 +89,9 @@ class RevocationSet {
   // Keyed by the group: the change that applies to the certificate of `name` from `issued_at`.
   std::map<std::string, const Revocation*> FindGroupChanges(const std::string& name,
                                                             WallTime issued_at) const;
+  // The changes, including `change`, that have its effect on all of its certificates, and that no
+  // contrary one outranks. Each of them would apply without the others.
+  std::vector<const Revocation*> ListEquivalentChanges(const Revocation& change) const;
 
   bool IsRevoked(const Certificate& certificate) const {
     return FindRevocation(certificate) != nullptr;
