@@ -60,7 +60,7 @@ bool IsTreeUnwritable(const transfer::Directory& root, const std::string& path) 
 // An administrator may own the root, and give the daemon only directories or disks at any depth.
 // So this fails only if every write must fail.
 Result<> CheckShareAcceptsWrites(const transfer::Directory& root) {
-  const Result<> disk_status = CheckDiskAcceptsWrites(root);
+  Result<> disk_status = CheckDiskAcceptsWrites(root);
   if (disk_status) {
     return IsTreeUnwritable(root, ".") ? root.CheckAccess(/*includes_writing=*/true) : Result<>();
   }
