@@ -59,6 +59,7 @@ class Campaign:
             write_texts(self.shares[london] / str(build), {"a": str(build)})
         self.events = []
         self.build_count = 0
+        self.is_origin_restored = False
 
     def read_builds(self):
         builds = {}
@@ -70,6 +71,7 @@ class Campaign:
 
     def publish(self, build):
         self.events.append((None, build))
+        self.is_origin_restored = False
         # Any other change would publish the whole state of a restored share.
         link = self.shares[self.london].with_name("next")
         link.symlink_to(build)
@@ -93,6 +95,7 @@ class Campaign:
 
     def restore_node(self):
         node = self.random.choice(self.offices + self.homes)
+        self.is_origin_restored |= node is self.london
         node.stop(signal.SIGKILL)
         for path in self.list_directories(node):
             shutil.rmtree(path)
@@ -107,6 +110,12 @@ class Campaign:
     def reload_home(self):
         home = self.random.choice(self.homes)
         home.config["mirror"][0]["max_rate_mbit"] = self.random.randint(1, 1000)
+        home.reload()
+
+    def change_excludes(self):
+        """Each list of patterns has its own scanner and history, which no backup may have."""
+        home = self.random.choice(self.homes)
+        home.config["mirror"][0]["exclude"] = self.random.choice([[], ["/logs"], ["/saves"]])
         home.reload()
 
     def toggle_lag(self):
@@ -124,7 +133,8 @@ class Campaign:
     def run_step(self):
         self.random.choice([self.publish_build, self.publish_build, self.publish_build,
                             self.roll_back, self.restore_node, self.restart_node, self.reload_home,
-                            self.toggle_lag, self.fail_over, self.fail_over])()
+                            self.toggle_lag, self.fail_over, self.fail_over, self.change_excludes,
+                            self.change_excludes])()
         for _ in range(self.random.choice([1, 10, 30])):
             self.read_builds()
             time.sleep(0.05)
@@ -133,8 +143,11 @@ class Campaign:
         for node in self.offices:
             node.config.get("mirror", [{}])[0].pop("hours", None)
             update_share(node, allow=["*"])
-        self.publish_build()
-        expected = {home.name: str(self.build_count) for home in self.homes}
+        # A new build would also release a mirror that refuses the present one.
+        if self.is_origin_restored or not self.events:
+            self.publish_build()
+        build = os.readlink(self.shares[self.london] / "latest")
+        expected = {home.name: build for home in self.homes}
         wait_until(lambda: self.read_builds() == expected, f"the homes have {expected}")
         wait_until(lambda: all(get_mirror(node)["state"] == "current"
                                for node in self.offices[1:] + self.homes), "all are current")
@@ -151,4 +164,7 @@ def test_mirrors_keep_the_order_of_publication_and_converge(cluster, office, see
         campaign.run_step()
         assert find_regression(campaign.events) is None
     campaign.converge()
+    for _ in range(4):
+        campaign.change_excludes()
+        campaign.converge()
     assert find_regression(campaign.events) is None

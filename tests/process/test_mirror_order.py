@@ -52,6 +52,14 @@ class Studio:
         self.open_paris()
         update_share(self.london, allow=["node:paris"])
 
+    def install_old_record(self):
+        """Stops the home, and gives it release 0.3.0's record of builds 1 and 2 from london."""
+        self.home.stop()
+        [record] = self.home.state_directory.glob("mirror-*.publication")
+        record.unlink()
+        shutil.rmtree(record.with_name(f".{record.name}.generation"), ignore_errors=True)
+        shutil.copyfile(REPOSITORY / "tests/fixtures/mirror-0.3.0.publication", record)
+
     def expect_refusal(self, build, problem="paris lags"):
         wait_until(lambda: problem in get_mirror(self.home)["problem"]
                    or read_texts(self.copy) != {"a": build}, f"the mirror reports {problem!r}")
@@ -305,11 +313,7 @@ def test_new_mirror_replaces_newer_files_once_all_offices_agree(studio):
 def test_record_of_release_0_3_0_keeps_its_order(studio):
     studio.cluster.start()
     studio.deliver("2")
-    studio.home.stop()
-    [record] = studio.home.state_directory.glob("mirror-*.publication")
-    record.unlink()
-    shutil.rmtree(record.with_name(f".{record.name}.generation"), ignore_errors=True)
-    shutil.copyfile(REPOSITORY / "tests/fixtures/mirror-0.3.0.publication", record)
+    studio.install_old_record()
     # Only that record says that this build, whose files are the newest, has been replaced.
     publish_build(studio.paris_share, "1", {"a": "1"})
     studio.fail_over()

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "io/copy_detection.h"
+#include "io/durable_file.h"
 #include "transfer/field_codec.h"
 
 namespace vantage::transfer {
@@ -28,8 +28,9 @@ std::optional<Publication> PublicationHistory::LoadLatest(const Request& request
              : std::nullopt;
 }
 
-bool PublicationHistory::IsRestored(const Request& request) const {
-  return HasPreservedModificationTime(GetFilePath(request));
+ScanClock& PublicationHistory::OpenClock(const std::string& share) {
+  const std::lock_guard lock(mutex_);
+  return clocks_.try_emplace(share, directory_ / "clocks" / share).first->second;
 }
 
 void PublicationHistory::StoreLatest(const Request& request, const Publication& publication,
@@ -60,7 +61,9 @@ void PublicationHistory::EvictOldestFile() const {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
        entry.increment(error)) {
-    files.emplace_back(entry->last_write_time(error), entry->path());
+    if (entry->is_regular_file(error)) {
+      files.emplace_back(entry->last_write_time(error), entry->path());
+    }
   }
   if (files.size() >= kMaxFileCount) {
     std::filesystem::remove(std::ranges::min(files).second, error);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <stop_token>
 
+#include "mirror/scan_clock.h"
 #include "mirror/source_state.h"
 
 namespace vantage::transfer {
@@ -17,11 +19,11 @@ class PublicationHistory {
 
   // Returns nothing if the file of `request` is missing or damaged.
   std::optional<Publication> LoadLatest(const Request& request);
-  // True if that file is from a backup.
-  bool IsRestored(const Request& request) const;
   // Stores nothing after `stop`, because another scanner may then have taken over.
   void StoreLatest(const Request& request, const Publication& publication,
                    const std::stop_token& stop);
+  // The first call for `share` reads or creates its file.
+  ScanClock& OpenClock(const std::string& share);
 
  private:
   std::filesystem::path GetFilePath(const Request& request) const;
@@ -29,6 +31,8 @@ class PublicationHistory {
 
   const std::filesystem::path directory_;
   std::mutex mutex_;
+  // By share.
+  std::map<std::string, ScanClock> clocks_;
 };
 
 // Returns the publication that follows `latest` once a scan has found `scanned`, which has no

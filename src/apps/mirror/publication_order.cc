@@ -69,11 +69,12 @@ bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
     // Unless its origin has seen it replace another version, `current` can be a rollback from
     // `offered` while nobody was watching.
     return (!current.ancestors.empty() && !IsRepeated(current)) ||
-           std::max(offered.scan_time_ns, offered.change_time_ns) > current.change_time_ns;
+           std::max(offered.discovery_time_ns, offered.change_time_ns) > current.change_time_ns;
   }
   // If neither origin has had the other's version, only the files can tell.
-  return current_count == 1 && offered.file_time_ns > current.file_time_ns &&
-         offered.change_time_ns > current.change_time_ns;
+  return current_count == 1 && offered.change_time_ns > current.change_time_ns &&
+         (offered.file_time_ns > current.file_time_ns ||
+          (offered.file_time_ns == current.file_time_ns && context.has_origin_retired));
 }
 
 // Adds the versions of `current` that the origin of `successor` has missed or forgotten.

@@ -9,6 +9,9 @@ namespace vantage::transfer {
 struct OrderContext {
   // The mirror names its source, so that no other origin competes with the offered one.
   bool has_named_source = false;
+  // The origin of the copy no longer publishes the path, so waiting would never order builds with
+  // fixed times.
+  bool has_origin_retired = false;
   // Since 1970.
   uint64_t now_ns = 0;
 };

@@ -20,6 +20,7 @@ Publication Publish(const std::string& origin, std::string_view builds, uint64_t
     latest = AppendPublication(latest, {.identity = {Version{static_cast<uint8_t>(build)}},
                                         .origin_node = origin,
                                         .scan_time_ns = time_ns,
+                                        .discovery_time_ns = time_ns,
                                         .change_time_ns = time_ns,
                                         .storage_id = 1});
   }
@@ -100,6 +101,14 @@ TEST(PublicationOrderTest, OldBuildAtAReinstalledOriginIsNoRollback) {
   restored.storage_id = republished.storage_id = 2;
   EXPECT_FALSE(IsTaken(Publish("london", "12"), restored));
   EXPECT_TRUE(IsTaken(Publish("london", "12"), republished));
+}
+
+TEST(PublicationOrderTest, RetiredOriginYieldsToALaterPublicationWithFixedTimes) {
+  const OrderContext context{.has_origin_retired = true, .now_ns = kNowNs};
+  const Publication current = Publish("london", "12");
+  EXPECT_TRUE(ComputeSuccessor(current, Publish("paris", "3", 200), context));
+  EXPECT_FALSE(ComputeSuccessor(current, Publish("paris", "3"), context));
+  EXPECT_FALSE(ComputeSuccessor(current, Publish("paris", "1", 200), context));
 }
 
 TEST(PublicationRecordTest, DetectsEachChangedByte) {

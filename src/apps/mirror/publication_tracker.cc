@@ -42,9 +42,19 @@ Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
   if (current == nullptr) {
     return offered;
   }
-  if (std::optional<Publication> successor = ComputeSuccessor(
-          *current, offered,
-          {.has_named_source = !mirror_.from.IsAnycast(), .now_ns = ReadWallClockNs()})) {
+  const bool is_forwarded_by_origin = node == current->origin_node && node != offered.origin_node;
+  // Release 0.3.0 took an office for the origin of a part of its mirror, and followed its changes.
+  const bool has_wrong_origin = is_forwarded_by_origin && current->scan_time_ns == 0;
+  OrderContext context{.has_named_source = !mirror_.from.IsAnycast() || has_wrong_origin,
+                       .has_origin_retired = is_forwarded_by_origin,
+                       .now_ns = ReadWallClockNs()};
+  if (std::optional<Publication> successor = ComputeSuccessor(*current, offered, context)) {
+    return *std::move(successor);
+  }
+  const std::vector<std::string> nodes = list_nodes();
+  const bool is_unanimous = IsUnanimous(offered.identity.version, nodes);
+  context.has_origin_retired = is_unanimous && std::ranges::count(nodes, current->origin_node) == 0;
+  if (std::optional<Publication> successor = ComputeSuccessor(*current, offered, context)) {
     return *std::move(successor);
   }
   if (!current->origin_node.empty()) {
@@ -53,7 +63,7 @@ Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
                      MaskUnprintable(current->origin_node));
   }
   // No office has anything newer, so the later changes of the copy are its owner's.
-  if (IsUnanimous(offered.identity.version, list_nodes())) {
+  if (is_unanimous) {
     return offered;
   }
   return MakeError(

@@ -37,7 +37,7 @@ SourceScanner::SourceScanner(std::shared_ptr<Context> context, std::shared_ptr<c
 void SourceScanner::Run(const std::stop_token& stop,
                         const std::function<void(const SourceState&)>& publish) {
   publication_ = context_->history.LoadLatest(request_);
-  is_restored_ = publication_ && context_->history.IsRestored(request_);
+  clock_ = &context_->history.OpenClock(request_.share);
   SourceState state;
   for (Duration delay{}; SleepUnlessStopped(stop, delay);) {
     const Instant start_time = ReadMonotonicClock();
@@ -70,6 +70,8 @@ void SourceScanner::Run(const std::stop_token& stop,
 
 Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& stop) {
   const uint64_t previous_symlink_time_ns = symlink_time_ns_;
+  // An unchanged path catches up with the other publications of its share.
+  const uint64_t committed_time_ns = clock_->GetCommittedTime();
   ASSIGN_OR_RETURN(const Source source, OpenWatchedSource());
   ASSIGN_OR_RETURN(const std::string root_stamp, source.GetRoot().GetStatus().map(EncodeStamp));
   const Instant start_time = ReadMonotonicClock();
@@ -105,13 +107,17 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   };
   if (digest == scanned_digest_) {
     change_time_.reset();
+    if (RenewScanTime(committed_time_ns)) {
+      return publication_;
+    }
     return has_new_record ? forward_publication() : std::nullopt;
   }
   change_time_ = change_time_.value_or(start_time);
   if (!is_settled && start_time < *change_time_ + kMaxSettlingTime) {
     return std::nullopt;
   }
-  const uint64_t scan_time_ns = ReadWallClockNs();
+  const uint64_t wall_time_ns = ReadWallClockNs();
+  const uint64_t reserved_time_ns = clock_->ReserveTime();
   // After this, a symlink such as `latest` may move while the files are hashed.
   RETURN_IF_ERROR(source.CheckLocation());
   const Result<SourceSnapshot> snapshot =
@@ -124,15 +130,28 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   if (!snapshot) {
     return tl::unexpected(snapshot.error());
   }
-  ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, *snapshot));
-  // A backup can have a state that its history lacks, which is no more recent than its files.
-  scanned.scan_time_ns = is_restored_ ? scanned.change_time_ns : scan_time_ns;
+  uint64_t write_time_ns = symlink_time_ns_;
+  ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, *snapshot, write_time_ns));
+  if (!publication_digest_ && MayBeRestored() && write_time_ns < clock_->GetRestoreTime()) {
+    // A backup can have a state that its history lacks, which is no more recent than its files.
+    scanned.scan_time_ns = scanned.discovery_time_ns = scanned.change_time_ns;
+  } else {
+    scanned.discovery_time_ns = wall_time_ns;
+    // Without a history, nothing shows that the state is more recent than its files.
+    scanned.scan_time_ns = std::max(
+        reserved_time_ns,
+        publication_ ? wall_time_ns : std::min(wall_time_ns, scanned.change_time_ns));
+  }
   const Publication appended = AppendPublication(publication_, std::move(scanned));
-  if (is_restored_ || publication_ != appended) {
+  if (std::exchange(publication_, appended) != appended) {
     context_->history.StoreLatest(request_, appended, stop);
   }
-  publication_ = appended;
-  is_restored_ = false;
+  // After a change of the stamps, another scanner may have found another state in between.
+  RenewScanTime(std::exchange(publication_digest_, digest) == digest ? committed_time_ns
+                                                                     : reserved_time_ns);
+  if (!mirror_) {
+    clock_->CommitTime(publication_->scan_time_ns);
+  }
   forwarded_record_.reset();
   ASSIGN_OR_RETURN(std::optional<Publication> publication,
                    mirror_ ? forward_publication() : publication_);
@@ -144,8 +163,21 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   return publication;
 }
 
+bool SourceScanner::MayBeRestored() const {
+  return (publication_ ? publication_->scan_time_ns : 0) < clock_->GetRestoreTime();
+}
+
+bool SourceScanner::RenewScanTime(uint64_t time_ns) {
+  if (mirror_ || MayBeRestored() || !publication_ || time_ns <= publication_->scan_time_ns) {
+    return false;
+  }
+  publication_->scan_time_ns = time_ns;
+  return true;
+}
+
 Result<Publication> SourceScanner::DescribeSnapshot(const Source& source,
-                                                    const SourceSnapshot& snapshot) const {
+                                                    const SourceSnapshot& snapshot,
+                                                    uint64_t& write_time_ns) const {
   Publication publication{.origin_path = JoinPath(request_.share, NormalizePath(request_.path)),
                           .change_time_ns = symlink_time_ns_,
                           .storage_id = storage_id_};
@@ -157,6 +189,9 @@ Result<Publication> SourceScanner::DescribeSnapshot(const Source& source,
     return snapshot.manifest.FindEntry(entry.path).map([&](const std::optional<Entry>& scanned) {
       if (scanned && scanned->time_s == entry.time_s && scanned->time_ns == entry.time_ns) {
         publication.IncludeTimes(status);
+        if (status.type != FileType::kDirectory) {
+          write_time_ns = std::max(write_time_ns, ConvertToNs(status.change_time));
+        }
       }
     });
   }));
@@ -177,10 +212,15 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
   const Publication* forwarded = record.GetUpperBound();
   if (record.update && forwarded->identity != local.identity) {
     const std::optional<Sha256Digest>& old_digest = record.update->old_metadata_digest;
-    const bool is_unchanged =
-        record.publication && old_digest &&
-        old_digest == LocalCopy(mirror, config_->state_directory, stop).ComputeMetadataDigest();
-    forwarded = is_unchanged ? &*record.publication : nullptr;
+    LocalCopy copy(mirror, config_->state_directory, stop);
+    if (record.publication && old_digest && old_digest == copy.ComputeMetadataDigest()) {
+      forwarded = &*record.publication;
+    } else if (inner_path.empty() ||
+               copy.DescribeContent().value_or(Publication()).identity.version !=
+                   forwarded->identity.version) {
+      // Only the whole copy shows that an unrecorded update has committed.
+      forwarded = nullptr;
+    }
   }
   if (forwarded == nullptr || forwarded->origin_node.empty()) {
     // A member must not learn this node's paths, which the mirror's own status has.
@@ -198,6 +238,7 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
   local.origin_node = forwarded->origin_node;
   local.origin_path = JoinPath(forwarded->origin_path, inner_path);
   local.scan_time_ns = forwarded->scan_time_ns;
+  local.discovery_time_ns = forwarded->discovery_time_ns;
   local.storage_id = forwarded->storage_id;
   return local;
 }

@@ -39,8 +39,15 @@ class SourceScanner {
   Result<std::optional<Publication>> Poll(const std::stop_token& stop);
   // Also sets `symlink_time_ns_`, `storage_id_` and `mirror_`.
   Result<Source> OpenWatchedSource();
-  // Leaves the ancestors and the scan time empty.
-  Result<Publication> DescribeSnapshot(const Source& source, const SourceSnapshot& snapshot) const;
+  // Leaves the ancestors, the scan time and the discovery time empty. Raises `write_time_ns` to the
+  // latest change of a file's inode.
+  Result<Publication> DescribeSnapshot(const Source& source, const SourceSnapshot& snapshot,
+                                       uint64_t& write_time_ns) const;
+  // True if `publication_` is missing or precedes the last restore of this node.
+  bool MayBeRestored() const;
+  // Raises the scan time of `publication_`, which is still the state of the path, unless it may be
+  // restored or is mirrored. Returns true if it has changed.
+  bool RenewScanTime(uint64_t time_ns);
   // That of `mirror_`. It is empty if it cannot be read.
   PublicationRecord LoadMirrorRecord() const;
   // Returns `local` with the origin and the scan time that `record` has for the copy.
@@ -67,8 +74,10 @@ class SourceScanner {
   std::optional<PublicationRecord> forwarded_record_;
   // As this node has seen the path, even if that is mirrored.
   std::optional<Publication> publication_;
-  // Until the first scan, if `publication_` is from a backup.
-  bool is_restored_ = false;
+  // The stamps at which this scanner last found `publication_`.
+  std::optional<Sha256Digest> publication_digest_;
+  // Set by Run().
+  ScanClock* clock_ = nullptr;
   WorkPacer walk_pacer_;
   WorkPacer scan_pacer_;
   // Set while a change is not yet published.

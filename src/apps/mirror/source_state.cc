@@ -40,9 +40,12 @@ void Publication::DropOldestAncestors() {
   }
 }
 
-uint64_t GetModificationTimeNs(const FileStatus& status) {
-  const FileTime time = std::min(status.modification_time, status.change_time);
+uint64_t ConvertToNs(const FileTime& time) {
   return time.seconds < 0 ? 0 : (time.seconds * uint64_t{std::nano::den}) + time.nanoseconds;
+}
+
+uint64_t GetModificationTimeNs(const FileStatus& status) {
+  return ConvertToNs(std::min(status.modification_time, status.change_time));
 }
 
 uint64_t ReadWallClockNs() { return GetNativeFileSystem().GetTime().time_since_epoch().count(); }

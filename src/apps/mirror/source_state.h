@@ -42,9 +42,11 @@ struct Publication {
   std::string origin_path;
   // The versions that the path had before, oldest first.
   std::vector<Version> ancestors;
-  // When the origin found this state. It increases even if the clock does not, and is zero for a
+  // When the origin last had this state, by the ScanClock of its share. It is zero for a
   // publication from release 0.3.0.
   uint64_t scan_time_ns = 0;
+  // When the origin first found this state, by its wall clock.
+  uint64_t discovery_time_ns = 0;
   // The latest modification of a file in the source.
   uint64_t file_time_ns = 0;
   // As that, but also of the symlinks in the source and on its path.
@@ -60,6 +62,8 @@ struct Publication {
   bool operator==(const Publication&) const = default;
 };
 
+// Zero for a time before 1970.
+uint64_t ConvertToNs(const FileTime& time);
 // Limited by the change time, because a modification time can be set to the future.
 uint64_t GetModificationTimeNs(const FileStatus& status);
 uint64_t ReadWallClockNs();

@@ -80,8 +80,14 @@ void WatchServer::Serve(client::Listener& listener, const std::stop_token& stop)
       recent_watches_.clear();
       std::ranges::for_each(subscribers_, [](Subscriber& subscriber) { subscriber.watch.reset(); });
     }
-    config_ = mailbox_->config;
+    const bool has_new_config = std::exchange(config_, mailbox_->config) != mailbox_->config;
     lock.unlock();
+    if (has_new_config) {
+      // Every backup must have the clocks, and a restore must be detected before the next change.
+      for (const ShareConfig& share : config_->shares) {
+        context_->history.OpenClock(share.name);
+      }
+    }
     const bool is_sweep_due = ReadMonotonicClock() >= sweep_time;
     if (is_sweep_due) {
       sweep_time = ReadMonotonicClock() + kSweepInterval;

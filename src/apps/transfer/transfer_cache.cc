@@ -1,5 +1,10 @@
 #include "transfer/transfer_cache.h"
 
+#include <utility>
+
+#include "base/units.h"
+#include "file_system/activity.h"
+
 namespace vantage::transfer {
 namespace {
 
@@ -53,10 +58,24 @@ void TransferCache::StoreValue(const Sha256Digest& key, ByteView value) {
 Result<Bytes> TransferCache::FindOrComputeValue(const Sha256Digest& key,
                                                 const std::function<Result<Bytes>()>& compute) {
   std::unique_lock lock(active_keys_mutex_);
-  key_released_.wait(lock, [&] { return active_keys_.insert(key).second; });
+  for (uint64_t reported_step_count = 0;
+       !key_released_.wait_for(lock, 100ms, [&] { return active_keys_.try_emplace(key).second; });) {
+    if (const uint64_t count = active_keys_.at(key);
+        std::exchange(reported_step_count, count) != count) {
+      lock.unlock();
+      ReportActivity();
+      lock.lock();
+    }
+  }
+  std::atomic<uint64_t>& step_count = active_keys_.at(key);
   lock.unlock();
   const std::optional<Bytes> cached_value = FindValue(key);
-  Result<Bytes> value = cached_value ? *cached_value : compute();
+  // A thread that always follows another one through a file does no file I/O of its own.
+  ReportActivity();
+  Result<Bytes> value = [&] {
+    const ActivityObserver observer([&] { ++step_count; });
+    return cached_value ? *cached_value : compute();
+  }();
   if (!cached_value && value) {
     StoreValue(key, *value);
   }

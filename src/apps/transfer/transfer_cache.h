@@ -1,11 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 
 #include "crypto/hash.h"
 #include "transfer/database.h"
@@ -26,7 +27,8 @@ class TransferCache {
 
   std::optional<Bytes> FindValue(const Sha256Digest& key);
   void StoreValue(const Sha256Digest& key, ByteView value);
-  // Of the threads that miss one key at the same time, only one calls `compute`.
+  // Of the threads that miss one key at the same time, only one calls `compute`. Its file I/O
+  // counts as activity of the others too.
   Result<Bytes> FindOrComputeValue(const Sha256Digest& key,
                                    const std::function<Result<Bytes>()>& compute);
 
@@ -40,8 +42,8 @@ class TransferCache {
   std::optional<Database> database_;
   std::mutex active_keys_mutex_;
   std::condition_variable key_released_;
-  // At most one per thread.
-  std::set<Sha256Digest> active_keys_;
+  // At most one per thread, with the number of steps of file I/O that this thread has completed.
+  std::map<Sha256Digest, std::atomic<uint64_t>> active_keys_;
 };
 
 }  // namespace vantage::transfer

@@ -7,6 +7,8 @@
 #include <fstream>
 #include <thread>
 
+#include "file_system/activity.h"
+
 namespace vantage::transfer {
 namespace {
 
@@ -66,6 +68,25 @@ TEST_F(TransferCacheTest, ConcurrentMissesComputeOnce) {
   }
   threads.clear();
   EXPECT_EQ(compute_count, 1);
+}
+
+TEST_F(TransferCacheTest, WaitingThreadInheritsTheActivityOfTheComputingOne) {
+  TransferCache cache(directory_);
+  std::atomic<bool> has_observed = false;
+  std::jthread waiter;
+  const auto compute = [&] {
+    waiter = std::jthread([&] {
+      const ActivityObserver observer([&] { has_observed = true; });
+      EXPECT_TRUE(cache.FindOrComputeValue({}, [&] { return value_; }));
+    });
+    for (int count = 0; count < 3000 && !has_observed; ++count) {
+      ReportActivity();
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    EXPECT_TRUE(has_observed);
+    return value_;
+  };
+  EXPECT_TRUE(cache.FindOrComputeValue({}, compute));
 }
 
 }  // namespace
