@@ -116,8 +116,10 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   if (!is_settled && start_time < *change_time_ + kMaxSettlingTime) {
     return std::nullopt;
   }
-  const uint64_t wall_time_ns = ReadWallClockNs();
-  const uint64_t reserved_time_ns = clock_->ReserveTime();
+  ScanTimes times{ReadWallClockNs(), clock_->ReserveTime()};
+  // After a change of the stamps, another scanner may have found another state in between.
+  times.renewal_time_ns =
+      digest == publication_digest_ ? committed_time_ns : times.reserved_time_ns;
   // After this, a symlink such as `latest` may move while the files are hashed.
   RETURN_IF_ERROR(source.CheckLocation());
   const Result<SourceSnapshot> snapshot =
@@ -130,28 +132,8 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   if (!snapshot) {
     return tl::unexpected(snapshot.error());
   }
-  uint64_t write_time_ns = symlink_time_ns_;
-  ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, *snapshot, write_time_ns));
-  if (!publication_digest_ && MayBeRestored() && write_time_ns < clock_->GetRestoreTime()) {
-    // A backup can have a state that its history lacks, which is no more recent than its files.
-    scanned.scan_time_ns = scanned.discovery_time_ns = scanned.change_time_ns;
-  } else {
-    scanned.discovery_time_ns = wall_time_ns;
-    // Without a history, nothing shows that the state is more recent than its files.
-    scanned.scan_time_ns = std::max(
-        reserved_time_ns,
-        publication_ ? wall_time_ns : std::min(wall_time_ns, scanned.change_time_ns));
-  }
-  const Publication appended = AppendPublication(publication_, std::move(scanned));
-  if (std::exchange(publication_, appended) != appended) {
-    context_->history.StoreLatest(request_, appended, stop);
-  }
-  // After a change of the stamps, another scanner may have found another state in between.
-  RenewScanTime(std::exchange(publication_digest_, digest) == digest ? committed_time_ns
-                                                                     : reserved_time_ns);
-  if (!mirror_) {
-    clock_->CommitTime(publication_->scan_time_ns);
-  }
+  RETURN_IF_ERROR(RecordScan(source, *snapshot, times, stop));
+  publication_digest_ = digest;
   forwarded_record_.reset();
   ASSIGN_OR_RETURN(std::optional<Publication> publication,
                    mirror_ ? forward_publication() : publication_);
@@ -161,6 +143,31 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   next_scan_time_ = snapshot->stamp_digest ? std::nullopt : std::optional(end_time + scan_interval);
   change_time_.reset();
   return publication;
+}
+
+Result<> SourceScanner::RecordScan(const Source& source, const SourceSnapshot& snapshot,
+                                   const ScanTimes& times, const std::stop_token& stop) {
+  uint64_t write_time_ns = symlink_time_ns_;
+  ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, snapshot, write_time_ns));
+  if (!publication_digest_ && MayBeRestored() && write_time_ns < clock_->GetRestoreTime()) {
+    // A backup can have a state that its history lacks, which is no more recent than its files.
+    scanned.scan_time_ns = scanned.discovery_time_ns = scanned.change_time_ns;
+  } else {
+    scanned.discovery_time_ns = times.wall_time_ns;
+    // Without a history, nothing shows that the state is more recent than its files.
+    scanned.scan_time_ns = std::max(
+        times.reserved_time_ns,
+        publication_ ? times.wall_time_ns : std::min(times.wall_time_ns, scanned.change_time_ns));
+  }
+  const Publication appended = AppendPublication(publication_, std::move(scanned));
+  if (std::exchange(publication_, appended) != appended) {
+    context_->history.StoreLatest(request_, appended, stop);
+  }
+  RenewScanTime(times.renewal_time_ns);
+  if (!mirror_) {
+    clock_->CommitTime(publication_->scan_time_ns);
+  }
+  return {};
 }
 
 bool SourceScanner::MayBeRestored() const {

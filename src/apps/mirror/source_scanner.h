@@ -35,6 +35,14 @@ class SourceScanner {
   void Run(const std::stop_token& stop, const std::function<void(const SourceState&)>& publish);
 
  private:
+  // From the start of a scan.
+  struct ScanTimes {
+    uint64_t wall_time_ns = 0;
+    uint64_t reserved_time_ns = 0;
+    // The scan time of an unchanged state.
+    uint64_t renewal_time_ns = 0;
+  };
+
   // Returns nothing if the source is unchanged, or is still being written.
   Result<std::optional<Publication>> Poll(const std::stop_token& stop);
   // Also sets `symlink_time_ns_`, `storage_id_` and `mirror_`.
@@ -43,7 +51,10 @@ class SourceScanner {
   // latest change of a file's inode.
   Result<Publication> DescribeSnapshot(const Source& source, const SourceSnapshot& snapshot,
                                        uint64_t& write_time_ns) const;
-  // True if `publication_` is missing or precedes the last restore of this node.
+  // Updates `publication_`, the history and the clock.
+  Result<> RecordScan(const Source& source, const SourceSnapshot& snapshot, const ScanTimes& times,
+                      const std::stop_token& stop);
+  // True if this node has been restored, and has made no publication of the path since.
   bool MayBeRestored() const;
   // Raises the scan time of `publication_`, which is still the state of the path, unless it may be
   // restored or is mirrored. Returns true if it has changed.

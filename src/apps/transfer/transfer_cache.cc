@@ -58,8 +58,8 @@ void TransferCache::StoreValue(const Sha256Digest& key, ByteView value) {
 Result<Bytes> TransferCache::FindOrComputeValue(const Sha256Digest& key,
                                                 const std::function<Result<Bytes>()>& compute) {
   std::unique_lock lock(active_keys_mutex_);
-  for (uint64_t reported_step_count = 0;
-       !key_released_.wait_for(lock, 100ms, [&] { return active_keys_.try_emplace(key).second; });) {
+  for (uint64_t reported_step_count = 0; !key_released_.wait_for(
+           lock, 100ms, [&] { return active_keys_.try_emplace(key).second; });) {
     if (const uint64_t count = active_keys_.at(key);
         std::exchange(reported_step_count, count) != count) {
       lock.unlock();
