@@ -8,7 +8,7 @@ import pytest
 import vantage
 from cluster import connect, wait_until
 from members import open_stream, revoke, wait_until_voting
-from policies import apply_policy, format_forward, get_policy_state, wait_for_echo
+from policies import apply_policy, format_forward, get_policy_state, wait_for_echo, write_policy
 from servers import assert_echoes, echo
 
 
@@ -126,9 +126,12 @@ def test_each_office_signs_a_repeated_addition_once(office, start_mesh):
 
 def test_concurrent_repetitions_do_not_conflict(office, start_mesh):
     mesh = start_mesh()
-    with ThreadPoolExecutor() as pool:
-        for _ in range(4):
-            list(pool.map(mesh.apply_changes, (office, mesh.paris)))
+    policy_path = write_policy(office, format_forward("node:home-17", mesh.address))
+    with ThreadPoolExecutor(max_workers=4) as pool:
+        for command in (("group", "add", "leads", "home-17"), ("policy", "apply", policy_path)):
+            futures = [pool.submit(node.run, *command) for node in (office, mesh.paris) * 6]
+            for future in futures:
+                future.result()
     assert mesh.list_leads() == ["home-17"]
 
 
