@@ -1,6 +1,6 @@
 # One office's refusal was final although another office could serve
 
-**Found by** an independent, model-run test (core2-1, core2-7). The nearest office refused a home, so its streams to `SERVICE.any` normally moved on.
+**Found by** an independent, model-run test. The nearest office refused a home, so its streams to `SERVICE.any` normally moved on.
 They failed with `denied` or `connection_refused` for 3 s around the home's own outage, and for 1.7 s while the other office restarted gracefully.
 
 **Cause.** After a refusal, a stream waited only for the check of an unconfirmed report. The home's outage had failed its checks of all offices,

@@ -4,8 +4,8 @@
 
 | Report | Symptom | Cause | Fix |
 |---|---|---|---|
-| clients2-1 | After a fork during `AsyncClient.open()`, a killed server's streams hung and its name stayed taken | The fork handler knew a socket only once its worker existed | It knows each socket from its creation, under a lock that `fork` takes |
-| clients2-3 | A blocked `accept()` missed SIGTERM in 37 of 60 processes after a pause | A library thread could dequeue the signal, which woke no wait of the main thread | Both threads block all asynchronous signals |
+| Fork | After a fork during `AsyncClient.open()`, a killed server's streams hung and its name stayed taken | The fork handler knew a socket only once its worker existed | It knows each socket from its creation, under a lock that `fork` takes |
+| Signals | A blocked `accept()` missed SIGTERM in 37 of 60 processes after a pause | A library thread could dequeue the signal, which woke no wait of the main thread | Both threads block all asynchronous signals |
 
 **Cost.** None. By reading, the C++ library has both windows too; they are not reproduced or changed.
 

@@ -7,7 +7,7 @@
 | connectors-14 | During a reload that reused a service's name, a request reached another host's server |
 | connectors-4, packages-6 | A UDP flow, or a connection to a policy's service, outlived its port or host name |
 | connectors-7 | A connection kept the groups of its PROXY header after a removal |
-| operator2-1 | A policy's service that could not start applied its `allow` list to the program that had its name |
+| A later test | A policy's service that could not start applied its `allow` list to the program that had its name |
 
 **Cause.** A stream remembered only a service's name. The host name was resolved once, at the open, from a table that followed
 the services by one turn. Later checks looked the name up in the configuration, which also has services that are not in effect.
