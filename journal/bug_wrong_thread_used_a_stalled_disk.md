@@ -7,6 +7,7 @@
   And a thread pool that could not start a thread ran its tasks on the caller, which could be the loop. All shares had one limit of threads.
 - **Fix:** The task that ends a download releases its files, so the last reference holds only memory. No pool runs a task on its caller. A download reserves one
   thread of its device's pool when it is admitted, and is refused with `overloaded` if there is none. A piece without a thread is rejected, and stays on offer. Each share has its own 1,024 threads.
-- **Cost:** One idle thread for each device with waiting downloads. At the thread limit, files that a holding has dropped stay open until a later task gets a thread.
+  It has its own pools too, since another independent test blocked a local disk's pool with a file server that was mounted inside one share.
+- **Cost:** One idle thread for each share and device with waiting downloads. At the thread limit, files that a holding has dropped stay open until a later task gets a thread.
 - **Tests:** `ThreadPoolTest`, `test_ended_downloads_close_their_files_on_the_threads_of_their_device`,
-  `test_other_share_works_while_a_stalled_one_has_all_its_threads`.
+  `test_other_share_works_while_a_stalled_one_has_all_its_threads`, `test_stalled_mount_inside_a_share_delays_no_other_share_on_its_disk`.

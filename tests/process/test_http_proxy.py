@@ -317,6 +317,21 @@ def test_upload_ends_the_connection_if_its_server_keeps_none(start_proxy):
         may_close.set()
 
 
+def test_response_to_an_upload_outlasts_an_immediate_reset(start_proxy):
+    def serve(connection):
+        receive_header(connection)
+        receive_exactly(connection, 4)
+        connection.sendall(OK_HEADER % 0)
+        abort(connection)
+
+    proxy = start_proxy(web=serve)
+    for _ in range(50):
+        with connect(proxy) as connection:
+            connection.sendall(format_request(b"web", b"Content-Length: 4\r\n", b"PUT") + b"body")
+            assert b" 200 " in receive_header(connection)
+            assert receive_until_end(connection) == (b"", "eof")
+
+
 def test_connection_outlasts_a_server_that_ends_after_each_upload(start_proxy):
     def serve(connection):
         receive_header(connection)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import vantage
-from background_transfers import start_commands, wait_for_success
+from background_transfers import count_started_files, start_commands, wait_for_success
 from cluster import TIMEOUT, VANTAGE, connect, wait_until
 from disks import (create_ext4_disk, freeze_disk, mount_directory, requires_loop_devices,
                    run_file_server)
@@ -127,7 +127,7 @@ def start_paused_downloads(home, share, local, download_count):
             for index in range(download_count)]
 
 
-def count_closing_threads(node):
+def count_blocked_threads(node):
     count = 0
     for path in Path(f"/proc/{node.process.pid}/task").glob("*/wchan"):
         with contextlib.suppress(OSError):
@@ -152,11 +152,29 @@ def test_ended_downloads_close_their_files_on_the_threads_of_their_device(cluste
                 server.send_signal(signal.SIGSTOP)
                 office.config["share"] = shares[1:]
                 office.reload()
-                wait_until(lambda: count_closing_threads(office), "a close() blocks")
+                wait_until(lambda: count_blocked_threads(office), "a close() blocks")
                 home.run("ls", "london:local")
             server.send_signal(signal.SIGCONT)
             office.config["share"] = shares
             office.reload()
+
+
+def test_stalled_mount_inside_a_share_delays_no_other_share_on_its_disk(cluster, office, home,
+                                                                        tmp_path):
+    write_random_file(tmp_path / "backing/data", 30_000_000)
+    share = add_share(office, tmp_path / "share", peer_distribution=False)
+    office.config["share"].append({"name": "local", "allow": ["*"],
+                                   "path": str(write_texts(tmp_path / "local", {"a": "1"}))})
+    (share / "game/inner").mkdir(parents=True)
+    with run_file_server(tmp_path / "backing", share / "game/inner", "-o", "direct_io") as server:
+        cluster.start()
+        copies = [tmp_path / f"copy{index}" for index in range(12)]
+        with start_commands(home, [["get", "--max-rate-mbit=4", "london:builds/game", copy / "game"]
+                                   for copy in copies]):
+            wait_until(lambda: all(map(count_started_files, copies)), "the downloads have begun")
+            server.send_signal(signal.SIGSTOP)
+            wait_until(lambda: count_blocked_threads(office) >= 8, "a pool's threads all block")
+            home.run("get", "london:local/a", tmp_path / "a")
 
 
 def test_other_share_works_while_a_stalled_one_has_all_its_threads(cluster, office, home, forward,

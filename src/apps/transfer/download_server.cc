@@ -51,7 +51,7 @@ struct DownloadServer::Reader {
 
 void DownloadServer::AddDownload(AcceptedDownload download) {
   std::unique_lock lock(mutex_);
-  ThreadPool& pool = pools_[download.device];
+  ThreadPool& pool = pools_[download.pool_key];
   ThreadPool::Reservation reservation = pool.ReserveThread();
   if (!reservation) {
     lock.unlock();

@@ -15,6 +15,9 @@ namespace vantage::transfer {
 // read the source while this function exists.
 using HeaderCompleter = std::function<void(Header& header)>;
 
+// The share and the device of a download's root. Other devices can be mounted below that root.
+using PoolKey = std::pair<std::string, uint64_t>;
+
 // An accepted `get`. Its references must stay valid until `on_end` runs.
 struct AcceptedDownload {
   MessageStream& messages;
@@ -23,7 +26,7 @@ struct AcceptedDownload {
   ExcludeList excludes;
   // Equal only for downloads of one open file or directory with equal patterns.
   std::string source_key;
-  uint64_t device = 0;
+  PoolKey pool_key;
   // Runs before the header is sent. It must not wait, and may return null.
   std::function<HeaderCompleter(const std::shared_ptr<const SharedSnapshot>& snapshot)> on_snapshot;
   // Runs once, and closes the stream. An error has been sent.
@@ -31,7 +34,7 @@ struct AcceptedDownload {
 };
 
 // Serves any number of downloads with one scan at a time for each source, one snapshot for each
-// version, and one ThreadPool for each device, so that a stalled disk delays only its own readers.
+// version, and one ThreadPool for each PoolKey, so that a stalled disk delays no other share.
 class DownloadServer {
  public:
   explicit DownloadServer(TransferCache& cache) : cache_(cache) {}
@@ -71,7 +74,7 @@ class DownloadServer {
   std::mutex mutex_;
   std::map<std::string, SourceState> sources_;
   std::set<std::shared_ptr<Reader>> readers_;
-  std::map<uint64_t, ThreadPool> pools_;
+  std::map<PoolKey, ThreadPool> pools_;
 };
 
 }  // namespace vantage::transfer

@@ -299,7 +299,7 @@ Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& 
                           ExcludeList(request.exclude_patterns),
                           fmt::format("{} {} {} {}", status.device, status.inode, status.mount_id,
                                       AsText(key.Encode())),
-                          status.device};
+                          {request.share, status.device}};
 }
 
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
