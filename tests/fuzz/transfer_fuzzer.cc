@@ -131,7 +131,7 @@ std::vector<Bytes> ListSeedInputs() {
       transfer::PublicationRecord{"builds", transfer::Publication{.origin_node = "london"}}
           .Encode(),
       transfer::FillRecord{{{"assets", "2 1.0 0 0"}}, {{"london:builds", 1}}}.Encode(),
-      transfer::MountRecord{"/mnt/builds", {{"/mnt", "2 1.0 0 0"}}}.Encode(),
+      transfer::MountRecord{"/mnt/builds", {{"/mnt", {"2 1.0 0 0"}}}}.Encode(),
       segment.Encode(),
       EncodeManifest(entries, segment),
       transfer::EncodeHistoryEntry({.id = "1f", .member = "home"}),

@@ -227,18 +227,21 @@ Result<bool> LocalCopy::HasDeletableEntry(const Manifest& entries, const Manifes
   return has_entry;
 }
 
-Result<DeletionGuard> LocalCopy::SelectDeletionGuard(const SourceStorage& storage) const {
+Result<bool> LocalCopy::IsNewStorage(const SourceStorage& storage) const {
   ASSIGN_OR_RETURN(const std::optional<FillRecord> record,
                    FillRecord::Load(mirror_, state_directory_));
+  const auto is_replaced = [&](const SourceStorage& known) {
+    return known.name == storage.name && known.id != (storage.id | SourceStorage::kVerifiedBit);
+  };
+  return record && storage.id != 0 && std::ranges::any_of(record->storages, is_replaced);
+}
+
+Result<DeletionGuard> LocalCopy::SelectDeletionGuard(const SourceStorage& storage) const {
+  ASSIGN_OR_RETURN(const bool is_new_storage, IsNewStorage(storage));
   if (mirror_.allows_empty_source) {
     return DeletionGuard::kNone;
   }
-  const auto is_replaced = [&](const SourceStorage& known) {
-    return known.name == storage.name && known.id != storage.id;
-  };
-  return record && storage.id != 0 && std::ranges::any_of(record->storages, is_replaced)
-             ? DeletionGuard::kNewStorage
-             : DeletionGuard::kEmptySource;
+  return is_new_storage ? DeletionGuard::kNewStorage : DeletionGuard::kEmptySource;
 }
 
 Result<> LocalCopy::RecordFill(const SourceStorage& storage, bool has_pending_deletions) const {
@@ -247,15 +250,16 @@ Result<> LocalCopy::RecordFill(const SourceStorage& storage, bool has_pending_de
   FillRecord record = stored.value_or(FillRecord());
   ASSIGN_OR_RETURN(record.parts, ListCopyParts(mirror_));
   if (storage.id != 0) {
+    const uint64_t id = storage.id | SourceStorage::kVerifiedBit;
     const auto known = std::ranges::find(record.storages, storage.name, &SourceStorage::name);
     if (known == record.storages.end()) {
       // A source chooses the names of the origins that it passes on.
       if (record.storages.size() >= kMaxOriginCount) {
         record.storages.erase(record.storages.begin());
       }
-      record.storages.push_back(storage);
-    } else if (!has_pending_deletions || mirror_.allows_empty_source) {
-      known->id = storage.id;
+      record.storages.push_back({storage.name, id});
+    } else if ((id == storage.id && !has_pending_deletions) || mirror_.allows_empty_source) {
+      known->id = id;
     }
   }
   return record == stored ? Result<>() : record.Store(mirror_, state_directory_);

@@ -33,11 +33,13 @@ class LocalCopy {
   // Call it after a transfer has committed `manifest` without failures. Records nothing if another
   // program has changed the copy since that commit.
   Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest);
+  // True if the copy has followed another storage of the origin of `storage`.
+  Result<bool> IsNewStorage(const SourceStorage& storage) const;
   // Returns what protects the copy's files in an update from `storage`.
   Result<DeletionGuard> SelectDeletionGuard(const SourceStorage& storage) const;
   // Call it after an update from `storage` has committed, so that a share offers the copy. With
   // `has_pending_deletions`, the update could not show that a new storage lacks no file of the
-  // copy.
+  // copy. Nor could it if the ID lacks SourceStorage::kVerifiedBit.
   Result<> RecordFill(const SourceStorage& storage, bool has_pending_deletions = false) const;
   // Needs no source. A copy that has been restored or moved whole becomes filled again. Otherwise
   // its empty parts are marked as incomplete until the next commit, for the readers that cannot see

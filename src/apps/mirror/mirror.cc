@@ -52,7 +52,8 @@ Mirror::Mirror(MirrorConfig mirror, const Config& config, std::shared_ptr<Transf
       config_(config),
       log_(std::move(log)),
       slot_(std::move(slot)),
-      check_pacer_(kCheckIntervalFactor, kMaxCheckInterval) {}
+      check_pacer_(kCheckIntervalFactor, kMaxCheckInterval),
+      review_pacer_(kCheckIntervalFactor, kMaxCheckInterval) {}
 
 void Mirror::Run() {
   // It is joined after the lock's release.
@@ -69,7 +70,7 @@ void Mirror::Run() {
   // The mounts are recorded even if the source never answers. An update reports any problem.
   static_cast<void>(copy_.PinVolume());
   do {
-    static_cast<void>(CheckPath().and_then([&] { return copy_.ReviewUnfilledCopy(); }));
+    ReviewCopy();
     const Result<> status =
         CatchThreadFailure([this]() -> Result<> { return tl::unexpected(FollowAnyNode()); });
     RecordFailure(status.error().ToString());
@@ -120,6 +121,9 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
   }
   for (Duration timeout{};; timeout = kTickInterval) {
     RETURN_IF_ERROR(watch.Poll(timeout));
+    if (ReadMonotonicClock() >= review_time_) {
+      ReviewCopy();
+    }
     const SourceState& state = watch.GetState();
     if (!state.publication && state.problem.empty()) {
       continue;
@@ -131,7 +135,9 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
       RecordFailure(next.error().message, /*is_certain=*/true);
       checked_identity_.reset();
       RETURN_IF_ERROR(tracker_.Load());
-    } else if (next->identity != checked_identity_ || ReadMonotonicClock() >= check_time_) {
+    } else if (next->identity != checked_identity_ || ReadMonotonicClock() >= check_time_ ||
+               GetStorage(*state.publication) != checked_storage_) {
+      checked_storage_ = GetStorage(*state.publication);
       const Result<> status = CheckCopy(watch, *next);
       if (!status && IsSourceError(status.error()) &&
           (update_failure_count_ <= kMaxFailoverCount || !IsPermanentError(status.error())) &&
@@ -154,15 +160,25 @@ Result<Publication> Mirror::SelectPublication(const SourceWatch& watch,
   }
   ASSIGN_OR_RETURN(Publication next,
                    tracker_.SelectSuccessor(node, *state.publication, list_nodes));
-  survey_.SetFollowedNode(node, state.is_stale);
+  const SourceStorage storage = GetStorage(*state.publication);
+  // The update reports a damaged record.
+  const bool is_new_storage = copy_.IsNewStorage(storage).value_or(true);
+  // The mirrors of this copy get that ID, and the copy may have files that the storage lacks.
+  if (GetStorage(next).name == storage.name) {
+    next.storage_id = is_new_storage || !mirror_.deletes_extra_entries
+                          ? storage.id & ~SourceStorage::kVerifiedBit
+                          : storage.id;
+  }
+  const bool is_stuck = state.is_stale || (is_new_storage && update_failure_count_ > 0);
+  survey_.SetFollowedNode(node, is_stuck);
   // An office whose mirror works is worth the wait, or each build would move all homes to its
   // origin.
-  if (state.is_stale) {
+  if (is_stuck) {
     for (const auto& [other_node, offer] : survey_.GetOffers()) {
       if (other_node != node && IsStrictlyLater(offer, next, ReadWallClockNs()) &&
           std::ranges::count(list_nodes(), other_node) != 0) {
-        return MakeError(ErrorCode::kIo, "{} lags behind {}, because its mirror is failing", node,
-                         other_node);
+        return MakeError(ErrorCode::kIo, "{} lags behind {}, because {}", node, other_node,
+                         state.is_stale ? "its mirror is failing" : "its source is on new storage");
       }
     }
   }
@@ -231,10 +247,8 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   const std::string& node = watch.GetNode();
   const SourceIdentity& identity = next.identity;
   const SourceStorage storage = GetStorage(*watch.GetState().publication);
-  // An office that passes a publication on has applied its own guard.
-  const bool is_origin = watch.GetState().publication->origin_node == node;
-  ASSIGN_OR_RETURN(const DeletionGuard deletion_guard,
-                   copy_.SelectDeletionGuard(is_origin ? storage : SourceStorage()));
+  // The guard of an office that passes a publication on covers only the files that it had.
+  ASSIGN_OR_RETURN(const DeletionGuard deletion_guard, copy_.SelectDeletionGuard(storage));
   // A repeated update keeps its problem until it makes progress.
   if (update_failure_count_ == 0) {
     SetState(MirrorState::kUpdating, node);
@@ -309,6 +323,13 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
 void Mirror::SetCurrentConfig(std::shared_ptr<const Config> config) {
   const std::lock_guard lock(mutex_);
   current_config_ = std::move(config);
+}
+
+void Mirror::ReviewCopy() {
+  const Instant start_time = ReadMonotonicClock();
+  static_cast<void>(CheckPath().and_then([&] { return copy_.ReviewUnfilledCopy(); }));
+  const Instant now = ReadMonotonicClock();
+  review_time_ = now + std::max(review_pacer_.ComputeInterval(now - start_time), kMinCheckInterval);
 }
 
 Result<> Mirror::CheckPath() const {

@@ -60,6 +60,8 @@ class Mirror {
   Result<> UpdateCopy(SourceWatch& watch, const Publication& next);
   // True if the running update to `next` should yield to the present `state` of its source.
   bool IsSuperseded(const Publication& next, const SourceState& state) const;
+  // Sets `review_time_`.
+  void ReviewCopy();
   Result<> CheckPath() const;
   bool IsWithinHours() const;
   // Clears the problem.
@@ -79,7 +81,11 @@ class Mirror {
   // The copy is compared with the source then, or as soon as that has another identity.
   Instant check_time_ = kDistantPast;
   std::optional<SourceIdentity> checked_identity_;
+  // The source's storage at that comparison.
+  SourceStorage checked_storage_;
   WorkPacer check_pacer_;
+  Instant review_time_ = kDistantPast;
+  WorkPacer review_pacer_;
   // The updates that IsSuperseded() has stopped since the last one that ended otherwise.
   uint64_t superseded_count_ = 0;
   // Since the last success.

@@ -33,10 +33,14 @@ Result<CopyPart> InspectPart(const MirrorConfig& mirror, const std::string& path
                    GetNativeFileSystem().OpenRoot(absolute_path.generic_string(),
                                                   absolute_path.string(), Confinement::kNone));
   ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, directory->ListChildren());
+  const auto is_ignored = [](const DirectoryEntry& child) {
+    return IsReservedName(child.name) || child.name == kRecoveryDirectoryName;
+  };
   return CopyPart{path,
                   directory->GetVolumeTraits().is_native ? GetDirectoryIdentity(absolute_path) : "",
-                  std::ranges::all_of(children, [](const DirectoryEntry& child) {
-                    return IsReservedName(child.name) || child.name == kRecoveryDirectoryName;
+                  std::ranges::all_of(children, is_ignored),
+                  std::ranges::all_of(children, [&](const DirectoryEntry& child) {
+                    return is_ignored(child) || child.name.starts_with('.');
                   })};
 }
 
@@ -46,7 +50,8 @@ bool HasFilledParts(const FillRecord& record, const std::vector<CopyPart>& parts
   }
   return std::ranges::equal(record.parts, parts, [](const CopyPart& filled, const CopyPart& part) {
     return filled.path == part.path && filled.identity == part.identity &&
-           (filled.is_empty || !part.is_empty);
+           (filled.is_empty || !part.is_empty) &&
+           (filled.has_only_dotfiles || !part.has_only_dotfiles);
   });
 }
 

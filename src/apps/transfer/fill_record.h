@@ -20,6 +20,10 @@ struct SourceStorage {
   // As Publication::storage_id.
   uint64_t id = 0;
 
+  // In a publication, this bit of the ID is clear if the files may include some that the storage
+  // lacks. A fill record has only IDs with it.
+  static constexpr uint64_t kVerifiedBit = 1;
+
   bool operator==(const SourceStorage&) const = default;
 };
 
@@ -31,6 +35,8 @@ struct CopyPart {
   std::string identity;
   // It is a directory without entries.
   bool is_empty = false;
+  // It is a directory that `rm -r *` would not change.
+  bool has_only_dotfiles = false;
 
   bool operator==(const CopyPart&) const = default;
 };

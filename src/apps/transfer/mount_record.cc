@@ -38,14 +38,16 @@ Result<MountRecord> LoadRecord(const std::filesystem::path& record_path, const s
 }
 
 bool HasStorage(const MountPoints& mount_points, const std::filesystem::path& mount_point,
-                const std::string& identity, bool may_be_replaced) {
+                const MountedStorage& recorded, bool may_be_replaced) {
   const auto found = mount_points.find(mount_point);
   if (found == mount_points.end()) {
     return false;
   }
   const MountedStorage& storage = found->second;
-  return identity.empty() || storage.identity.empty() || storage.identity == identity ||
-         (may_be_replaced && storage.is_whole_file_system);
+  return recorded.identity.empty() || storage.identity.empty() ||
+         storage.identity == recorded.identity ||
+         (may_be_replaced &&
+          (storage.is_whole_file_system || storage.file_system_id == recorded.file_system_id));
 }
 
 }  // namespace
@@ -58,8 +60,11 @@ Result<MountRecord> MountRecord::Decode(ByteView content) {
                          checksum == ComputeFingerprint(reader.PeekRemaining());
   MountRecord record{std::string(reader.ReadText())};
   while (reader.IsValid() && !reader.IsEmpty()) {
-    const std::string mount_point(reader.ReadText());
-    record.identities[mount_point] = format_version == 1 ? "" : reader.ReadText();
+    MountedStorage& storage = record.mount_points[std::string(reader.ReadText())];
+    if (format_version > 1) {
+      storage.identity = reader.ReadText();
+      storage.file_system_id = reader.ReadText();
+    }
   }
   if (!is_intact || !reader.IsValid()) {
     return MakeError(ErrorCode::kIo, "malformed mount record");
@@ -71,9 +76,10 @@ Bytes MountRecord::Encode() const {
   Bytes payload;
   ByteWriter writer(payload);
   writer.WriteText(key);
-  for (const auto& [mount_point, identity] : identities) {
+  for (const auto& [mount_point, storage] : mount_points) {
     writer.WriteText(mount_point.generic_string());
-    writer.WriteText(identity);
+    writer.WriteText(storage.identity);
+    writer.WriteText(storage.file_system_id);
   }
   Bytes content = EncodeFields(kMountRecordVersion, ComputeFingerprint(payload));
   content.insert(content.end(), payload.begin(), payload.end());
@@ -88,17 +94,18 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
   ASSIGN_OR_RETURN(const MountRecord old_record, LoadRecord(record_path, path));
   MountRecord record{key};
   for (const auto& [mount_point, storage] : mount_points) {
-    record.identities[mount_point] = storage.identity;
+    record.mount_points[mount_point] = {.identity = storage.identity,
+                                        .file_system_id = storage.file_system_id};
   }
   std::vector<std::string> unmounted_paths;
-  for (const auto& [mount_point, identity] : old_record.identities) {
+  for (const auto& [mount_point, recorded] : old_record.mount_points) {
     if (old_record.key != key) {
       break;
     }
     const std::string text = mount_point.generic_string();
-    if (HasStorage(mount_points, mount_point, identity, may_be_replaced(text))) {
-      if (std::string& current = record.identities[mount_point]; current.empty()) {
-        current = identity;
+    if (HasStorage(mount_points, mount_point, recorded, may_be_replaced(text))) {
+      if (MountedStorage& current = record.mount_points[mount_point]; current.identity.empty()) {
+        current = recorded;
       }
       continue;
     }
@@ -118,11 +125,11 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
       }
     }
     unmounted_paths.push_back(text);
-    record.identities[mount_point] = identity;
+    record.mount_points[mount_point] = recorded;
   }
   // What the record lacks is mounted now, and the next call tries again.
   if (access == RecordAccess::kUpdate && record != old_record &&
-      (!old_record.key.empty() || !record.identities.empty())) {
+      (!old_record.key.empty() || !record.mount_points.empty())) {
     static_cast<void>(WriteDurableFile(record_path, record.Encode(), ExistingFile::kReplace)
                           .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
   }
@@ -135,14 +142,14 @@ Result<> CheckAncestorsAreMounted(const std::vector<std::filesystem::path>& reco
   for (const std::filesystem::path& record_path : record_paths) {
     // The owner of a damaged record reports it.
     const MountRecord record = LoadRecord(record_path, path).value_or(MountRecord());
-    for (const auto& [mount_point, identity] : record.identities) {
+    for (const auto& [mount_point, recorded] : record.mount_points) {
       if (!GetRelativePath(path, mount_point.generic_string())) {
         continue;
       }
       if (!mount_points) {
         ASSIGN_OR_RETURN(mount_points, ListMountPoints(path));
       }
-      if (!HasStorage(*mount_points, mount_point, identity, /*may_be_replaced=*/true)) {
+      if (!HasStorage(*mount_points, mount_point, recorded, /*may_be_replaced=*/true)) {
         return MakeUnmountedError(mount_point.generic_string(), record_path);
       }
     }
@@ -191,7 +198,7 @@ Result<> MountGuard::CheckMounts(const std::string& path, const ExcludeList& exc
   ASSIGN_OR_RETURN(const MountPoints current, ListMountPoints(path_));
   for (const auto& [mount_point, storage] : *mount_points_) {
     if (OverlapsTree(mount_point.generic_string(), path, excludes) &&
-        !HasStorage(current, mount_point, storage.identity, /*may_be_replaced=*/false)) {
+        !HasStorage(current, mount_point, storage, /*may_be_replaced=*/false)) {
       return MakeError(ErrorCode::kConflict, "the file system at {} is no longer mounted",
                        QuoteText(mount_point.generic_string(), kMaxPathSize));
     }

@@ -18,8 +18,8 @@ namespace vantage::transfer {
 
 struct MountRecord {
   std::string key;
-  // MountedStorage::identity by mount point, parents first.
-  std::map<std::filesystem::path, std::string> identities;
+  // Parents come first. MountedStorage::is_whole_file_system is not stored.
+  MountPoints mount_points;
 
   static Result<MountRecord> Decode(ByteView content);
   Bytes Encode() const;
@@ -30,7 +30,8 @@ struct MountRecord {
 inline constexpr std::string_view kShareMountsDirectoryName = "share-mounts";
 inline constexpr std::string_view kMirrorMountsSuffix = ".mounts";
 
-// True if another whole file system may replace the recorded one at `mount_point`.
+// True if another whole file system, or another directory of the recorded one, may replace the
+// storage at `mount_point`. The bare mount point of a missing disk is neither.
 using ReplacementPredicate = std::function<bool(const std::string& mount_point)>;
 
 // With kRead, the result is the same, and the record stays unchanged.
@@ -44,8 +45,8 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
                                                     const std::string& key, const std::string& path,
                                                     const ReplacementPredicate& may_be_replaced,
                                                     RecordAccess access = RecordAccess::kUpdate);
-// Fails if any of `record_paths` names a mount point at or above `path` that has no whole file
-// system and not its recorded storage. Writes nothing.
+// Fails if any of `record_paths` names a mount point at or above `path` that has neither its
+// recorded storage nor a replacement as in ReplacementPredicate. Writes nothing.
 Result<> CheckAncestorsAreMounted(const std::vector<std::filesystem::path>& record_paths,
                                   const std::string& path);
 // Returns the records of all shares and mirrors, including those that are no longer configured.

@@ -32,6 +32,10 @@ struct MountedStorage {
   std::string identity;
   // False for a bind mount of a subdirectory, which can be the mount point of a missing disk.
   bool is_whole_file_system = false;
+  // Equal for the directories of one file system. A reboot can change it, except on ext4 and Btrfs.
+  std::string file_system_id;
+
+  bool operator==(const MountedStorage&) const = default;
 };
 using MountPoints = std::map<std::filesystem::path, MountedStorage>;
 

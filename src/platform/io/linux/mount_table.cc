@@ -98,10 +98,21 @@ const Mount* FindVisibleMount(const std::vector<Mount>& mounts, const fs::path& 
   }
 }
 
+bool IsLocalDisk(const Mount& mount) {
+  static const std::set<std::string> kDiskTypes = {"btrfs", "ext2", "ext3", "ext4", "f2fs", "xfs"};
+  return kDiskTypes.contains(mount.type);
+}
+
+std::string GetFileSystemId(const Mount& mount) {
+  struct statfs volume{};
+  return IsLocalDisk(mount) && statfs(mount.mount_point.c_str(), &volume) == 0
+             ? fmt::format("{} {}", volume.f_fsid.__val[0], volume.f_fsid.__val[1])
+             : mount.type + mount.device;
+}
+
 // A file server can stall, and a tmpfs is new at each boot, so only their paths identify them.
 std::string GetStorageIdentity(const Mount& mount) {
-  static const std::set<std::string> kDiskTypes = {"btrfs", "ext2", "ext3", "ext4", "f2fs", "xfs"};
-  if (kDiskTypes.contains(mount.type)) {
+  if (IsLocalDisk(mount)) {
     return GetDirectoryIdentity(mount.mount_point);
   }
   // An access replaces it by the real mount.
@@ -207,7 +218,8 @@ Result<MountPoints> ListMountPoints(const fs::path& path) {
     const Mount* parent = FindVisibleMount(mounts, mount_point.parent_path());
     if (parent == nullptr || parent->device != mount.device ||
         ReplacePrefix(mount_point, parent->mount_point, parent->root) != mount.root) {
-      mount_points[mount_point] = {GetStorageIdentity(mount), !mount.root.has_relative_path()};
+      mount_points[mount_point] = {GetStorageIdentity(mount), !mount.root.has_relative_path(),
+                                   GetFileSystemId(mount)};
     }
   }
   return mount_points;
