@@ -44,11 +44,26 @@ The first build refused the copy of an office that had been restored whole, and 
   of 5 runs of `get --delete` succeeded and copied the deletions so far; 0, 4 and 5 with 0.3.0. Between two deletions, the
   tree is exactly one whose owner has deleted those files and stopped, which must be copied. No reader can tell the two
   apart, so the manual names the limit.
+- *The mount record of a removed share blocks a new mirror on its retired disk.* A share that is replaced by a mirror while
+  its disk is unmounted looks the same. The error names the record to delete.
 - *`outcome_unknown` for a conflict.* A conflict that a retry finds is reported as such
   (`test_put_whose_retry_finds_its_precondition_broken_reports_a_conflict`). If the reply with the conflict is lost, the
   transaction may have no record left, and the retry reports `outcome_unknown`. So it does if the destination was deleted or
   its symlink moved. All eight variants gave the same result on 0.3.0. The answer is true, and a better one needs a stored
   record of each refusal.
+
+**An ID that an office passes on.** A second test showed that the guard of the office is no substitute for the mirror's own.
+Only the last option was built.
+
+- *Adopt a new ID only from the origin itself.* After each restoration, every home that names a mirroring office would need
+  `allow_empty_source` at its next deletion.
+- *An office with extra files passes on its old ID.* A home with a file that this office never had would then delete it.
+- *It passes on a derived ID.* Each failover from such an office to the origin would look like a reinstallation.
+- *Chosen: one bit of the ID says that the files are all on that storage.* The guard ignores the bit, and adoption needs it.
+  An office clears it if it has no `delete`, or has yet to adopt the ID itself.
+
+An operator who confirms a loss must now do so at each mirror that has the files, not only at the offices. Old files that an
+office keeps by `exclude` do not clear the bit; that office still has them.
 
 **Cost in time.** A repeated `get` of an offered mirror with one file, on loopback at a load of 40; medians of 60 in three
 alternating runs: 17.1, 16.3 and 11.4 ms with 0.3.0, and 14.8, 15.7 and 11.4 ms now. Nothing is added for each file, so large trees

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from cluster import wait_until
 from disks import mount_directory, mount_tmpfs
+from known_bugs import check_promise, mark_known_bug
 from shares import add_share, read_texts, requires_root, update_share, write_texts
 from test_mirror_absence import reinstall_share_state, wait_for_problem
 from test_mirror_order import Studio
@@ -100,9 +101,22 @@ def test_connected_mirror_marks_its_emptied_copy(home, share, upload, obstacle):
     assert read_texts(upload.destination) == {"assets/a": "1", "scene": "1"}
 
 
+@mark_known_bug("a put recognizes an emptied copy only once its daemon has marked it",
+                is_deterministic=False)
+def test_put_refuses_a_copy_that_has_just_been_emptied(home, share, upload):
+    write_texts(share / "latest", {"a": "1"})
+    copy = set_mirror(home, write_texts(upload.source, {"scene": "1"}) / "assets")
+    wait_for_state(home, "current")
+    upload.run()
+    (copy / "a").unlink()
+    home.run(*upload.get_arguments(), "--delete", expected_code=None)
+    check_promise("assets/a" in read_texts(upload.destination), "the put has deleted assets/a")
+
+
 def test_copy_that_has_only_its_dotfiles_left_is_not_offered(cluster, office, home, tmp_path):
     write_texts(add_share(office, tmp_path / "share"), {"latest/a": "1", "latest/.config": "1"})
-    copy = set_mirror(home, add_share(home, tmp_path / "offered", allow=["*"], allow_write=[]) / "game")
+    offered = add_share(home, tmp_path / "offered", allow=["*"], allow_write=[])
+    copy = set_mirror(home, offered / "game")
     cluster.start()
     wait_for_state(home, "current")
     set_mirror(home, copy, hours=format_hours(2, 3))

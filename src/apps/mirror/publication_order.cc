@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "transfer/fill_record.h"
 
 namespace vantage::transfer {
 namespace {
@@ -55,8 +56,9 @@ bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
   const size_t offered_count = CountAlternations(offered, current.identity.version);
   if (HasComparableScanTimes(current, offered, context.now_ns)) {
     // A reinstalled origin has not rolled back by finding an old backup in its share.
-    const bool is_reinstalled = offered.ancestors.empty() && current.storage_id != 0 &&
-                                offered.storage_id != current.storage_id;
+    const bool is_reinstalled =
+        offered.ancestors.empty() && current.storage_id != 0 &&
+        (offered.storage_id ^ current.storage_id) > SourceStorage::kVerifiedBit;
     return offered.scan_time_ns >= current.scan_time_ns && !(is_reinstalled && current_count > 1);
   }
   if (context.has_named_source) {
