@@ -18,7 +18,7 @@ Only the last was built. The others failed on paper, against the reports' cases.
 | Keep the record inside the copy, so that both are restored together | Needs extended attributes or a visible file, and a lone file has no inside |
 | **The origin's scan time within one origin, ancestors between origins** | The limits below |
 
-A scan time says that the origin had this state at that instant by its own clock. It is stored, and increases even if the clock does not, so it acts as a counter that survives a restore.
+A scan time says that the origin had this state at that instant by its own clock. It is stored, and increases even if the clock does not. It acts as a counter only because [one clock serves the whole share](#one-clock-for-each-share).
 It also holds for each part of the state, which orders `latest` in a mirror of a whole share against `latest` at the origin. No file time and no second clock enters it.
 
 Between origins, both histories are reduced to the two versions, and the one that alternates more often is later. That tells `1, 2, 1` (a rollback) from `2, 1` (a late upload).
@@ -29,6 +29,24 @@ If neither history has the other's version, refusing would leave a mirror stuck 
 0.3.0 required only the latter. A promoted release candidate with older files now waits in that case.
 
 A mirror does not leave an office merely because another has a newer build: each build would move all homes to the origin while their office is still fetching it. It leaves if that office's own mirror is failing.
+
+## One clock for each share
+
+At first, each path and list of patterns had its own scan times, and an unchanged state kept its first one. We took them for one counter, which was wrong: [four cases](bug_mirror_origin_lagged_behind_itself.md) compared two of them.
+Now `ScanClock` issues all scan times of a share, and an unchanged path takes the share's latest at its next walk. An origin thus lags behind itself for at most one walk, unless it has been restored.
+
+| Option | Verdict, on paper except for the last |
+|---|---|
+| Compare only the scan times of one history | Loses the order between `latest` at the origin and in a mirror of the whole share |
+| Give every scan the wall clock's time | Renewals would outrank each other for ever, and a restored disk image, which nothing detects, would roll every mirror back at its first scan |
+| One clock for the node | Only times of one share are ever compared, so it would renew more paths for nothing |
+| **One clock for each share; only a change reads the wall clock** | Built |
+
+The clock's file is written at the daemon's start, so every backup has it, and its copy shows the restore to all paths, with or without a history. The time of that restore is stored.
+A path stays restored until it changes, so a publication at one path renews no other. The rule for independent origins needs the time at which a state was first found, which is now a field of its own.
+
+It costs the origin a second synced file for each publication. A publication, or the start of a scanner, also sends one message to each mirror of the share's other paths, which then writes its record. Neither was timed.
+After a restore from a disk image, a change in any watched path of the share now renews the others. Before, that affected only the readers of an office that mirrors the whole share.
 
 ## Campaign
 
@@ -43,6 +61,8 @@ publications so far, and all must converge.
 
 The failures that were traced had two causes. A backup of the origin had a state that was not yet scanned, which then got a new scan time; the first scan after a restore now uses the files' time.
 And a home with a restored record took the only office that did not deny it for all offices; a denial no longer counts as agreement. The final campaign also creates its builds in advance, which avoids the second limit below.
+
+The campaign could not reach the four cases above: all homes had one list of patterns, and a last build released every stuck mirror. It now changes `exclude`, and converges without a new build unless the origin is restored.
 
 ## Cost
 
@@ -61,7 +81,10 @@ The survey was not measured at scale.
 ## Limits
 
 - **Independent origins.** London has published X and Paris Y, whose files are newer, and neither has had the other. Y may be the next build, or an old one that was copied without its times.
-  Both histories leave the same bytes, times and lists at all three nodes, so any rule either goes back in one or is stuck in the other. Likewise, an office that nobody watched during a rollback cannot report it.
+  Both histories leave the same bytes, times and lists at all three nodes, so no rule is both safe and live for files that are placed without the daemon. Going back is not forced: waiting would be safe, and taking Y is our choice.
+- **A rollback that nobody watched** is invisible to every design only if its changes cancel out while the daemon is stopped and leave no stamp. We first claimed more, and a review refuted that: a `put` passes through the daemon,
+  a moved symlink has a new time, and a daemon could scan without a subscriber. Within one origin, the scan clock now orders such a rollback. **Open:** at a new or independent origin, it passes for a late upload.
+- **Open:** a backup from release 0.3.0 has no clock, so its restore is not detected.
 - **A share that is restored without its `state_dir`** is, for its daemon, the same as a rollback that keeps the old times.
 - **Open:** any change in a restored share is a new publication of the whole share, so an office that mirrors all of it passes an old `latest` on. Scan times for each path of that mirror would fix the paths that it watches; that was not built.
 - **Open:** a record that is rolled back with its file system is not recognized as a copy. That matters only if the mirror's `path` is on another disk.

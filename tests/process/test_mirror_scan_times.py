@@ -5,6 +5,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import time
 
 import pytest
 from cluster import wait_until
@@ -103,7 +104,7 @@ def test_origin_that_is_restored_to_release_0_3_0_state_rolls_no_mirror_back(stu
     check_promise((studio.copy / "a").read_text() == "2", "the mirror has gone back")
 
 
-def test_origin_that_is_rolled_back_to_a_snapshot_rolls_no_mirror_back(studio):
+def roll_origin_back_to_snapshot(studio):
     studio.cluster.start()
     studio.deliver("1")
     link_time_ns = (studio.share / "latest").lstat().st_mtime_ns
@@ -119,6 +120,23 @@ def test_origin_that_is_rolled_back_to_a_snapshot_rolls_no_mirror_back(studio):
     os.utime(studio.share / "latest", ns=(link_time_ns, link_time_ns), follow_symlinks=False)
     studio.london.start()
     studio.expect_refusal("2", "london lags")
+
+
+def test_origin_that_is_rolled_back_to_a_snapshot_rolls_no_mirror_back(studio):
+    roll_origin_back_to_snapshot(studio)
+    studio.deliver("3")
+
+
+@mark_known_bug("a snapshot's restore is not detected, so a publication renews the other paths")
+def test_change_after_a_snapshot_rolls_no_other_path_back(studio):
+    roll_origin_back_to_snapshot(studio)
+    texts = {"a": "tool"}
+    write_texts(studio.share / "tools", texts)
+    set_mirror(studio.paris, studio.paris_share / "tools", "london:builds/tools")
+    wait_for_texts(studio.paris_share / "tools", texts)
+    # Several walks of `latest` take this long.
+    time.sleep(3)
+    check_promise((studio.copy / "a").read_text() == "2", "the mirror has gone back")
 
 
 def test_origin_does_not_lag_behind_a_build_that_only_another_path_has_seen(studio):
@@ -184,6 +202,9 @@ def test_record_of_release_0_3_0_follows_the_office_that_it_took_for_the_origin(
     studio.install_old_record()
     publish_build(studio.paris_share, "1", {"a": "1"})
     wait_for_texts(studio.share / "latest", {"a": "1"})
+    # Its scanner must not offer build 2 again, which would tell the home the real origin.
+    studio.london.stop()
+    studio.london.start()
     studio.home.start()
     studio.wait_for_build("1")
 
