@@ -132,6 +132,9 @@ def test_share_takes_uploads_beside_its_mirror_but_not_into_it(home, share, disk
                               (source / "asset", "builds/latest/new")]:
         result = home.run("put", path, f"{home.name}:work/{destination}", expected_code=None)
         assert result.returncode != 0 and "copy of a mirror" in result.stderr
+    files = write_texts(tmp_path / "files", {"latest": "upload"})
+    result = home.run("put", "--exclude=*/", files, f"{home.name}:work/builds", expected_code=None)
+    assert result.returncode != 0 and "copy of a mirror" in result.stderr
     home.run("put", "--delete", "--exclude=/latest", source, f"{home.name}:work/builds")
     home.run("put", source, f"{home.name}:work/")
     assert read_texts(disk / "builds") == {"asset": "asset", "latest/asset": "asset"}

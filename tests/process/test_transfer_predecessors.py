@@ -104,3 +104,30 @@ def test_waiting_transfer_replaces_a_hard_link_of_a_displaced_file(transfer):
     with transfer.start_staging() as command, transfer.start_waiting("later"):
         command.finish()
     assert (transfer.destination / "b").read_text() == "later"
+
+
+def test_waiting_transfer_replaces_a_hard_link_of_a_file_with_a_new_time(transfer):
+    write_texts(transfer.destination, {"a": "old"})
+    os.link(transfer.destination / "a", transfer.destination / "b")
+    os.utime(write_texts(transfer.source, {"a": "old"}) / "a", (1, 1))
+    write_random_file(transfer.source / "large", LARGE_SIZE)
+    write_texts(transfer.source_directory, {"later/b": "later"})
+    with transfer.start_staging() as command, transfer.start_waiting("later"):
+        command.finish()
+    assert (transfer.destination / "b").read_text() == "later"
+
+
+@requires_root
+def test_chmod_of_a_predecessors_file_on_tmpfs_is_a_conflict(home, share, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", "64M") as disk:
+        download = Transfer("get", home, share, disk)
+        write_texts(download.destination, {"key": "old"})
+        write_random_file(write_texts(download.source, {"key": "new"}) / "large", LARGE_SIZE)
+        write_texts(download.source_directory, {"later/key": "new"})
+        with download.start_staging() as command, download.start_waiting("later") as process:
+            process.send_signal(signal.SIGSTOP)
+            command.finish()
+            (download.destination / "key").chmod(0o400)
+            process.send_signal(signal.SIGCONT)
+            assert "conflict: " in process.communicate(timeout=TIMEOUT)[1]
+        assert (download.destination / "key").stat().st_mode & 0o777 == 0o400

@@ -256,3 +256,11 @@ def test_full_disk_deletes_abandoned_partial_data_before_retained_data(cluster, 
         assert "No space left on device" in upload.run_failing("large", "large")
         upload.run("small", "small")
         assert upload.get_before(commit_id).stat().st_size == 4_000_000
+
+
+def test_get_deletes_the_copy_of_a_history_that_retains_nothing(home, share, download, tmp_path):
+    home.run("put", write_texts(tmp_path / "new", {"a": "1"}), "london:builds/game")
+    write_texts(download.destination, {"a": "0"})
+    subprocess.run(["cp", "-a", share, download.destination / "backup"], check=True)
+    download.run(options=["--delete"])
+    assert os.listdir(download.destination) == ["a"]

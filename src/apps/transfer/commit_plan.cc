@@ -320,11 +320,18 @@ class Planner {
     });
   }
 
+  static bool HasTime(const FileStatus& status, const Entry& entry) {
+    return status.modification_time == FileTime{entry.time_s, entry.time_ns};
+  }
+  static bool HasMode(const FileStatus& status, const Entry& entry) {
+    return (status.mode & kPermissionBits) == entry.mode;
+  }
+
   // Returns false if only a new entry can have the attributes: a change would spread through hard
   // links, and another user's mode cannot be changed.
   bool PlanAttributes(const Parent& parent, const Entry& entry, const FileStatus& status) {
-    const bool has_time = status.modification_time == FileTime{entry.time_s, entry.time_ns};
-    const bool has_mode = (status.mode & kPermissionBits) == entry.mode;
+    const bool has_time = HasTime(status, entry);
+    const bool has_mode = HasMode(status, entry);
     if (entry.type == EntryType::kSymlink) {
       return has_time || parent.traits.is_remote;
     }
@@ -457,7 +464,8 @@ class Planner {
          DestroysNewMode(parent, observed, current, entry))) {
       return MakeConflictError(parent.directory->GetDisplayPath(name));
     }
-    if (current && current->digest && status->link_count > 1 && !HasContent(current, entry)) {
+    if (current && current->digest && status->link_count > 1 &&
+        !(HasContent(current, entry) && HasTime(*status, *entry) && HasMode(*status, *entry))) {
       RETURN_IF_ERROR(plan_.linked_files.PutSnapshot(GetStampKey(*current), current));
     }
     if (options_.precondition == Precondition::kVersion && current && !HasContent(current, entry)) {
@@ -468,15 +476,16 @@ class Planner {
     return current;
   }
 
-  // True if the file's mode is neither the observed one nor that of `entry`. Only a native file
-  // system is known to store the mode that another transfer, or an earlier attempt, has set.
+  // True if the file's mode is neither the observed one nor that of `entry`. Not every file
+  // system stores the mode that another transfer, or an earlier attempt, has set.
   bool DestroysNewMode(const Parent& parent, const std::optional<Snapshot>& observed,
                        const std::optional<Snapshot>& current, const Entry* entry) const {
     if (!current || !current->mode || options_.accepts_missing_entries ||
         (entry != nullptr && entry->type == EntryType::kFile && entry->mode == current->mode)) {
       return false;
     }
-    return observed && observed->mode ? observed->mode != current->mode : parent.traits.is_native;
+    return observed && observed->mode ? observed->mode != current->mode
+                                      : parent.traits.StoresModes();
   }
 
   // An equal version says nothing about an entry that Destination::ComputeVersion() omits.

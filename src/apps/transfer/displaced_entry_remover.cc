@@ -56,9 +56,15 @@ Result<> DisplacedEntryRemover::RemoveReserved(const DirectoryPointer& parent,
 }
 
 Result<> DisplacedEntryRemover::RemoveTransaction(TransactionDirectory& other) const {
-  ASSIGN_OR_RETURN(const auto displaced,
-                   AllowMissing(other.GetDirectory().GetChildStatus(kDisplacedName)));
-  return other.GetRecord().is_upload && displaced ? Result<>() : other.Remove().map([](bool) {});
+  const Directory& directory = other.GetDirectory();
+  ASSIGN_OR_RETURN(const auto displaced, AllowMissing(directory.GetChildStatus(kDisplacedName)));
+  const auto is_empty = [](const DirectoryPointer& child) {
+    return child->ListChildren().map([](const auto& children) { return children.empty(); });
+  };
+  const bool retains_data =
+      other.GetRecord().is_upload && displaced &&
+      !directory.OpenDirectory(kDisplacedName).and_then(is_empty).value_or(false);
+  return retains_data ? Result<>() : other.Remove().map([](bool) {});
 }
 
 }  // namespace vantage::transfer

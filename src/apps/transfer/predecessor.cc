@@ -43,7 +43,7 @@ Snapshot DescribeContent(const Entry& entry, bool has_mode) {
 Result<> VisitChanges(const Destination& destination, const TransactionDirectory& transaction,
                       const Manifest& manifest, const CommitPlan& plan,
                       const SnapshotTable::Visitor& visit) {
-  const bool has_modes = destination.home->GetVolumeTraits().is_native;
+  const bool has_modes = destination.home->GetVolumeTraits().StoresModes();
   const auto visit_entry = [&](const Entry& entry) {
     return entry.IsTransferred()
                ? visit(destination.ToPath(entry.path), DescribeContent(entry, has_modes))

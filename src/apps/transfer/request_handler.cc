@@ -54,11 +54,16 @@ Result<> CheckAvoidsMirrors(const OpenShare& share, const Request& request, std:
   const ExcludeList excludes(request.is_tree ? request.exclude_patterns
                                              : std::vector<std::string>());
   for (const OfferedMirror& mirror : share.layout.mirrors) {
+    // A pattern for directories would let a file of the mirror's name pass.
+    const std::optional<std::string> inner_path = GetRelativePath(mirror.path, path);
+    const bool admits_file = inner_path &&
+                             !excludes.IsExcluded(*inner_path, /*is_directory=*/false) &&
+                             !excludes.IsBelowExcludedPath(GetParentPath(*inner_path));
     if (!mirror.path.empty() && mirror.config.confinement_directory.empty() &&
-        OverlapsTree(mirror.path, path, excludes)) {
+        (admits_file || OverlapsTree(mirror.path, path, excludes))) {
       return MakeError(ErrorCode::kDenied,
                        "{} is the copy of a mirror, which would undo this upload; name another "
-                       "destination, or exclude that path",
+                       "destination, or exclude that path by a pattern without a final slash",
                        QuoteText(share.root->GetDisplayPath(mirror.path)));
     }
   }

@@ -57,6 +57,10 @@ struct VolumeTraits {
   bool has_modes = true;
   // An open handle can keep a deleted file's name in its directory, as it can if `is_remote`.
   bool defers_deletion = false;
+  // Like a native file system, it is known to store the mode that has been set.
+  bool has_exact_modes = false;
+
+  bool StoresModes() const { return is_native || has_exact_modes; }
 };
 
 enum class SyncScope : uint8_t {

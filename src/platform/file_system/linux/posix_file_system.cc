@@ -127,12 +127,14 @@ VolumeTraits ReadVolumeTraits(int descriptor) {
     return {.is_remote = true};
   }
   const auto type = static_cast<uint32_t>(file_system.f_type);
+  constexpr uint32_t kZfsType = 0x2fc12fc1;
   btrfs_ioctl_fs_info_args information{};
   return {
       .is_native = type == BTRFS_SUPER_MAGIC
                        ? ioctl(descriptor, BTRFS_IOC_FS_INFO, &information) == 0
                        : std::ranges::count(kNativeTypes, type) != 0 && major(status.st_dev) != 0,
-      .is_remote = std::ranges::count(kRemoteTypes, type) != 0};
+      .is_remote = std::ranges::count(kRemoteTypes, type) != 0,
+      .has_exact_modes = type == TMPFS_MAGIC || type == OVERLAYFS_SUPER_MAGIC || type == kZfsType};
 }
 
 template <typename Interface>
