@@ -63,6 +63,8 @@ The failures that were traced had two causes. A backup of the origin had a state
 And a home with a restored record took the only office that did not deny it for all offices; a denial no longer counts as agreement. The final campaign also creates its builds in advance, which avoids the second limit below.
 
 The campaign could not reach the four cases above: all homes had one list of patterns, and a last build released every stuck mirror. It now changes `exclude`, and converges without a new build unless the origin is restored.
+That failed in none of 8 seeds before the scan clock, even with files that the patterns match, because a refused home moved to another office. With a last phase in which only the origin serves,
+7 of 8 seeds had a stuck mirror before the scan clock, and none of 24 with it. The campaign still sets no clock wrong and uses no `put`.
 
 ## Cost
 

@@ -56,7 +56,8 @@ class Campaign:
         self.copies = {home: set_mirror(home, cluster.directory / home.name, "any:builds/latest",
                                         delete=True) for home in self.homes}
         for build in range(1, STEP_COUNT + 3):
-            write_texts(self.shares[london] / str(build), {"a": str(build)})
+            write_texts(self.shares[london] / str(build),
+                        dict.fromkeys(("a", "logs", "saves"), str(build)))
         self.events = []
         self.build_count = 0
         self.is_origin_restored = False
@@ -124,8 +125,8 @@ class Campaign:
             node.config["mirror"][0]["hours"] = format_hours(2, 3)
         node.reload()
 
-    def fail_over(self):
-        serving_office = self.random.choice(self.offices)
+    def fail_over(self, serving_office=None):
+        serving_office = serving_office or self.random.choice(self.offices)
         for node in self.offices:
             update_share(node, allow=["*"] if node is serving_office else
                          [f"node:{office.name}" for office in self.offices])
@@ -143,6 +144,9 @@ class Campaign:
         for node in self.offices:
             node.config.get("mirror", [{}])[0].pop("hours", None)
             update_share(node, allow=["*"])
+        self.wait_for_latest_build()
+
+    def wait_for_latest_build(self):
         # A new build would also release a mirror that refuses the present one.
         if self.is_origin_restored or not self.events:
             self.publish_build()
@@ -164,7 +168,9 @@ def test_mirrors_keep_the_order_of_publication_and_converge(cluster, office, see
         campaign.run_step()
         assert find_regression(campaign.events) is None
     campaign.converge()
-    for _ in range(4):
+    # Another office would hide an origin that lags behind itself.
+    campaign.fail_over(office)
+    for _ in range(8):
         campaign.change_excludes()
-        campaign.converge()
+        campaign.wait_for_latest_build()
     assert find_regression(campaign.events) is None
