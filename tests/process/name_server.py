@@ -17,6 +17,8 @@ class NameServer:
     def __init__(self, host: str = "127.0.0.1") -> None:
         self.failing_families: set[int] = set()
         self.failure_count = 0
+        # In the wire format. Names in this domain get SERVFAIL.
+        self.failing_domain = b"\6broken\4test"
         # If false, every answer is NXDOMAIN.
         self.has_names = True
         family, _, _, _, address = socket.getaddrinfo(host, 53, flags=socket.AI_NUMERICHOST)[0]
@@ -43,7 +45,7 @@ class NameServer:
         query_type = int.from_bytes(question[-4:-2])
         family, text = ADDRESSES[query_type]
         flags, answer = RESPONSE_FLAGS, b""
-        if family in self.failing_families or b"\6broken\4test" in question:
+        if family in self.failing_families or self.failing_domain in question:
             self.failure_count += 1
             flags |= SERVER_FAILURE
         elif not self.has_names:

@@ -176,6 +176,19 @@ def test_target_keeps_its_address_while_dns_is_down(office, start_office, name_s
     assert call_service(office) == "ping"
 
 
+@pytest.mark.parametrize("domains", ["corp.test", "other.test corp.test ."])
+def test_target_keeps_its_address_until_every_search_domain_denies_it(office, start_office,
+                                                                      name_server, domains):
+    office.add_service("echo", ("desk.lab", 8000))
+    start_office(f"nameserver {NEXT_HOST}\nsearch {domains}\n")
+    assert call_service(office) == "ping"
+    name_server.failing_domain, name_server.has_names = b"\4corp\4test", False
+    wait_until(lambda: office.reload() or "cannot resolve" in office.read_log(), "a lookup fails")
+    assert call_service(office) == "ping"
+    name_server.failing_domain = b"\6broken\4test"
+    wait_until(lambda: office.reload() or "cannot resolve" in call_service(office), "it is refused")
+
+
 def test_removed_name_of_a_target_loses_its_address(office, start_office, name_server):
     office.add_service("echo", ("desk.lan.test", 8000))
     start_office(f"nameserver {NEXT_HOST}\n")
