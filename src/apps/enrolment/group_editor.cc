@@ -170,11 +170,14 @@ void GroupEditor::AdoptRetiredAdditions() {
     }
     if (const Result<Revocation> successor = SignSuccessor(*entry)) {
       ++adoption_count_;
-      log_.Submit(ChangeGroup{{*successor}, log_.GetHead().index}, [this](const Result<>& adopted) {
-        if (--adoption_count_ == 0 && adopted) {
-          adoption_timer_.ArmSoon();
-        }
-      });
+      log_.Submit(
+          ChangeGroup{{*successor}, log_.GetHead().index},
+          [this](const Result<>& adopted) {
+            if (--adoption_count_ == 0 && adopted) {
+              adoption_timer_.ArmSoon();
+            }
+          },
+          [&revocations, signer = entry->intermediate] { return revocations.IsAdoptable(signer); });
     }
   }
 }

@@ -49,7 +49,8 @@ void PolicyEditor::CommitDocument(std::string document, ClientCheck has_client, 
 }
 
 // The policy leaves the log only once it is committed, so no node sees one that was refused.
-void PolicyEditor::CommitSuccessor(std::string document, const Callback& callback) {
+void PolicyEditor::CommitSuccessor(std::string document, const Callback& callback,
+                                   MemberLog::Precondition precondition) {
   MemberLog& log = directory_.GetLog();
   const SignedPolicy* latest = log.GetRegistry().FindPolicy();
   const uint64_t version = std::max<uint64_t>(latest != nullptr ? latest->version + 1 : 1,
@@ -60,10 +61,12 @@ void PolicyEditor::CommitSuccessor(std::string document, const Callback& callbac
     callback(policy);
     return;
   }
-  log.Submit(ChangePolicy{{std::make_shared<const SignedPolicy>(*policy)}, log.GetHead().index},
-             [policy, callback](const Result<>& committed) {
-               callback(committed.map([&] { return *policy; }));
-             });
+  log.Submit(
+      ChangePolicy{{std::make_shared<const SignedPolicy>(*policy)}, log.GetHead().index},
+      [policy, callback](const Result<>& committed) {
+        callback(committed.map([&] { return *policy; }));
+      },
+      std::move(precondition));
 }
 
 // The revocation that follows a retirement suspends the policy that the office signed. The log
@@ -76,8 +79,9 @@ void PolicyEditor::AdoptRetiredPolicy() {
   }
   if (revocations_.IsAdoptable(latest->signer)) {
     is_adopting_ = true;
-    CommitSuccessor(latest->document,
-                    [this](const Result<SignedPolicy>&) { is_adopting_ = false; });
+    CommitSuccessor(
+        latest->document, [this](const Result<SignedPolicy>&) { is_adopting_ = false; },
+        [this, signer = latest->signer] { return revocations_.IsAdoptable(signer); });
   }
 }
 

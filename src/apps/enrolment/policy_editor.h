@@ -23,7 +23,8 @@ class PolicyEditor {
   void CommitDocument(std::string document, ClientCheck has_client, Callback callback);
 
  private:
-  void CommitSuccessor(std::string document, const Callback& callback);
+  void CommitSuccessor(std::string document, const Callback& callback,
+                       MemberLog::Precondition precondition = {});
   void AdoptRetiredPolicy();
 
   Runtime& runtime_;

@@ -89,7 +89,10 @@ void Directory::Start(std::function<void()> startup_callback) {
           record_announcement_timer_.ArmNoLaterThan(context_.GetNow() + kRecordAnnouncementDelay);
         }
       });
-  context_.members.AddRevocationCallback([this](const Revocation&) {
+  context_.members.AddRevocationCallback([this](const Revocation& revocation) {
+    if (!revocation.intermediate && !revocation.is_retirement && !revocation.keeps_changes) {
+      log_.RecheckPreconditions();
+    }
     ScheduleDigestAnnouncements(context_.DrawInterval(kDigestAnnouncementInterval));
   });
   policy_.Start();

@@ -45,6 +45,16 @@ void Coordinator::RemoveBatch(std::string_view office) {
                 [&](const PendingBatch& pending) { return pending.batch.office.name == office; });
 }
 
+void Coordinator::RemoveRemoteSettingChanges() {
+  std::erase_if(batches_, [this](const PendingBatch& pending) {
+    return pending.batch.office.GetId() != context_.GetSelf() &&
+           std::ranges::any_of(pending.batch.operations, [](const Operation& operation) {
+             return std::holds_alternative<ChangeGroup>(operation) ||
+                    std::holds_alternative<ChangePolicy>(operation);
+           });
+  });
+}
+
 void Coordinator::HandleCommit(const LogState::Outcomes& outcomes) {
   std::erase_if(batches_, [&](const PendingBatch& pending) {
     return outcomes.contains(pending.batch.nonce);

@@ -21,6 +21,8 @@ class Coordinator {
   // nothing.
   void AddBatch(Batch batch, const LogHead& head);
   void RemoveBatch(std::string_view office);
+  // Drops the other offices' batches that change a group or the policy.
+  void RemoveRemoteSettingChanges();
   // Call after each change of the head.
   void HandleCommit(const LogState::Outcomes& outcomes);
   // Call at least every few seconds.

@@ -19,6 +19,33 @@ bool IsVoter(TestOffices& offices, size_t observer, std::string_view name) {
   return std::ranges::count(offices.GetLog(observer).GetState().voters, name, &Voter::name) > 0;
 }
 
+// One of the two submitters is the coordinator, and the other has sent it the batch.
+TEST(LogProgressTest, CancelsARequestWhosePreconditionARevocationFalsifies) {
+  for (const size_t submitter : {0, 1}) {
+    for (const bool stays_valid : {false, true}) {
+      TestOffices offices(4);
+      ASSERT_TRUE(offices.StartAll());
+      ASSERT_TRUE(offices.RunUntil([&] { return offices.GetLog(0).GetVoters().size() == 4; }));
+      ASSERT_TRUE(offices.Settle());
+      offices.Crash(2);
+      offices.Crash(3);
+      std::optional<Result<>> result;
+      offices.GetLog(submitter).Submit(
+          CreateLargePolicy(offices, 'a'), [&](const Result<>& value) { result = value; },
+          [&] { return stays_valid || offices.GetMembers().GetRevocations().GetSize() == 0; });
+      offices.RunFor(1s);
+      offices.Revoke(2);
+      offices.Revoke(3);
+      offices.GetLog(0).RecheckPreconditions();
+      offices.GetLog(1).RecheckPreconditions();
+      offices.RunFor(10s);
+      EXPECT_EQ(result.value().has_value(), stays_valid);
+      EXPECT_TRUE(offices.Submit(submitter, std::nullopt));
+      EXPECT_EQ(offices.GetLog(submitter).GetRegistry().FindPolicy() != nullptr, stays_valid);
+    }
+  }
+}
+
 TEST(LogProgressTest, OneOfManyLargePoliciesWins) {
   for (const size_t office_count : {2, 40}) {
     TestOffices offices(office_count);

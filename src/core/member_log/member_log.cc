@@ -164,10 +164,12 @@ Result<> MemberLog::Record(const Fact& fact) {
   return result;
 }
 
-void MemberLog::Submit(std::optional<Operation> operation, Callback callback) {
+void MemberLog::Submit(std::optional<Operation> operation, Callback callback,
+                       Precondition precondition) {
   Request request{
       std::move(operation), std::move(callback),
-      RoundUpToPeriod(context_.GetNow() + kSubmitTimeout - kExpiryPeriod, kExpiryPeriod)};
+      RoundUpToPeriod(context_.GetNow() + kSubmitTimeout - kExpiryPeriod, kExpiryPeriod),
+      std::move(precondition)};
   if (!CheckWritable()) {
     FinishRequest(request, tl::unexpected(DescribeMissingQuorum()));
   } else if (requests_.size() >= kMaxRequestCount) {
@@ -182,6 +184,24 @@ void MemberLog::Submit(std::optional<Operation> operation, Callback callback) {
       DiscardBatch();
     }
     ScheduleBatch();
+  }
+}
+
+void MemberLog::RecheckPreconditions() {
+  // Only its submitter can check a batch, and repeats it if it is still valid.
+  coordinator_.RemoveRemoteSettingChanges();
+  const size_t previous_count = requests_.size();
+  for (Request& request : std::exchange(requests_, {})) {
+    if (!request.precondition || request.precondition()) {
+      requests_.push_back(std::move(request));
+    } else {
+      FinishRequest(request,
+                    MakeError(ErrorCode::kDenied, "a revocation has cancelled the change"));
+    }
+  }
+  // The precondition of an expired request is gone.
+  if (requests_.size() < previous_count || has_expired_request_) {
+    DiscardBatch();
   }
 }
 

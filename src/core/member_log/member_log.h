@@ -18,6 +18,7 @@ class MemberLog {
   static constexpr Duration kSubmitTimeout = 6s;
 
   using Callback = std::function<void(Result<> result)>;
+  using Precondition = std::function<bool()>;
 
   // The arguments must outlive this object. `identity` may be renewed meanwhile.
   MemberLog(Runtime& runtime, const Identity& identity, const MemberStore& members,
@@ -78,7 +79,12 @@ class MemberLog {
   // Commits the recorded facts and then `operation`. Without one, this is a read barrier.
   // `callback` runs once, after this call has returned. It gets kDenied if the log refused the
   // operation, and kUnreachable within kSubmitTimeout, although the operation may yet take effect.
-  void Submit(std::optional<Operation> operation, Callback callback);
+  // `precondition` holds now, and only a revocation can falsify it.
+  void Submit(std::optional<Operation> operation, Callback callback,
+              Precondition precondition = {});
+  // Call after each new revocation that ends an office's changes. Fails each request whose
+  // precondition is false with kDenied. Its operation takes effect only if it is already proposed.
+  void RecheckPreconditions();
 
   // Call with the LogHead::GetFingerprint() that another office reports. If it differs, the office
   // with the lesser head catches up.
@@ -91,6 +97,7 @@ class MemberLog {
     std::optional<Operation> operation;
     Callback callback;
     Instant deadline;
+    Precondition precondition;
   };
 
   void HandleCommit(const LogState::Outcomes& outcomes);
