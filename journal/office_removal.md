@@ -14,12 +14,12 @@ those again on a 5 s timer, until its revocation. `ca revoke` did not wait for t
 | Adopt from every office that is revoked without `--revoke-homes` | A thief's additions would be kept if the administrator forgot the option |
 | The revocation has a flag, `keeps_changes` | Chosen |
 
-`ca revoke` sets the flag for a retired office unless `--stolen` is given ([at first](bug_confirming_homes_ended_adoption.md), `--revoke-homes`). Adoption goes on while every revocation of that intermediate has it, and reads the log, which the
+`ca revoke` sets the flag for a retired office unless `--revoke-homes` is given without [`--keep-changes`](bug_confirming_homes_ended_adoption.md). Adoption goes on while every revocation of that intermediate has it, and reads the log, which the
 revoked office can no longer reach. Nodes keep applying its policy meanwhile. The command refuses an office that is not retired and has such changes. For a retired one it waits until
 they are adopted, or for 6 s without progress, and then goes on only if that office is down.
 
-**Cost.** If the office is down and the others have no quorum, its additions do not apply from the revocation until the adoption, and streams that need them end. A revocation from `--out` has the flag whenever
-the CA has retired the office, with the same exception.
+**Cost.** If the office is down and the others have no quorum, its additions do not apply from the revocation until the adoption, and streams that need them end. A revocation from `--out` has the flag only
+with `--keep-changes`.
 
 ## The vote
 

@@ -58,6 +58,7 @@ def test_revocation_needs_a_retirement_and_awaits_the_adoption(office, start_mes
     mesh = start_mesh("rome")
     error = revoke(office, "paris", expected_code=1).stderr
     assert "1 group addition(s) and the policy" in error and "ca retire" in error
+    assert "not a retired" in revoke(office, "paris", "--keep-changes", expected_code=1).stderr
     with connect(mesh.address) as connection:
         assert_echoes(connection)
         retire_paris(office)
@@ -78,7 +79,7 @@ def test_changes_are_adopted_once_the_revocation_has_restored_the_quorum(office,
             path = tmp_path / "paris.revocation"
             retire_paris(office, "--out", path)
             office.run("ca", "publish", path, expected_code=None)
-            revoke(office, "paris", "--out", path, "--revoke-homes")
+            revoke(office, "paris", "--out", path, "--keep-changes")
             office.run("ca", "publish", path)
         else:
             retire_paris(office)
@@ -96,6 +97,30 @@ def test_nothing_is_adopted_from_an_office_that_is_declared_stolen(office, home,
     office.run("group", "add", "other", "home-17")
     wait_until(lambda: get_policy_state(home)["problems"], "the policy is suspended")
     assert mesh.list_leads() == []
+
+
+@pytest.mark.parametrize("is_offline", [False, True], ids=["online", "offline"])
+def test_declaration_of_theft_ends_a_queued_adoption_and_is_final(office, home, start_mesh,
+                                                                  tmp_path, is_offline):
+    mesh = start_mesh()
+    mesh.paris.stop(signal.SIGKILL)
+    retire_paris(office)
+    # The revocation restores the quorum for which the adoption waits.
+    if is_offline:
+        revoke(office, "paris", "--out", tmp_path / "file", "--revoke-homes")
+        office.run("ca", "publish", tmp_path / "file", "--revoke-homes")
+    else:
+        revoke(office, "paris", "--revoke-homes")
+    office.run("group", "add", "other", "home-17")
+    assert mesh.list_leads() == []
+    wait_until(lambda: get_policy_state(home)["problems"], "the policy is suspended")
+
+    path = office.cluster.ca_directory / "revoked" / "paris"
+    size = path.stat().st_size
+    assert "earlier" in revoke(office, "paris", "--keep-changes", expected_code=1).stderr
+    revoke(office, "paris")
+    # The extension `keeps_changes` would lengthen it.
+    assert path.stat().st_size == size
 
 
 def test_repetition_at_another_office_outlasts_the_first_office(office, start_mesh):
@@ -148,7 +173,7 @@ def test_removal_outranks_an_addition_that_awaits_adoption(office, start_mesh):
     assert mesh.list_leads() == []
 
 
-@pytest.mark.parametrize("option", ["--revoke-homes", "--stolen"])
+@pytest.mark.parametrize("option", ["--keep-changes", "--revoke-homes"])
 def test_retired_office_with_unknown_homes_keeps_its_changes_unless_stolen(office, start_mesh,
                                                                            option):
     mesh = start_mesh("rome")
@@ -156,11 +181,12 @@ def test_retired_office_with_unknown_homes_keeps_its_changes_unless_stolen(offic
         if node.name in ("paris", "rome"):
             node.stop(signal.SIGKILL)
     retire_paris(office)
-    assert "unknown number" in revoke(office, "paris", expected_code=1).stderr
+    error = revoke(office, "paris", expected_code=1).stderr
+    assert "unknown number" in error and option in error
     revoke(office, "paris", option, expected_code=None)
     revoke(office, "rome", "--revoke-homes")
     office.run("force-ready")
-    if option == "--stolen":
+    if option == "--revoke-homes":
         wait_until(lambda: get_policy_state(mesh.home)["problems"], "the policy is suspended")
         office.run("group", "add", "other", "home-17")
         assert mesh.list_leads() == []

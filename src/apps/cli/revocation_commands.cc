@@ -32,8 +32,8 @@ struct RevocationOptions {
   // Unix seconds.
   uint32_t min_issued_until = 0;
   bool revokes_homes = false;
-  // Implies `revokes_homes`.
-  bool is_stolen = false;
+  // Implies `revokes_homes`, which alone declares an office stolen.
+  bool keeps_changes = false;
   std::shared_ptr<const bool> is_json;
 };
 
@@ -82,12 +82,33 @@ WallTime GetLatestIssueTime(const json::value& inspection) {
 }
 
 tl::unexpected<Error> MakeConfirmationError(std::string_view office,
-                                            std::optional<double> home_count) {
+                                            std::optional<double> home_count,
+                                            bool may_keep_changes) {
   return MakeError(
       ErrorCode::kDenied,
       "revoking {0} would also revoke {1} home(s) whose certificates it signed. Move "
-      "them first with \"vantage ca retire --dir CA {0}\", or confirm with --revoke-homes",
-      office, home_count ? fmt::to_string(*home_count) : "an unknown number of");
+      "them first with \"vantage ca retire --dir CA {0}\", or confirm with --revoke-homes{2}",
+      office, home_count ? fmt::to_string(*home_count) : "an unknown number of",
+      may_keep_changes ? ", which also ends its group additions and policy. If it was not stolen, "
+                         "confirm with --keep-changes instead"
+                       : "");
+}
+
+// A declaration of theft is final.
+bool MayKeepChanges(const RevocationOptions& options, const Revocation& revocation) {
+  return !revocation.is_retirement && (options.keeps_changes || !options.revokes_homes) &&
+         !HasEndedChanges(options.directory, revocation.name);
+}
+
+Result<> CheckKeepChangesOption(const RevocationOptions& options, const Revocation& revocation) {
+  if (!options.keeps_changes || revocation.keeps_changes) {
+    return {};
+  }
+  return MakeError(ErrorCode::kDenied,
+                   "--keep-changes does not apply to {}: {}. Nothing was revoked", revocation.name,
+                   HasEndedChanges(options.directory, revocation.name)
+                       ? "an earlier revocation ends its group additions and policy"
+                       : "it is not a retired office; run \"vantage ca retire\" first");
 }
 
 Result<> CheckDependentChanges(const RevocationOptions& options, const Revocation& revocation,
@@ -117,7 +138,8 @@ Result<> CheckDependentChanges(const RevocationOptions& options, const Revocatio
     return MakeError(
         ErrorCode::kDenied,
         "this would also end {0}. To keep them, run \"vantage ca retire --dir CA {1}\" "
-        "before you sign the revocation. If {1} was stolen, confirm with --revoke-homes",
+        "and sign the revocation without --revoke-homes. If {1} was stolen, confirm with "
+        "--revoke-homes",
         changes, revocation.name);
   }
   return {};
@@ -146,7 +168,8 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
                           IsIssuedOffice(options.directory, name));
   const bool is_count_unknown = is_office && inspection.at("home_count_complete") == false;
   if ((home_count > 0 || is_count_unknown) && !options.revokes_homes) {
-    return MakeConfirmationError(name, is_count_unknown ? std::nullopt : std::optional(home_count));
+    return MakeConfirmationError(name, is_count_unknown ? std::nullopt : std::optional(home_count),
+                                 revocation.keeps_changes && !options.directory.empty());
   }
   if (is_office && !options.revokes_homes && inspection.at("retired") == true &&
       IsSilent(inspection, name)) {
@@ -286,13 +309,14 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
                      config_path);
   }
   return LoadConfig(config_path).and_then([&](const Config& config) {
-    const bool may_keep_changes = !revocation.is_retirement && !options.is_stolen;
+    const bool may_keep_changes = MayKeepChanges(options, revocation);
     return InspectTarget(config, revocation.name, may_keep_changes)
         .and_then([&](const json::value& inspection) {
           revocation.keeps_changes = may_keep_changes && inspection.at("retired") == true;
           revocation.issued_until =
               std::max(revocation.issued_until, GetLatestIssueTime(inspection));
           return CheckSameCa(options.directory, inspection)
+              .and_then([&] { return CheckKeepChangesOption(options, revocation); })
               .and_then([&] { return CheckConsequences(options, revocation, inspection); })
               .and_then([&] { return CreateRevocation(options.directory, revocation); })
               .and_then([&](const Revocation& created) {
@@ -304,17 +328,19 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
 
 // A new office gets the CA directory's revocations, so signing one needs the confirmation too.
 Result<> RevokeOffline(const RevocationOptions& options, Revocation revocation) {
-  revocation.keeps_changes = !revocation.is_retirement && !options.is_stolen &&
-                             IsRetiredOffice(options.directory, revocation.name);
+  revocation.keeps_changes =
+      MayKeepChanges(options, revocation) && IsRetiredOffice(options.directory, revocation.name);
   if (!revocation.is_retirement && !options.revokes_homes &&
       IsIssuedOffice(options.directory, revocation.name)) {
-    return MakeConfirmationError(revocation.name, std::nullopt);
+    return MakeConfirmationError(revocation.name, std::nullopt, revocation.keeps_changes);
   }
   if (!IsMissingPath(options.path) && !ReadRevocationFile(options.path)) {
     return MakeError(ErrorCode::kInvalidArgument, "--out {} exists and is not a revocation",
                      options.path);
   }
-  return CreateRevocation(options.directory, revocation, /*is_offline=*/true)
+  return CheckKeepChangesOption(options, revocation)
+      .and_then(
+          [&] { return CreateRevocation(options.directory, revocation, /*is_offline=*/true); })
       .and_then(
           [&](const Revocation& created) { return WriteRevocationFile(options.path, created); })
       .map([&] {
@@ -374,8 +400,7 @@ Result<> RunPublish(const RevocationOptions& options, const Config& config) {
 void AddRevokeHomesFlag(Command& command, RevocationOptions& options) {
   command.AddFlag(
       "--revoke-homes", options.revokes_homes,
-      "Confirm that this office's homes end too and, unless it is retired, its group additions "
-      "and policy");
+      "Confirm that the homes, group additions and policy that this office signed end too");
 }
 
 void AddSigningCommand(Command command, bool is_retirement) {
@@ -386,15 +411,15 @@ void AddSigningCommand(Command command, bool is_retirement) {
       .AddOption("--out", options->path,
                  "Write a file for \"vantage ca publish\" instead of using a daemon")
       .SetAction([command, options, is_retirement] {
-        options->revokes_homes |= options->is_stolen;
+        options->revokes_homes |= options->keeps_changes;
         return RunRevoke(*options, command.GetConfigPath(), is_retirement);
       });
   if (!is_retirement) {
     command.AddOption("--issued-until", options->min_issued_until,
                       "Cover certificates issued until this Unix time, if it is later");
     AddRevokeHomesFlag(command, *options);
-    command.AddFlag("--stolen", options->is_stolen,
-                    "Like --revoke-homes, and also stop the adoption from a retired office");
+    command.AddFlag("--keep-changes", options->keeps_changes,
+                    "Like --revoke-homes, but keep a retired office's group additions and policy");
   }
 }
 

@@ -119,8 +119,14 @@ class CaEntry {
     const std::filesystem::path marker = GetOfflineMarkerPath(directory_, name_);
     Result<> marked;
     if (!is_offline) {
-      std::error_code ignored;
-      std::filesystem::remove(marker, ignored);
+      // The earlier one may end the changes of an earlier office of this name.
+      if (const Result<Revocation> earlier = ReadRevocationFile(GetRevocationPath());
+          earlier && !earlier->keeps_changes && revocation.keeps_changes) {
+        marked = KeepEarlierRevocation();
+      }
+      if (std::error_code ignored; marked) {
+        std::filesystem::remove(marker, ignored);
+      }
     } else if (!certificate_ || certificate_->role != Role::kOffice || !IsRevoked(*certificate_)) {
       marked = KeepEarlierRevocation().and_then(
           [&] { return WriteDurableFile(marker, {}, ExistingFile::kReplace); });
@@ -347,6 +353,13 @@ bool IsRetiredOffice(const std::filesystem::path& ca_directory, const std::strin
   const Result<Certificate> certificate = ReadCertificateFile(ca_directory / "issued" / name);
   const Result<Revocation> retirement = ReadRevocationFile(ca_directory / "retired" / name);
   return certificate && retirement && certificate->issued_at <= retirement->issued_until;
+}
+
+bool HasEndedChanges(const std::filesystem::path& ca_directory, const std::string& name) {
+  const Result<Certificate> certificate = ReadCertificateFile(ca_directory / "issued" / name);
+  const Result<Revocation> revocation = ReadRevocationFile(ca_directory / "revoked" / name);
+  return certificate && revocation && !revocation->keeps_changes &&
+         certificate->issued_at <= revocation->issued_until;
 }
 
 bool CaContents::HasValidOffice(WallTime now) const {

@@ -83,10 +83,13 @@ Result<> AddIntermediate(const std::filesystem::path& ca_directory,
                          const std::filesystem::path& state_directory, WallTime now,
                          RandomSource& random);
 
+// True if a recorded revocation without `keeps_changes` covers the latest certificate of `name`.
+bool HasEndedChanges(const std::filesystem::path& ca_directory, const std::string& name);
+
 // Signs `revocation`, with an `issued_until` that also covers every certificate that this directory
 // issued for the name, and records it. The name need not be in the
 // directory, because offices issue certificates too. The caller distributes the result, at once
-// unless `is_offline`.
+// unless `is_offline`. An earlier revocation stays recorded if this one has `keeps_changes`.
 Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
                                     Revocation revocation, bool is_offline = false);
 

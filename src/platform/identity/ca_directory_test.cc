@@ -89,6 +89,24 @@ TEST_F(CaDirectoryTest, NameIsReusableAfterRevocationWhateverTheClockSays) {
   EXPECT_FALSE(revocations.IsRevoked(second.certificate));
 }
 
+TEST_F(CaDirectoryTest, RevocationThatEndsChangesStaysRecordedAfterTheNameIsReused) {
+  EXPECT_TRUE(IssueInto("first", {.name = "a", .role = Role::kOffice}));
+  const Revocation first = CreateRevocation(ca_directory_, {"a", kNow}).value();
+  EXPECT_TRUE(HasEndedChanges(ca_directory_, "a"));
+  EXPECT_TRUE(IssueInto("second", {.name = "a", .role = Role::kOffice}));
+  EXPECT_FALSE(HasEndedChanges(ca_directory_, "a"));
+  Revocation second{"a", kNow + 1h};
+  second.keeps_changes = true;
+  EXPECT_TRUE(CreateRevocation(ca_directory_, second));
+
+  std::vector<Revocation> recorded;
+  for (const fs::path& path : fs::directory_iterator(ca_directory_ / "revoked")) {
+    EXPECT_TRUE(IsDistributedRevocation(path));
+    recorded.push_back(ReadRevocationFile(path).value());
+  }
+  EXPECT_THAT(recorded, testing::Contains(first));
+}
+
 TEST_F(CaDirectoryTest, ConcurrentIssuesOfOneNameYieldOneIdentity) {
   std::atomic<int> success_count = 0;
   std::vector<std::jthread> threads(8);
