@@ -104,13 +104,18 @@ def test_declaration_of_theft_ends_a_queued_adoption_and_is_final(office, home, 
                                                                   tmp_path, is_offline):
     mesh = start_mesh()
     mesh.paris.stop(signal.SIGKILL)
-    retire_paris(office)
-    # The revocation restores the quorum for which the adoption waits.
-    if is_offline:
-        revoke(office, "paris", "--out", tmp_path / "file", "--revoke-homes")
-        office.run("ca", "publish", tmp_path / "file", "--revoke-homes")
-    else:
-        revoke(office, "paris", "--revoke-homes")
+    state_path = office.state_directory / "revocations.state"
+    previous_size = state_path.stat().st_size
+    with ThreadPoolExecutor(max_workers=1) as pool:
+        # The command waits for paris for as long as the adoption waits for a quorum.
+        pool.submit(retire_paris, office)
+        wait_until(lambda: state_path.stat().st_size > previous_size, "the retirement is stored")
+        # The revocation restores that quorum.
+        if is_offline:
+            revoke(office, "paris", "--out", tmp_path / "file", "--revoke-homes")
+            office.run("ca", "publish", tmp_path / "file", "--revoke-homes")
+        else:
+            revoke(office, "paris", "--revoke-homes")
     office.run("group", "add", "other", "home-17")
     assert mesh.list_leads() == []
     wait_until(lambda: get_policy_state(home)["problems"], "the policy is suspended")
