@@ -1,0 +1,41 @@
+# Independent tests of the fixes in 0.4.0
+
+Each test was model-run, by a model that had written none of the code. It read the promises and the change, and showed each find on unchanged programs, repeated and
+with a passing control. Most had about half an hour or less on a loaded machine, so what held is weak evidence. Each fixed find has its own `bug_*.md`, and each open one is among the README's known issues.
+
+## On 0.3.0
+
+| Part | Finds | What held |
+|---|---|---|
+| The core, with a checker of the clients' history | 7 | 54,707 stream ends under 163 faults had no wrong byte. The checker caught 5 of 5 planted faults |
+| Clients and connectors | 8 | |
+| The operator's tools | 9 | |
+
+## On the fixes
+
+| Change | Finds | Worst find | Finds in the next version |
+|---|---|---|---|
+| [Absence](absence_is_not_deletion.md) | 7 | A restored office emptied its mirrors | 3; one lost the last copy through a second office |
+| [Preconditions](command_age.md) | 9 | A margin for clock drift hid edits from a suspended `put` | 2 |
+| [Retention and paths](retention_rules.md) | 9 | A running `put` deleted by the retention from before a reload | 2; one lost an upload |
+| [The mirrors' order](mirror_order.md) | 7 | A corrected clock took a home back to an older build | MIRROR_FINDS |
+| [Membership](catching_up.md) | 6 | Two revocations in a row stopped the log | 3, all of which kept a stolen office's changes |
+| [Host names](unknown_host_names.md) and [the health](health_of_services.md) | 5 | An outage of the DNS removed a service's target | 2 |
+| [Routes to peers](routes_to_peers.md), the proxy, the libraries and stalled disks | 4 | A server's crash lost an upload silently | 2 |
+
+**No first version of a fix survived its test,** although each had passed its own tests and the reported cases. Two kinds of mistake recurred:
+
+- A guard was applied at one entry and not at the others: at the origin but not at an office that forwards it, or at a connection's start but not during it.
+- A stricter rule broke plain use, such as a configuration that no longer started, a false conflict or a false alarm. Running the same case on 0.3.0 found these quickly, and every test should include it.
+
+Two replaced tests were judged weaker than their originals by reading, and one by planted faults. All three were strengthened.
+
+## Leads that nobody has followed
+
+- **Transfers:** a moved root or retargeted symlink before a delayed `put --delete`; clock steps; inode exhaustion; NFS, Btrfs and Windows. About 550 overlapping transfers
+  with kills had 11 unexplained conflicts, 10 of them on tmpfs, against 4 in 0.3.0. Records of 0.3.0 can map to a wrong path after a share's root has moved.
+- **Mirrors:** a named mirror may record later content under an earlier scan time. A home stayed with an office that was outside its `hours`. The periodic queries raised the offices'
+  idle load from 33% to 53% of a core with 256 mirrors, in one noisy run, and are unmeasured beyond that. A lone `get any:` did not move within 25 s to an office that began to share after the stall.
+- **Membership:** clock steps during a restart; concurrent and timed-out joins; an office behind a home that does not relay may never become ready if it has missed a revoked signer's policy.
+- **Streams:** sparse lookups between homes seemed to slow a relayed swarm. Delayed acknowledgments may suppress the restarts of BBR on short paths.
+- **Host names:** a stale hosts file between the daemon's start and its first rewrite; a power loss on XFS. Equal concurrent questions over TCP to a local cache are refused.
