@@ -15,10 +15,10 @@ with a passing control. Most had about half an hour or less on a loaded machine,
 
 | Change | Finds | Worst find | Finds in the next version |
 |---|---|---|---|
-| [Absence](absence_is_not_deletion.md) | 7 | A restored office emptied its mirrors | 3; one lost the last copy through a second office |
+| [Absence](absence_is_not_deletion.md) | 7 | A restored office emptied its mirrors | 3, and 4 in the version after it; twice a second office bypassed the guard |
 | [Preconditions](command_age.md) | 9 | A margin for clock drift hid edits from a suspended `put` | 2 |
 | [Retention and paths](retention_rules.md) | 9 | A running `put` deleted by the retention from before a reload | 2; one lost an upload |
-| [The mirrors' order](mirror_order.md) | 7 | A corrected clock took a home back to an older build | MIRROR_FINDS |
+| [The mirrors' order](mirror_order.md) | 7 | A corrected clock took a home back to an older build | 2 |
 | [Membership](catching_up.md) | 6 | Two revocations in a row stopped the log | 3, all of which kept a stolen office's changes |
 | [Host names](unknown_host_names.md) and [the health](health_of_services.md) | 5 | An outage of the DNS removed a service's target | 2 |
 | [Routes to peers](routes_to_peers.md), the proxy, the libraries and stalled disks | 4 | A server's crash lost an upload silently | 2 |
