@@ -179,7 +179,7 @@ def test_removed_proxy_serves_no_further_request(cluster, office, home, web_serv
     ("/", [], "contains state_dir"), ("var", [], "contains state_dir"),
     ("var/state/", [], "contains state_dir"), ("link", [], "contains state_dir"),
     ("etc", ["*"], "could replace it"), ("etc", [], ""), ("var/state/builds", [], ""),
-    ("var/state/builds", ["*"], ""), ("var/state/transfer-cache", ["*"], "state_dir"),
+    ("var/state/builds", ["*"], ""), ("var/state/transfer-cache", ["*"], "inside state_dir"),
     ("var/stat", ["*"], "")])
 def test_share_may_not_expose_the_nodes_own_files(office, tmp_path, path, allow_write,
                                                   expected_error):

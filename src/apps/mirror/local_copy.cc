@@ -17,7 +17,7 @@
 namespace vantage::transfer {
 namespace {
 
-constexpr size_t kMaxOriginCount = 256;
+constexpr size_t kMaxStorageCount = 256;
 
 // True if `actual`, at `path` in `base`, has the attributes that a transfer of `expected` leaves.
 // Only setting them again tells an edit from a file system that rounds or omits them.
@@ -118,7 +118,7 @@ Result<> LocalCopy::ReviewUnfilledCopy() {
   }
   if (const auto record = PublicationRecord::Load(mirror_, state_directory_);
       record && record->publication && Matches(record->publication->identity)) {
-    return RecordFill({});
+    return RecordFill({}, FillKind::kUnchanged);
   }
   ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
   ASSIGN_OR_RETURN(const std::vector<CopyPart> parts, ListCopyParts(mirror_));
@@ -230,10 +230,22 @@ Result<bool> LocalCopy::HasDeletableEntry(const Manifest& entries, const Manifes
 Result<bool> LocalCopy::IsNewStorage(const SourceStorage& storage) const {
   ASSIGN_OR_RETURN(const std::optional<FillRecord> record,
                    FillRecord::Load(mirror_, state_directory_));
-  const auto is_replaced = [&](const SourceStorage& known) {
-    return known.name == storage.name && known.id != (storage.id | SourceStorage::kVerifiedBit);
-  };
-  return record && storage.id != 0 && std::ranges::any_of(record->storages, is_replaced);
+  const SourceStorage verified{storage.name, storage.id | SourceStorage::kVerifiedBit};
+  return record && storage.id != 0 && std::ranges::count(record->storages, verified) == 0 &&
+         std::ranges::count(record->storages, storage.name, &SourceStorage::name) != 0;
+}
+
+bool LocalCopy::HasRecordedVersion(const Version& version) const {
+  return LoadRecord().map(&Record::version) == version;
+}
+
+Result<> LocalCopy::RecordReplacement(const SourceStorage& storage) const {
+  ASSIGN_OR_RETURN(const bool is_new_storage, IsNewStorage(storage));
+  ASSIGN_OR_RETURN(std::optional<FillRecord> record, FillRecord::Load(mirror_, state_directory_));
+  const uint64_t id = storage.id | SourceStorage::kVerifiedBit;
+  return is_new_storage && record && std::exchange(record->replacement_id, id) != id
+             ? record->Store(mirror_, state_directory_)
+             : Result<>();
 }
 
 Result<DeletionGuard> LocalCopy::SelectDeletionGuard(const SourceStorage& storage) const {
@@ -244,22 +256,25 @@ Result<DeletionGuard> LocalCopy::SelectDeletionGuard(const SourceStorage& storag
   return is_new_storage ? DeletionGuard::kNewStorage : DeletionGuard::kEmptySource;
 }
 
-Result<> LocalCopy::RecordFill(const SourceStorage& storage, bool has_pending_deletions) const {
+Result<> LocalCopy::RecordFill(const SourceStorage& storage, FillKind kind) const {
   ASSIGN_OR_RETURN(const std::optional<FillRecord> stored,
                    FillRecord::Load(mirror_, state_directory_));
   FillRecord record = stored.value_or(FillRecord());
   ASSIGN_OR_RETURN(record.parts, ListCopyParts(mirror_));
-  if (storage.id != 0) {
-    const uint64_t id = storage.id | SourceStorage::kVerifiedBit;
-    const auto known = std::ranges::find(record.storages, storage.name, &SourceStorage::name);
-    if (known == record.storages.end()) {
+  const SourceStorage verified{storage.name, storage.id | SourceStorage::kVerifiedBit};
+  if (storage.id != 0 &&
+      (std::ranges::count(record.storages, storage.name, &SourceStorage::name) == 0 ||
+       (storage == verified && kind != FillKind::kDeletionsPending) ||
+       mirror_.allows_empty_source)) {
+    std::erase_if(record.storages, [&](const SourceStorage& known) {
+      return kind != FillKind::kUnchanged && known.name == storage.name && known != verified;
+    });
+    if (std::ranges::count(record.storages, verified) == 0) {
       // A source chooses the names of the origins that it passes on.
-      if (record.storages.size() >= kMaxOriginCount) {
+      if (record.storages.size() >= kMaxStorageCount) {
         record.storages.erase(record.storages.begin());
       }
-      record.storages.push_back({storage.name, id});
-    } else if ((id == storage.id && !has_pending_deletions) || mirror_.allows_empty_source) {
-      known->id = id;
+      record.storages.push_back(verified);
     }
   }
   return record == stored ? Result<>() : record.Store(mirror_, state_directory_);

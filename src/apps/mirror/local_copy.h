@@ -9,6 +9,14 @@
 
 namespace vantage::transfer {
 
+enum class FillKind : uint8_t {
+  // The copy needed no update, so the storages that had its files still count.
+  kUnchanged,
+  kUpdated,
+  // The update could not show that a new storage lacks no file of the copy.
+  kDeletionsPending,
+};
+
 // The file or tree that a mirror writes, and the record of which source it matches. Only hashing
 // the copy writes that record, and only reliable stamps replace hashing. Losing the record costs
 // one comparison with the source.
@@ -33,14 +41,17 @@ class LocalCopy {
   // Call it after a transfer has committed `manifest` without failures. Records nothing if another
   // program has changed the copy since that commit.
   Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest);
+  // True if the copy had `version`, and thus no extra entry, when it was last hashed.
+  bool HasRecordedVersion(const Version& version) const;
+  // Sets FillRecord::replacement_id if `storage` is new.
+  Result<> RecordReplacement(const SourceStorage& storage) const;
   // True if the copy has followed another storage of the origin of `storage`.
   Result<bool> IsNewStorage(const SourceStorage& storage) const;
   // Returns what protects the copy's files in an update from `storage`.
   Result<DeletionGuard> SelectDeletionGuard(const SourceStorage& storage) const;
-  // Call it after an update from `storage` has committed, so that a share offers the copy. With
-  // `has_pending_deletions`, the update could not show that a new storage lacks no file of the
-  // copy. Nor could it if the ID lacks SourceStorage::kVerifiedBit.
-  Result<> RecordFill(const SourceStorage& storage, bool has_pending_deletions = false) const;
+  // Call it once the copy has the files of `storage`, so that a share offers it. An ID without
+  // SourceStorage::kVerifiedBit does not show that a new storage lacks no file of the copy.
+  Result<> RecordFill(const SourceStorage& storage, FillKind kind) const;
   // Needs no source. A copy that has been restored or moved whole becomes filled again. Otherwise
   // its empty parts are marked as incomplete until the next commit, for the readers that cannot see
   // the fill record: a `put`, and the shares of other daemons.

@@ -165,7 +165,11 @@ Result<Publication> Mirror::SelectPublication(const SourceWatch& watch,
   const bool is_new_storage = copy_.IsNewStorage(storage).value_or(true);
   // The mirrors of this copy get that ID, and the copy may have files that the storage lacks.
   if (GetStorage(next).name == storage.name) {
-    next.storage_id = is_new_storage || !mirror_.deletes_extra_entries
+    const Version& version = next.identity.version;
+    const bool may_have_extra_entries =
+        !mirror_.deletes_extra_entries &&
+        (GetStatus().version != version || !copy_.HasRecordedVersion(version));
+    next.storage_id = is_new_storage || may_have_extra_entries
                           ? storage.id & ~SourceStorage::kVerifiedBit
                           : storage.id;
   }
@@ -218,9 +222,11 @@ Result<> Mirror::CheckCopy(SourceWatch& watch, const Publication& next) {
 
 Result<> Mirror::AcceptPublication(SourceWatch& watch, const Publication& next) {
   ASSIGN_OR_RETURN(const DirectoryPointer volume, copy_.PinVolume());
+  const SourceStorage storage = GetStorage(*watch.GetState().publication);
+  RETURN_IF_ERROR(copy_.RecordReplacement(storage));
   if (copy_.Matches(next.identity)) {
     RETURN_IF_ERROR(tracker_.RecordCopy(next));
-    return copy_.RecordFill(GetStorage(*watch.GetState().publication)).map([&] {
+    return copy_.RecordFill(storage, FillKind::kUnchanged).map([&] {
       RecordSuccess(watch.GetNode(), next.identity.version);
     });
   }
@@ -303,8 +309,9 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   const Result<> status = result.and_then([&](const TransferResult& transferred) -> Result<> {
     const Result<> failures = CheckFailures(transferred.summary);
     RETURN_IF_ERROR(failures ? tracker_.RecordCopy(next) : tracker_.RecordPartialCopy());
-    RETURN_IF_ERROR(
-        copy_.RecordFill(storage, transferred.manifest.value().GetUnavailablePath().has_value()));
+    RETURN_IF_ERROR(copy_.RecordFill(storage, transferred.manifest.value().GetUnavailablePath()
+                                                  ? FillKind::kDeletionsPending
+                                                  : FillKind::kUpdated));
     return failures.and_then([&] {
       // The source can have changed since `identity` was sent. Its next state then differs too.
       return copy_.RecordMatch({transferred.version, identity.attribute_digest},

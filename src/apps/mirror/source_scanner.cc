@@ -24,6 +24,27 @@ constexpr Duration kMaxScanInterval = 1h;
 // A source that keeps changing for this long is scanned anyway, and a failure is then reported.
 constexpr Duration kMaxSettlingTime = 30s;
 
+// Returns the ID of a path on `storage_id` that overlaps the copy of `mirror`. It changes whenever
+// an origin of that copy gets new storage, and is verified only if the copy's ID is.
+uint64_t IncludeReplacement(uint64_t storage_id, const MirrorConfig& mirror,
+                            const std::filesystem::path& state_directory) {
+  constexpr uint64_t kVerifiedBit = SourceStorage::kVerifiedBit;
+  // A copy with a damaged record is not offered.
+  const std::optional<FillRecord> fill =
+      FillRecord::Load(mirror, state_directory).value_or(std::nullopt);
+  if (!fill || fill->replacement_id == 0) {
+    return storage_id;
+  }
+  const PublicationRecord record =
+      PublicationRecord::Load(mirror, state_directory).value_or(PublicationRecord());
+  const Publication* publication = record.GetUpperBound();
+  const bool is_verified =
+      publication != nullptr && (publication->storage_id & kVerifiedBit) != 0 &&
+      std::ranges::count(fill->storages, fill->replacement_id, &SourceStorage::id) != 0;
+  storage_id += fill->replacement_id & ~kVerifiedBit;
+  return is_verified ? storage_id : storage_id & ~kVerifiedBit;
+}
+
 }  // namespace
 
 SourceScanner::SourceScanner(std::shared_ptr<Context> context, std::shared_ptr<const Config> config,
@@ -70,12 +91,13 @@ void SourceScanner::Run(const std::stop_token& stop,
 
 Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& stop) {
   const uint64_t previous_symlink_time_ns = symlink_time_ns_;
+  const uint64_t previous_storage_id = storage_id_;
   // An unchanged path catches up with the other publications of its share.
   const uint64_t committed_time_ns = clock_->GetCommittedTime();
   ASSIGN_OR_RETURN(const Source source, OpenWatchedSource());
   ASSIGN_OR_RETURN(const std::string root_stamp, source.GetRoot().GetStatus().map(EncodeStamp));
   const Instant start_time = ReadMonotonicClock();
-  if (symlink_time_ns_ != previous_symlink_time_ns ||
+  if (symlink_time_ns_ != previous_symlink_time_ns || storage_id_ != previous_storage_id ||
       (next_scan_time_ && start_time >= *next_scan_time_)) {
     scanned_digest_.reset();
   }
@@ -107,7 +129,7 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   };
   if (digest == scanned_digest_) {
     change_time_.reset();
-    if (RenewScanTime(committed_time_ns)) {
+    if (RenewScanTime(committed_time_ns, stop)) {
       return publication_;
     }
     return has_new_record ? forward_publication() : std::nullopt;
@@ -163,7 +185,7 @@ Result<> SourceScanner::RecordScan(const Source& source, const SourceSnapshot& s
   if (std::exchange(publication_, appended) != appended) {
     context_->history.StoreLatest(request_, appended, stop);
   }
-  RenewScanTime(times.renewal_time_ns);
+  RenewScanTime(times.renewal_time_ns, stop);
   if (!mirror_) {
     clock_->CommitTime(publication_->scan_time_ns);
   }
@@ -174,11 +196,13 @@ bool SourceScanner::MayBeRestored() const {
   return (publication_ ? publication_->scan_time_ns : 0) < clock_->GetRestoreTime();
 }
 
-bool SourceScanner::RenewScanTime(uint64_t time_ns) {
+bool SourceScanner::RenewScanTime(uint64_t time_ns, const std::stop_token& stop) {
   if (mirror_ || MayBeRestored() || !publication_ || time_ns <= publication_->scan_time_ns) {
     return false;
   }
   publication_->scan_time_ns = time_ns;
+  // After a restore, the next state must follow the time that the mirrors have got.
+  context_->history.StoreLatest(request_, *publication_, stop);
   return true;
 }
 
@@ -264,9 +288,15 @@ Result<Source> SourceScanner::OpenWatchedSource() {
     }
   }
   storage_id_ = 0;
-  if (ResolveSharePath(*root.directory, request_.path)
-          .map(std::bind_front(&ShareLayout::IsMirrored, &root.layout)) != true) {
+  if (!mirror_) {
     ASSIGN_OR_RETURN(storage_id_, LoadStorageId(share, *config_));
+    const std::string path =
+        ResolveSharePath(*root.directory, request_.path).value_or(NormalizePath(request_.path));
+    for (const OfferedMirror& mirror : root.layout.mirrors) {
+      if (GetRelativePath(path, mirror.path) || GetRelativePath(mirror.path, path)) {
+        storage_id_ = IncludeReplacement(storage_id_, mirror.config, config_->state_directory);
+      }
+    }
   }
   // This precedes the opening, so that no earlier target gets the time of a later symlink.
   symlink_time_ns_ = 0;

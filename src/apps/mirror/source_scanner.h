@@ -57,8 +57,8 @@ class SourceScanner {
   // True if this node has been restored, and has made no publication of the path since.
   bool MayBeRestored() const;
   // Raises the scan time of `publication_`, which is still the state of the path, unless it may be
-  // restored or is mirrored. Returns true if it has changed.
-  bool RenewScanTime(uint64_t time_ns);
+  // restored or is mirrored. Returns true if it has changed, and then stores it in the history.
+  bool RenewScanTime(uint64_t time_ns, const std::stop_token& stop);
   // That of `mirror_`. It is empty if it cannot be read.
   PublicationRecord LoadMirrorRecord() const;
   // Returns `local` with the origin and the scan time that `record` has for the copy.

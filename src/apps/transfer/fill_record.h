@@ -45,8 +45,11 @@ struct CopyPart {
 struct FillRecord {
   // What it has filled. Empty for a copy from release 0.3.0.
   std::vector<CopyPart> parts;
-  // For each origin, the last one whose deletions the copy has followed.
+  // For each origin, the last one whose deletions the copy has followed, and each that has offered
+  // the same files since.
   std::vector<SourceStorage> storages;
+  // The last ID that was new for its origin, or zero. It is stored before an update from it.
+  uint64_t replacement_id = 0;
 
   static Result<FillRecord> Decode(ByteView payload);
   Bytes Encode() const;
