@@ -10,7 +10,7 @@ reader did not consult it.
 | Rule | Where |
 |---|---|
 | An origin's storage ID is random, and lasts only as long as the original of its file | `LoadStorageId` |
-| A mirror keeps one ID for each origin, from its first commit on | `LocalCopy::RecordFill` |
+| A mirror keeps the IDs of each origin that [have had its files](bug_mirror_after_restore.md), from its first commit on | `LocalCopy::RecordFill` |
 | A copy is filled while its root and its mounts are those that an update has filled, and none has been emptied | `ListCopyParts` |
 | A mount counts only if a lookup of its mount point ends in it | `FindVisibleMount` |
 | A disk that any share or mirror of the node has seen is required for the paths below it | `CheckAncestorsAreMounted` |
@@ -60,7 +60,7 @@ Only the last option was built.
 - *An office with extra files passes on its old ID.* A home with a file that this office never had would then delete it.
 - *It passes on a derived ID.* Each failover from such an office to the origin would look like a reinstallation.
 - *Chosen: one bit of the ID says that the files are all on that storage.* The guard ignores the bit, and adoption needs it.
-  An office clears it if it has no `delete`, or has yet to adopt the ID itself.
+  An office clears it if it has no `delete` and may have extra files, or has yet to adopt the ID itself.
 
 An operator who confirms a loss must now do so at each mirror that has the files, not only at the offices. Old files that an
 office keeps by `exclude` do not clear the bit; that office still has them.

@@ -11,22 +11,13 @@ from known_bugs import check_promise, mark_known_bug
 from shares import read_texts, write_texts
 from test_mirror_absence import reinstall_share_state
 from test_mirror_order import Studio, back_up
+from test_mirror_storage import wait_for_adoption
 from test_mirrors import get_mirror, set_mirror, wait_for_state, wait_for_texts
 
 
 @pytest.fixture
 def studio(cluster, office, home):
     return Studio(cluster, office, home)
-
-
-def read_fill_record(node):
-    [record] = node.state_directory.glob("mirror-*.filled")
-    return record.read_bytes()
-
-
-def has_verified_storages(node, count):
-    """True if the fill record of `node` has `count` storage IDs of london's share."""
-    return read_fill_record(node).count(b"london:builds") == count
 
 
 def move_state_directory(node):
@@ -79,13 +70,12 @@ def test_office_without_delete_verifies_a_new_storage_id(studio):
     studio.london.stop()
     move_state_directory(studio.london)
     studio.london.start()
-    wait_until(lambda: has_verified_storages(studio.home, 2), "the mirror has the new storage ID")
+    wait_for_adoption(studio.home)
     write_texts(studio.copy, {"crash.log": "1"})
     write_texts(studio.share / "latest", {"a": "4"})
     studio.wait_for_build("4")
 
 
-@mark_known_bug("the marker of an emptied copy outlasts its restore")
 def test_copy_that_is_restored_whole_is_offered_without_an_update(studio):
     write_texts(studio.share / "latest", {"a": "1"})
     studio.mirror_at_paris()
@@ -99,12 +89,15 @@ def test_copy_that_is_restored_whole_is_offered_without_an_update(studio):
     wait_for_state(studio.paris, "failed")
     (copy / "a").unlink()
     wait_until(lambda: any(copy.glob(".vantage-partial-revoked-*")), "the copy is marked")
-    subprocess.run(["cp", "-aT", backup, copy], check=True)
+    arguments = ["get", "--retry-timeout", "3", "paris:builds/latest", studio.copy]
+    write_texts(copy, {"a": "2"})
     # The daemon reviews its copy every 5 s.
     time.sleep(6)
-    result = studio.home.run("get", "--retry-timeout", "3", "paris:builds/latest", studio.copy,
-                             expected_code=None)
-    check_promise(result.returncode == 0, f"{result.stderr} {os.listdir(copy)}")
+    assert "is incomplete" in studio.home.run(*arguments, expected_code=1).stderr
+    subprocess.run(["cp", "-aT", backup, copy], check=True)
+    wait_until(lambda: studio.home.run(*arguments, expected_code=None).returncode == 0,
+               "the copy is offered")
+    assert read_texts(studio.copy) == {"a": "1"}
 
 
 def test_failover_keeps_an_adopted_storage_id(studio):
@@ -120,7 +113,7 @@ def test_failover_keeps_an_adopted_storage_id(studio):
     studio.london.stop()
     move_state_directory(studio.london)
     studio.london.start()
-    wait_until(lambda: has_verified_storages(studio.home, 2), "the mirror has the new storage ID")
+    wait_for_adoption(studio.home)
     studio.london.stop()
     studio.paris.config["share"][0]["allow"] = ["*"]
     studio.paris.start()
@@ -171,9 +164,8 @@ def test_refilled_office_passes_on_no_deletion_of_a_reinstalled_origin(studio, p
                or not (copy / "confirmed").exists(), "the mirror has tried the update")
     assert (copy / "confirmed").exists()
     # Once the source is restored, the guard ends.
-    old_content = read_fill_record(studio.home)
     write_texts(studio.share / "latest", {"confirmed": "1"})
     wait_for_texts(copy, {"confirmed": "1", "new": "1"})
-    wait_until(lambda: read_fill_record(studio.home) != old_content, "the mirror has the new ID")
+    wait_for_adoption(studio.home)
     (studio.share / "latest/confirmed").unlink()
     wait_for_texts(copy, {"new": "1"})

@@ -22,6 +22,15 @@ def studio(cluster, office, home):
     return studio
 
 
+def wait_for_adoption(node):
+    """Waits until the replacement ID, which ends the fill record of `node`, is in its list too."""
+    def has_adopted():
+        [path] = node.state_directory.glob("mirror-*.filled")
+        record = path.read_bytes()
+        return any(record[-8:]) and record[-8:] in record[:-8]
+    wait_until(has_adopted, "the mirror has adopted the new storage ID")
+
+
 def reinstall_london(studio, texts):
     """Afterwards london serves only paris, and paris serves the home."""
     reinstall_share_state(studio.london)
@@ -62,10 +71,8 @@ def test_office_passes_on_the_deletions_of_a_restored_origin(studio, texts):
     studio.fail_over()
     wait_until(lambda: get_mirror(studio.home)["node"] == "paris", "the mirror follows paris")
     wait_for_state(studio.home, "current")
-    [record] = studio.home.state_directory.glob("mirror-*.filled")
-    old_content = record.read_bytes()
     reinstall_london(studio, texts)
-    wait_until(lambda: record.read_bytes() != old_content, "the mirror has the new storage ID")
+    wait_for_adoption(studio.home)
     write_texts(studio.share / "latest", {"b": "1"})
     (studio.share / "latest/a").unlink()
     wait_for_texts(studio.copy, read_texts(studio.share / "latest"))

@@ -63,6 +63,23 @@ Result<> ClearAbandonedMarkers(const Directory& directory, const std::string& pa
   return {};
 }
 
+// Returns those in `parts` of the copy at `path` in `base`, with their directories.
+std::vector<std::pair<DirectoryPointer, Marker>> ListEmptinessMarkers(
+    const Directory& base, const std::string& path, const std::vector<CopyPart>& parts) {
+  std::vector<std::pair<DirectoryPointer, Marker>> markers;
+  for (const CopyPart& part : parts) {
+    const Result<DirectoryPointer> directory = base.OpenDirectory(JoinPath(path, part.path));
+    for (const DirectoryEntry& child :
+         directory.and_then(&Directory::ListChildren).value_or(std::vector<DirectoryEntry>())) {
+      if (const auto marker = ReadMarker(**directory, child.name).value_or(std::nullopt);
+          marker && IsEmptinessMarker(**directory, *marker)) {
+        markers.emplace_back(*directory, *marker);
+      }
+    }
+  }
+  return markers;
+}
+
 }  // namespace
 
 LocalCopy::LocalCopy(MirrorConfig mirror, const std::filesystem::path& state_directory,
@@ -113,15 +130,23 @@ Result<DirectoryPointer> LocalCopy::PinVolume() const {
 
 Result<> LocalCopy::ReviewUnfilledCopy() {
   ASSIGN_OR_RETURN(const DirectoryPointer volume, PinVolume());
-  if (CheckCopyIsFilled(mirror_, state_directory_, "")) {
+  ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
+  ASSIGN_OR_RETURN(const std::vector<CopyPart> parts, ListCopyParts(mirror_));
+  const auto markers = ListEmptinessMarkers(*base, GetTransferPath(), parts);
+  if (markers.empty() && CheckCopyIsFilled(mirror_, state_directory_, "")) {
     return {};
   }
   if (const auto record = PublicationRecord::Load(mirror_, state_directory_);
-      record && record->publication && Matches(record->publication->identity)) {
+      record && record->publication &&
+      Matches(record->publication->identity, EmptinessMarkers::kIgnore)) {
+    for (const auto& [directory, marker] : markers) {
+      RETURN_IF_ERROR(ClearMarker(GetNativeFileSystem(), *directory, marker));
+    }
     return RecordFill({}, FillKind::kUnchanged);
   }
-  ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
-  ASSIGN_OR_RETURN(const std::vector<CopyPart> parts, ListCopyParts(mirror_));
+  if (CheckCopyIsFilled(mirror_, state_directory_, "")) {
+    return {};
+  }
   for (const CopyPart& part : parts) {
     if (part.is_empty) {
       ASSIGN_OR_RETURN(const DirectoryPointer directory,
@@ -145,14 +170,14 @@ bool LocalCopy::MayMatch(const SourceIdentity& identity) const {
   return stored && InspectCopy(identity).map(&Record::metadata_digest) == stored->metadata_digest;
 }
 
-bool LocalCopy::Matches(const SourceIdentity& identity) {
+bool LocalCopy::Matches(const SourceIdentity& identity, EmptinessMarkers markers) {
   const Result<Record> stored = LoadRecord();
-  Result<Record> actual = stored ? InspectCopy(identity) : stored;
+  Result<Record> actual = stored ? InspectCopy(identity, markers) : stored;
   if (!actual || actual->metadata_digest != stored->metadata_digest) {
     return false;
   }
   return actual->stamp_digest == stored->stamp_digest ||
-         (HashCopy(*actual) && actual->version == stored->version &&
+         (HashCopy(*actual, markers) && actual->version == stored->version &&
           (*actual == *stored || StoreRecord(*actual)));
 }
 
@@ -284,12 +309,16 @@ Result<DirectoryPointer> LocalCopy::OpenBase() const {
   return OpenLocalBase(GetTransferPath(), mirror_.confinement_directory);
 }
 
-Result<Source> LocalCopy::OpenCopy() const {
+Result<Source> LocalCopy::OpenCopy(EmptinessMarkers markers) const {
   ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
-  return Source::Open(GetNativeFileSystem(), base, GetTransferPath());
+  return Source::Open(GetNativeFileSystem(), base, GetTransferPath()).map([&](Source copy) {
+    copy.SetEmptinessMarkers(markers);
+    return copy;
+  });
 }
 
-Result<LocalCopy::Record> LocalCopy::InspectCopy(const SourceIdentity& identity) const {
+Result<LocalCopy::Record> LocalCopy::InspectCopy(const SourceIdentity& identity,
+                                                 EmptinessMarkers markers) const {
   Sha256Hasher metadata_hasher;
   Sha256Hasher stamp_hasher;
   metadata_hasher.Update(identity.version);
@@ -297,7 +326,7 @@ Result<LocalCopy::Record> LocalCopy::InspectCopy(const SourceIdentity& identity)
   metadata_hasher.Update(Request{.exclude_patterns = mirror_.exclude_patterns,
                                  .deletes_extra_entries = mirror_.deletes_extra_entries}
                              .Encode());
-  ASSIGN_OR_RETURN(const Source copy, OpenCopy());
+  ASSIGN_OR_RETURN(const Source copy, OpenCopy(markers));
   RETURN_IF_ERROR(copy.VisitMetadata(excludes_, [&](Entry entry, FileStatus status) {
     if (entry.type == EntryType::kDirectory) {
       entry.time_s = entry.time_ns = 0;
@@ -313,9 +342,9 @@ Result<LocalCopy::Record> LocalCopy::InspectCopy(const SourceIdentity& identity)
   return Record{metadata_hasher.Finish(), stamp_hasher.Finish()};
 }
 
-Result<Manifest> LocalCopy::HashCopy(Record& record) {
+Result<Manifest> LocalCopy::HashCopy(Record& record, EmptinessMarkers markers) {
   GetNativeFileSystem().Sleep(ChunkReader::kMinChangeAge);
-  ASSIGN_OR_RETURN(const Source copy, OpenCopy());
+  ASSIGN_OR_RETURN(const Source copy, OpenCopy(markers));
   ASSIGN_OR_RETURN(SourceSnapshot snapshot, copy.TakeSnapshot(excludes_, cache_, [this] {
     return stop_.stop_requested() ? MakeError(ErrorCode::kReset, "the mirror has stopped")
                                   : Result<>();

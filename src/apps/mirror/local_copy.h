@@ -35,7 +35,8 @@ class LocalCopy {
   std::optional<Sha256Digest> ComputeMetadataDigest() const;
   // Reads no content, so the copy may still differ.
   bool MayMatch(const SourceIdentity& identity) const;
-  bool Matches(const SourceIdentity& identity);
+  bool Matches(const SourceIdentity& identity,
+               EmptinessMarkers markers = EmptinessMarkers::kRefuse);
   // Returns the version and the times of a copy whose origin is unknown, or nothing if it is empty.
   std::optional<Publication> DescribeContent();
   // Call it after a transfer has committed `manifest` without failures. Records nothing if another
@@ -52,9 +53,9 @@ class LocalCopy {
   // Call it once the copy has the files of `storage`, so that a share offers it. An ID without
   // SourceStorage::kVerifiedBit does not show that a new storage lacks no file of the copy.
   Result<> RecordFill(const SourceStorage& storage, FillKind kind) const;
-  // Needs no source. A copy that has been restored or moved whole becomes filled again. Otherwise
-  // its empty parts are marked as incomplete until the next commit, for the readers that cannot see
-  // the fill record: a `put`, and the shares of other daemons.
+  // Needs no source. A copy that has been restored or moved whole becomes filled and unmarked
+  // again. Otherwise its empty parts are marked as incomplete, for the readers that cannot see the
+  // fill record: a `put`, and the shares of other daemons.
   Result<> ReviewUnfilledCopy();
 
  private:
@@ -70,13 +71,14 @@ class LocalCopy {
   };
 
   Result<DirectoryPointer> OpenBase() const;
-  Result<Source> OpenCopy() const;
+  Result<Source> OpenCopy(EmptinessMarkers markers = EmptinessMarkers::kRefuse) const;
   // True if `entries`, those of the copy, have one that a transfer of `manifest` would delete.
   Result<bool> HasDeletableEntry(const Manifest& entries, const Manifest& manifest) const;
   // Leaves Record::version empty.
-  Result<Record> InspectCopy(const SourceIdentity& identity) const;
+  Result<Record> InspectCopy(const SourceIdentity& identity,
+                             EmptinessMarkers markers = EmptinessMarkers::kRefuse) const;
   // Completes `record`, which InspectCopy() has returned. Returns the copy's entries.
-  Result<Manifest> HashCopy(Record& record);
+  Result<Manifest> HashCopy(Record& record, EmptinessMarkers markers = EmptinessMarkers::kRefuse);
   Result<Record> LoadRecord() const;
   Result<> StoreRecord(const Record& record) const;
 

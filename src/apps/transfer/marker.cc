@@ -120,6 +120,13 @@ Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory&
   return paths ? std::optional(*paths) : std::nullopt;
 }
 
+bool IsEmptinessMarker(const Directory& directory, const Marker& marker) {
+  return marker.kind == ContainerKind::kRevoked && marker.GetOwner() == kFailureOwner &&
+         ReadMarkedPaths(directory, marker).map([](const auto& paths) {
+           return paths && paths->empty();
+         }) == true;
+}
+
 Result<bool> IsLockStalled(FileSystem& file_system, const Directory& directory,
                            const Marker& marker) {
   const auto status = directory.GetChildStatus(marker.name);
@@ -246,7 +253,8 @@ tl::unexpected<Error> MakePlaceholderError(FileSystem& file_system, const Direct
 }
 
 Result<std::optional<std::vector<DirectoryEntry>>> ListSourceDirectory(FileSystem& file_system,
-                                                                       const Directory& directory) {
+                                                                       const Directory& directory,
+                                                                       EmptinessMarkers markers) {
   // The lock comes first, because a listing can miss it under both names while it is revoked.
   ASSIGN_OR_RETURN(const std::string lock_name, GetLockName(file_system, directory));
   ASSIGN_OR_RETURN(const std::optional<Marker> lock, ReadMarker(directory, lock_name));
@@ -262,11 +270,12 @@ Result<std::optional<std::vector<DirectoryEntry>>> ListSourceDirectory(FileSyste
       }
       // Its owner may have continued before the revocation.
       if (!marker->IsIncomplete() && RevokeMarker(file_system, directory, marker->name)) {
-        return ListSourceDirectory(file_system, directory);
+        return ListSourceDirectory(file_system, directory, markers);
       }
     }
     // A retained directory keeps the markers that it had when it was displaced.
     if (marker && marker->IsIncomplete() &&
+        (markers == EmptinessMarkers::kRefuse || !IsEmptinessMarker(directory, *marker)) &&
         directory.ResolvePath().value_or("").find(kReservedPrefix) == std::string::npos) {
       return MakeIncompleteError(directory, *marker);
     }

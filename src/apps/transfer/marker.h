@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "file_system/file_system.h"
+#include "transfer/emptiness_markers.h"
 
 namespace vantage::transfer {
 
@@ -70,6 +71,7 @@ Result<std::optional<Marker>> ReadMarker(const Directory& directory, const std::
 // Returns the paths in `directory` that the marker's owner may have changed, if they are known.
 Result<std::optional<std::vector<std::string>>> ReadMarkedPaths(const Directory& directory,
                                                                 const Marker& marker);
+bool IsEmptinessMarker(const Directory& directory, const Marker& marker);
 // True if the owner of the kLock `marker` has made no progress for kProgressTimeout.
 Result<bool> IsLockStalled(FileSystem& file_system, const Directory& directory,
                            const Marker& marker);
@@ -100,8 +102,9 @@ tl::unexpected<Error> MakePlaceholderError(FileSystem& file_system, const Direct
 // Fails with kOverloaded while a commit is changing it, and with kIo if it is incomplete. A tree is
 // one version if two consecutive walks list each directory in this way before they inspect its
 // children, and find equal statuses.
-Result<std::optional<std::vector<DirectoryEntry>>> ListSourceDirectory(FileSystem& file_system,
-                                                                       const Directory& directory);
+Result<std::optional<std::vector<DirectoryEntry>>> ListSourceDirectory(
+    FileSystem& file_system, const Directory& directory,
+    EmptinessMarkers markers = EmptinessMarkers::kRefuse);
 
 // Fails if a release before 0.3.0 has marked a tree around the source `root` as incomplete.
 Result<> CheckEnclosingTrees(FileSystem& file_system, const Directory& root);

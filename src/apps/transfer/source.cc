@@ -74,8 +74,12 @@ class TreeWalk {
     Sha256Digest Combine() const { return ComputeSha256({entries, directories}); }
   };
 
-  TreeWalk(FileSystem& file_system, const ExcludeList& excludes, Visitor visit)
-      : file_system_(file_system), excludes_(excludes), visit_(std::move(visit)) {}
+  TreeWalk(FileSystem& file_system, const ExcludeList& excludes, EmptinessMarkers markers,
+           Visitor visit)
+      : file_system_(file_system),
+        excludes_(excludes),
+        markers_(markers),
+        visit_(std::move(visit)) {}
 
   Result<Digests> Run(const DirectoryPointer& root) {
     has_stable_inodes_ = root->GetVolumeTraits().is_native;
@@ -94,7 +98,7 @@ class TreeWalk {
   // One incomplete directory fails the whole walk, because its copy would mix two versions.
   Result<> WalkDirectory(const Child& parent, size_t depth) {
     const std::string& path = parent.item.entry.path;
-    const auto children = ListSourceDirectory(file_system_, *parent.directory);
+    const auto children = ListSourceDirectory(file_system_, *parent.directory, markers_);
     if (!children) {
       return !path.empty() && children.error().file_error != FileError::kOther
                  ? AddFailure(path, children.error())
@@ -169,6 +173,7 @@ class TreeWalk {
 
   FileSystem& file_system_;
   const ExcludeList& excludes_;
+  const EmptinessMarkers markers_;
   const Visitor visit_;
   bool has_stable_inodes_ = false;
   Sha256Hasher entry_hasher_;
@@ -177,14 +182,14 @@ class TreeWalk {
 
 Result<TreeWalk::Digests> WalkSource(FileSystem& file_system, const FileHandle& root,
                                      const DirectoryPointer& tree, const ExcludeList& excludes,
-                                     const TreeWalk::Visitor& visit) {
+                                     EmptinessMarkers markers, const TreeWalk::Visitor& visit) {
   if (!tree) {
     ASSIGN_OR_RETURN(const FileStatus status, root.GetStatus());
     RETURN_IF_ERROR(visit(MakeEntry("", EntryType::kFile, status)));
     return TreeWalk::Digests{ComputeSha256(AsBytes(EncodeStamp(status)))};
   }
   RETURN_IF_ERROR(CheckEnclosingTrees(file_system, *tree));
-  return TreeWalk(file_system, excludes, visit).Run(tree);
+  return TreeWalk(file_system, excludes, markers, visit).Run(tree);
 }
 
 }  // namespace
@@ -237,7 +242,7 @@ class Source::Scanner {
  private:
   Result<TreeWalk::Digests> Walk(const TreeWalk::Visitor& visit) const {
     return WalkSource(*source_.file_system_, source_.GetRoot(), source_.tree_, excludes_,
-                      [&](const InspectedEntry& item) {
+                      source_.markers_, [&](const InspectedEntry& item) {
                         return check_cancellation_().and_then([&] { return visit(item); });
                       });
   }
@@ -343,13 +348,13 @@ Result<SourceSnapshot> Source::TakeSnapshot(const ExcludeList& excludes, Transfe
 
 Result<Sha256Digest> Source::ComputeStampDigest(
     const ExcludeList& excludes, const std::function<Result<>()>& check_cancellation) const {
-  return WalkSource(*file_system_, GetRoot(), tree_, excludes,
+  return WalkSource(*file_system_, GetRoot(), tree_, excludes, markers_,
                     [&](const InspectedEntry&) { return check_cancellation(); })
       .map(&TreeWalk::Digests::Combine);
 }
 
 Result<> Source::VisitMetadata(const ExcludeList& excludes, const MetadataVisitor& visit) const {
-  return WalkSource(*file_system_, GetRoot(), tree_, excludes,
+  return WalkSource(*file_system_, GetRoot(), tree_, excludes, markers_,
                     [&](const InspectedEntry& item) { return visit(item.entry, item.status); })
       .map([](const TreeWalk::Digests&) {});
 }

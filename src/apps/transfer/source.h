@@ -4,6 +4,7 @@
 #include <string>
 
 #include "file_system/file_system.h"
+#include "transfer/emptiness_markers.h"
 #include "transfer/exclude_list.h"
 #include "transfer/messages.h"
 #include "transfer/segment_store.h"
@@ -42,6 +43,7 @@ class Source {
   Result<> CheckLocation() const { return check_location_(*this); }
   // Replaces the default, which is CheckPath().
   void SetLocationCheck(LocationCheck check) { check_location_ = std::move(check); }
+  void SetEmptinessMarkers(EmptinessMarkers markers) { markers_ = markers; }
   // Fails unless the path of Open() still leads to this source.
   Result<> CheckPath() const;
   // Fails unless `current`, the result of opening its path again, is this source.
@@ -77,6 +79,7 @@ class Source {
   // One of these two is set.
   DirectoryPointer tree_;
   FilePointer file_;
+  EmptinessMarkers markers_ = EmptinessMarkers::kRefuse;
   LocationCheck check_location_ = &Source::CheckPath;
 };
 
