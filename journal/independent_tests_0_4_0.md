@@ -19,7 +19,7 @@ with a passing control. Most had about half an hour or less on a loaded machine,
 | [Preconditions](command_age.md) | 9 | A margin for clock drift hid edits from a suspended `put` | 2 |
 | [Retention and paths](retention_rules.md) | 9 | A running `put` deleted by the retention from before a reload | 2; one lost an upload |
 | [The mirrors' order](mirror_order.md) | 7 | A corrected clock took a home back to an older build | 2 |
-| [Membership](catching_up.md) | 6 | Two revocations in a row stopped the log | 3, all of which kept a stolen office's changes |
+| [Membership](catching_up.md) | 6 | Two revocations in a row stopped the log | 3, all of which kept a stolen office's changes, and 2 in the version after it |
 | [Host names](unknown_host_names.md) and [the health](health_of_services.md) | 5 | An outage of the DNS removed a service's target | 2 |
 | [Routes to peers](routes_to_peers.md), the proxy, the libraries and stalled disks | 4 | A server's crash lost an upload silently | 2 |
 
@@ -29,6 +29,9 @@ with a passing control. Most had about half an hour or less on a loaded machine,
 - A stricter rule broke plain use, such as a configuration that no longer started, a false conflict or a false alarm. Running the same case on 0.3.0 found these quickly, and every test should include it.
 
 Two replaced tests were judged weaker than their originals by reading, and one by planted faults. All three were strengthened.
+
+`test_readers_serve_each_other_while_they_download` failed once in three full runs. On two busy cores its first reader fetched a duplicate file twice in 3 of 60 runs, and in 2 of 60 on 0.3.0.
+By reading, the plan that follows the move to peers looks for equal content only among the missing files. That is known issue T9: the test expects that one symptom, and keeps its limit for the rest.
 
 ## Leads that nobody has followed
 

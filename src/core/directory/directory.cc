@@ -90,7 +90,8 @@ void Directory::Start(std::function<void()> startup_callback) {
         }
       });
   context_.members.AddRevocationCallback([this](const Revocation& revocation) {
-    if (!revocation.intermediate && !revocation.is_retirement && !revocation.keeps_changes) {
+    if (!revocation.intermediate && !revocation.is_retirement && !revocation.keeps_changes &&
+        context_.members.GetRevocations().HasRetiredName(revocation.name)) {
       log_.RecheckPreconditions();
     }
     ScheduleDigestAnnouncements(context_.DrawInterval(kDigestAnnouncementInterval));

@@ -122,6 +122,9 @@ class RevocationSet {
   bool HasRevokedName(const std::string& name) const {
     return FindRevocation(name, WallTime(), &LatestEntries::by_any_issuer) != nullptr;
   }
+  bool HasRetiredName(const std::string& name) const {
+    return FindRevocation(name, WallTime(), &LatestEntries::retirement) != nullptr;
+  }
   // Returns an entry that revokes `certificate`, its intermediate or a former signer, or null.
   const Revocation* FindRevocation(const Certificate& certificate) const;
   // Returns the earliest `issued_at` from `now` on that no revocation of `name` covers.

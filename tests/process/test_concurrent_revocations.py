@@ -1,0 +1,125 @@
+"""Revocations that coincide with other changes."""
+
+import itertools
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from bench.mesh import Mesh as EmulatedMesh
+from bench.network import EmulatedNetwork
+from cluster import TIMEOUT, VANTAGE, wait_until
+from emulation import make_node, make_path, make_scenario, requires_emulator
+from known_bugs import check_promise, mark_known_bug
+from members import revoke
+from policies import get_policy_state
+from servers import echo
+from test_confirmed_changes import Mesh, retire_paris
+
+
+@contextmanager
+def pause_node(node):
+    node.process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        node.process.send_signal(signal.SIGCONT)
+
+
+def is_policy_adopted(node):
+    return "signed by london" in node.run("policy", "show", expected_code=None).stderr
+
+
+def start_publication(pool, office, path):
+    """The command waits for the other offices after `office` has stored `path`."""
+    pool.submit(office.run, "ca", "publish", path, "--revoke-homes", expected_code=None)
+
+
+@mark_known_bug("an office without the revocation completes the adoption", is_deterministic=False)
+def test_adoption_in_progress_ends_with_the_declaration_of_theft(cluster, office, home,
+                                                                 start_server, tmp_path):
+    mesh = Mesh(cluster, office, home, start_server(echo), ["rome"])
+    rome = next(node for node in cluster.nodes if node.name == "rome")
+    retirement, revocation = tmp_path / "retirement", tmp_path / "revocation"
+    retire_paris(office, "--out", retirement)
+    revoke(office, "paris", "--out", revocation, "--revoke-homes")
+    mesh.paris.stop(signal.SIGKILL)
+    with ThreadPoolExecutor() as pool:
+        # london starts the adoption. It reads rome's answer only after rome has the revocation.
+        with pause_node(rome):
+            state_path = office.state_directory / "revocations.state"
+            previous_size = state_path.stat().st_size
+            start_publication(pool, office, retirement)
+            wait_until(lambda: state_path.stat().st_size > previous_size, "london has stored it")
+            # The adoption starts after a random delay with a mean of 200 ms.
+            time.sleep(0.6)
+            office.process.send_signal(signal.SIGSTOP)
+        with pause_node(office):
+            start_publication(pool, rome, revocation)
+            wait_until(lambda: get_policy_state(rome)["problems"] or is_policy_adopted(rome),
+                       "rome has suspended the policy")
+            if is_policy_adopted(rome):
+                pytest.skip("the adoption was committed before the revocation")
+    # This commit follows that of the adoption.
+    wait_until(
+        lambda: office.run("group", "add", "other", "home-17", expected_code=None).returncode == 0,
+        "the log commits a change")
+    check_promise(mesh.list_leads() == [], "the addition of the stolen office applies")
+
+
+@mark_known_bug("a revocation that publish refused prevents --keep-changes", is_deterministic=False)
+def test_refused_revocation_can_be_signed_again_to_keep_the_changes(cluster, office, home,
+                                                                    start_server, tmp_path):
+    Mesh(cluster, office, home, start_server(echo), [])
+    path = tmp_path / "revocation"
+    revoke(office, "paris", "--out", path, "--revoke-homes")
+    error = office.run("ca", "publish", path, expected_code=1).stderr
+    retire_paris(office, "--out", tmp_path / "retirement")
+    result = revoke(office, "paris", "--out", path, "--keep-changes", expected_code=None)
+    check_promise("ca retire" not in error or "an earlier revocation" not in result.stderr,
+                  f"publish advises a retirement, after which: {result.stderr}")
+    assert "ca retire" not in error or result.returncode == 0
+
+
+@requires_emulator
+def test_group_changes_commit_while_homes_are_revoked(tmp_path):
+    offices = ["london", "paris", "rome"]
+    scenario = make_scenario(
+        tmp_path, *(make_node(name, "office") for name in offices), make_node("home"),
+        *(make_path(*pair, 200) for pair in itertools.combinations([*offices, "home"], 2)))
+    with EmulatedNetwork(scenario, tmp_path) as network:
+        mesh = EmulatedMesh(network)
+        subprocess.run([VANTAGE, "ca", "delegate", "--dir", mesh.ca_directory,
+                        mesh.get_state_directory("rome")], check=True, timeout=TIMEOUT)
+        mesh.start()
+        is_finished = threading.Event()
+
+        def run_command(node, *arguments):
+            return subprocess.run(
+                network.wrap_command(node, mesh.make_cli_command(node, *arguments)),
+                capture_output=True, text=True, timeout=TIMEOUT, check=False)
+
+        def revoke_homes(worker_index):
+            # Spreads the revocations, so that each round trip contains one.
+            time.sleep(0.1 * worker_index)
+            for index in itertools.takewhile(lambda _: not is_finished.is_set(), itertools.count()):
+                run_command("london", "ca", "revoke", "--dir", mesh.ca_directory,
+                            f"home-{worker_index}-{index}")
+
+        def change_group(verb):
+            return run_command("rome", "group", verb, "leads", "home")
+
+        wait_until(lambda: change_group("add").returncode == 0, "the log commits a change")
+        with ThreadPoolExecutor() as pool:
+            futures = [pool.submit(revoke_homes, index) for index in range(6)]
+            try:
+                for verb in ("remove", "add") * 2:
+                    error = change_group(verb).stderr
+                    assert "no quorum" not in error
+            finally:
+                is_finished.set()
+        for future in futures:
+            future.result()
