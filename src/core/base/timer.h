@@ -114,9 +114,13 @@ class Runtime {
 
   // Runs no timer. `now` must not decrease; `wall_time` may.
   void SetTime(Instant now, WallTime wall_time) {
+    running_time_ += now - now_ < kMinStallTime ? now - now_ : Duration();
     now_ = now;
     wall_time_ = wall_time;
   }
+  // A clock that omits each step of kMinStallTime or more. A busy owner sets the time more often,
+  // so it has slept during such a step, or its host has stalled.
+  Duration GetRunningTime() const { return running_time_; }
   // Runs every timer whose deadline is not after the current time, in deadline order.
   void RunExpiredTimers();
   // How late the owner has recently been in running timers.
@@ -137,7 +141,10 @@ class Runtime {
   TimerHeap& GetHeap(bool is_distant) { return is_distant ? distant_timers_ : near_timers_; }
 
   RandomSource& random_;
+  static constexpr Duration kMinStallTime = 25ms;
+
   Instant now_;
+  Duration running_time_{};
   WallTime wall_time_;
   // The phase of coarse timers, which must differ between nodes.
   Instant start_time_ = now_;
