@@ -118,3 +118,14 @@ The layout and the seeds are the same, but the 176 machines are others, so a dif
    event loops waited for a core 22% of the time instead of 4%, and the result was 34.8 at 0.80. A machine of homes was also lost during that run.
 
 A machine that is lost between two runs makes the next one wait for it until the timeout. That cost two runs, so check the machines after each.
+
+## Release 0.4.0
+
+**Questions, written before the runs.** The fixes of 0.4.0 changed the routes to peers, the directory and the share's server, and none has run with 6,040 daemons.
+
+1. Before any work on speed (b1dd1478): which functions take the time of the origin and of a full machine of homes, and which refusals remain in a cold start?
+2. Does `mass_failure` still fail streams that have a route?
+3. After the work: what do the three regimes, the cold start, `mass_failure` and a release give beside ee61632f on the same machines, taken in the order in which they come?
+4. Does a release reach twice its links' bound where the machines have room?
+
+**Size.** 40 offices need a machine each. Fewer than 128 four-core machines for the homes would measure their run queues, so that makes 168.
