@@ -103,6 +103,25 @@ def test_silent_machine_costs_only_its_own_values_and_can_rejoin():
             [["a0", "a2"], ["b0", "b2"], ["c0", "c1", "c2"]]]
 
 
+def test_silent_machine_has_not_finished_until_the_run_is_overdue():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    has_missed_rounds = threading.Event()
+
+    def run_machine(host_index):
+        cluster = Cluster(["127.0.0.1"] * 2, host_index, port)
+        cluster.combine_values(None, len)
+        if host_index == 1:
+            has_missed_rounds.wait(60)
+        results = [cluster.have_all_finished(True, is_overdue, timeout_s=0.2)
+                   for is_overdue in (False, True)]
+        has_missed_rounds.set()
+        return [*results, cluster.have_all_finished(True, False, timeout_s=60)]
+
+    with ThreadPoolExecutor(2) as executor:
+        assert list(executor.map(run_machine, range(2))) == 2 * [[False, True, True]]
+
+
 @requires_emulator
 @pytest.mark.parametrize("system", BASELINES)
 def test_baseline_carries_the_workload_on_its_route(tmp_path, system):

@@ -131,6 +131,16 @@ class Cluster:
                 self._peers.pop(host_index).connection.close()
         return result
 
+    def have_all_finished(self, is_finished: bool, is_overdue: bool, timeout_s: float) -> bool:
+        """Return whether every connected machine says `is_finished`, or machine 0 `is_overdue`.
+
+        A machine that is later than `timeout_s` has not finished.
+        """
+        return self.combine_values(
+            is_finished,
+            lambda values: is_overdue or (len(values) > len(self._peers) and all(values)),
+            timeout_s)
+
     def create_shared_directory(self, directory: Path, create_files: Callable[[], object]) -> None:
         """Call `create_files` on machine 0, and copy `directory` to the others with mode 0600."""
         def read_files(_: list[None]) -> dict[str, str]:

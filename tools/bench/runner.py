@@ -26,7 +26,6 @@ NODE_START_S = 0.01
 EVENT_LEAD_NS = 500_000_000
 EVENT_TIMEOUT_S = 0.4
 DRAIN_POLL_INTERVAL_S = 0.1
-# A machine that is later than this with its state at the end of a run is taken to have finished.
 DRAIN_ROUND_TIMEOUT_S = 2.0
 RELEASE_POLL_INTERVAL_S = 0.25
 # Covers an acceptor's wait for two stall timeouts, after a script's idle period.
@@ -156,8 +155,8 @@ def agree_on_origin(network: Network) -> int:
 def wait_until_drained(network: Network, is_finished: Callable[[], bool], deadline_ns: int) -> None:
     """Wait until `is_finished` holds on every machine, whose clients may still need this one."""
     try:
-        while not network.cluster.combine_values(
-                time.monotonic_ns() >= deadline_ns or is_finished(), all, DRAIN_ROUND_TIMEOUT_S):
+        while not network.cluster.have_all_finished(
+                is_finished(), time.monotonic_ns() >= deadline_ns, DRAIN_ROUND_TIMEOUT_S):
             time.sleep(DRAIN_POLL_INTERVAL_S)
     except BenchError:
         sleep_until(deadline_ns)
@@ -182,8 +181,8 @@ def play_timeline(network: Network, load: Load, history: HistoryRecorder | None,
             # Rounds that wait for a slow machine fall behind their schedule.
             is_overdue = time.monotonic_ns() - origin_ns > scenario.duration_s * 1e9
             has_pending_events = events is not None and events.has_pending_events()
-            return network.cluster.combine_values(
-                is_overdue or release.is_finished(has_pending_events), all, DRAIN_ROUND_TIMEOUT_S)
+            return network.cluster.have_all_finished(
+                release.is_finished(has_pending_events), is_overdue, DRAIN_ROUND_TIMEOUT_S)
 
         poll_count = int((scenario.duration_s - scenario.warmup_s) / RELEASE_POLL_INTERVAL_S)
         steps += [(scenario.warmup_s + index * RELEASE_POLL_INTERVAL_S, is_release_finished)
