@@ -72,7 +72,7 @@ Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
 Result<Stream*> StreamMultiplexer::CreateStream(std::string_view service) {
   return table_
       .CreateStream(peer_, service, role_ == Role::kOpener,
-                    IsInternalService(service) ? Result<>() : delegate_.AdmitStream())
+                    BypassesAdmission(service) ? Result<>() : delegate_.AdmitStream())
       .map([this](Stream* stream) {
         stream->wait_start_time = stream->progress_time = GetNow();
         return stream;

@@ -33,7 +33,7 @@ class StreamMultiplexer {
 
   struct OpenCounts {
     uint64_t total_count = 0;
-    // The parts that have no ID yet, at an opener, and that are for internal services, at an
+    // The parts that have no ID yet, at an opener, and that have bypassed admission, at an
     // acceptor.
     uint64_t waiting_count = 0;
     uint64_t internal_count = 0;

@@ -106,7 +106,7 @@ Result<Stream*> StreamMultiplexer::ResolveStream(const StreamFrameHeader& header
 }
 
 Stream* StreamMultiplexer::AdmitStream(const StreamFrameHeader& header) {
-  internal_stream_count_ += IsInternalService(header.service) ? 1 : 0;
+  internal_stream_count_ += BypassesAdmission(header.service) ? 1 : 0;
   const ServiceRequest request = table_.ResolveService(header.service);
   const Result<Stream*> created =
       table_.CheckListener(request.service).and_then([&] { return CreateStream(request.service); });

@@ -24,6 +24,15 @@ enum class StreamHandle : uint64_t {};
 // True for the services that the overlay itself uses, such as "_directory". No user can name one.
 constexpr bool IsInternalService(std::string_view name) { return name.starts_with('_'); }
 
+// True for a service whose streams wait in a bounded queue of its own, because their openers only
+// retry after a refusal. That of the shares gets a stream from every member at once in a release.
+constexpr bool IsQueuedService(std::string_view name) { return name == "vantage-share"; }
+
+// Such a stream is neither refused for an overload nor counted as demand.
+constexpr bool BypassesAdmission(std::string_view name) {
+  return IsInternalService(name) || IsQueuedService(name);
+}
+
 // What changed since the last callback. Events are edge-triggered and coalesced.
 struct StreamEvents {
   // The peer's application accepted the stream. Openers only.
