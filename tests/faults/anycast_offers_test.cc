@@ -145,6 +145,43 @@ TEST_F(OffersTest, ReplacementOfAStoppedOfficeIsReachedAlthoughItsRecordWasLost)
   EXPECT_EQ(error, "");
 }
 
+TEST_F(OffersTest, NewServiceOfAnOfficeThatIsCutFromTheOthersIsReached) {
+  for (const Duration cut_age : {0s, 2s, 30s}) {
+    constexpr NodeIndex kProvider = kOfficeCount - 1;
+    StartMesh({}, 0);
+    for (NodeIndex office = 0; office < kProvider; ++office) {
+      harness_->CutPath(office, kProvider, 1min);
+    }
+    GetSimulator().RunFor(cut_age);
+    SetOffer(kProvider, true);
+    const StreamOutcome outcome = RunLookup();
+    EXPECT_EQ(outcome.acceptor, kProvider) << outcome.error << ToSeconds(cut_age);
+  }
+}
+
+TEST_F(OffersTest, ServiceIsDeniedOnlyWhileEveryOfficeAnswers) {
+  StartMesh({}, 0);
+  EXPECT_EQ(RunLookup().error, "unknown_service");
+  harness_->InjectFault(7, Fault::kCut, 20s);
+  for (const NodeIndex source : {kSource, NodeIndex{0}}) {
+    const StreamOutcome outcome = testbed::RunLookup(*harness_, source);
+    EXPECT_EQ(outcome.error, "unreachable");
+    EXPECT_TRUE(outcome.is_retry_safe);
+    EXPECT_LT(outcome.duration, 3s);
+  }
+  GetSimulator().RunFor(25s);
+  EXPECT_EQ(RunLookup().error, "unknown_service");
+}
+
+TEST_F(OffersTest, DenialsAreTimelyAndNeedNoSessionToEachOffice) {
+  StartMesh({}, 0);
+  for (const StreamOutcome& outcome : RunLookups(*harness_, kAnyNode, 100, 70ms, kSource)) {
+    EXPECT_EQ(outcome.error, "unknown_service");
+    EXPECT_LT(outcome.duration, 2s);
+  }
+  EXPECT_LT(GetSimulator().WakeNode(kSource)->ListSessions().size(), kOfficeCount / 2);
+}
+
 TEST_F(OffersTest, HomeThatIsOfflineDoesNotDenyService) {
   StartMesh({}, 0);
   harness_->InjectFault(kSource, Fault::kCut, 20s);

@@ -8,27 +8,6 @@
 namespace vantage::testbed {
 namespace {
 
-// Known bug: a digest that matches one office's counts as proof that no office has a new record.
-TEST(AnycastKnownBugTest, ServiceOfAnOfficeThatIsCutFromTheOthersIsNotDenied) {
-  constexpr NodeIndex kProvider = 4;
-  constexpr NodeIndex kSource = kProvider + 1;
-  bool is_offered = false;
-  FaultHarness harness(MakeScenario({.rtts = {20ms, 40ms, 60ms, 80ms, 100ms}, .home_count = 1}),
-                       {.configure = [&](NodeIndex node, NodeConfig& config) {
-                         if (node != kProvider || !is_offered) {
-                           config.service_names.clear();
-                         }
-                       }});
-  for (NodeIndex office = 0; office < kProvider; ++office) {
-    harness.CutPath(office, kProvider, 1min);
-  }
-  is_offered = true;
-  harness.GetSimulator().ReloadConfig(kProvider);
-  const std::string error = RunLookup(harness, kSource).error;
-  EXPECT_EQ(RunLookups(harness, kProvider, 1, 20ms, kSource).front().error, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, "unknown_service"), "unknown_service");
-}
-
 // Known bug: an office without a link is measured again only after 10 minutes.
 TEST(AnycastKnownBugTest, HomeThatMovesFindsItsNewNearestOffice) {
   constexpr NodeIndex kOfficeCount = 10;

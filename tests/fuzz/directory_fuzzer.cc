@@ -32,6 +32,8 @@ std::vector<Bytes> ListSeedInputs() {
           EncodeDirectoryMessage(ReservationRequest{.certificate = Bytes(3)}),
           EncodeDirectoryMessage(ReservationResponse{.is_reserved = true}),
           EncodeDirectoryMessage(NameResponse{.dependent_home_count = 1}),
+          EncodeDirectoryMessage(RecordQuery{.includes_other_offices = true}),
+          EncodeDirectoryMessage(RecordConfirmations{Bytes(3), {{NodeId{1}, 2, 3}}, {NodeId{4}}}),
           EncodeDirectoryMessage(MemberListResponse{{{.name = "london"}}})};
 }
 

@@ -11,6 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import vantage
 from cluster import TIMEOUT, connect, format_address, run_vantage, wait_until
+from emulation import requires_emulator
+from hosts import create_host
 from servers import exchange, receive_until_end
 
 
@@ -47,6 +49,42 @@ def test_each_interface_reaches_an_office(cluster, offices, home, web_server):
              "http://assets.any.vantage/asset"], timeout=TIMEOUT) == b"content"
     error = home.run("nc", "none.any", input="", expected_code=1).stderr
     assert 'unknown_service: no office offers service "none"' in error
+
+
+@requires_emulator
+def test_new_service_of_an_office_that_is_cut_off_is_reached(cluster, home, start_server):
+    home.config["relay"] = {"enabled": False}
+    for index in range(4):
+        cluster.add_node(f"office-{index}", "office")
+    provider = cluster.nodes[-1]
+    with create_host() as host, host.enter_namespace():
+        cluster.start()
+        wait_until(lambda: "unknown_service" in home.run("nc", "name.any", input="",
+                                                         expected_code=1).stderr,
+                   "every office has confirmed its record")
+        rules = "".join(f"udp sport {first.address[1]} udp dport {second.address[1]} drop;"
+                        for node in cluster.nodes[:-1] if node is not home
+                        for first, second in [(node, provider), (provider, node)])
+        ports = ", ".join(str(node.address[1]) for node in cluster.nodes)
+        host.run_nft("table ip filter { chain input { type filter hook input priority 0;"
+                     f"{rules} tcp dport {{ {ports} }} drop; }}; }}")
+        provider.add_service("name", start_server(lambda connection: connection.sendall(b"new")))
+        provider.reload()
+
+        def request_service():
+            result = home.run("nc", "name.any", input="", expected_code=None)
+            assert "unknown_service" not in result.stderr
+            return result.stdout == "new"
+        wait_until(request_service, "the home reaches the new service")
+
+
+def test_error_names_the_office_that_may_offer_a_service_or_share(cluster, offices, home, tmp_path):
+    start_mesh(cluster, home)
+    assert "unknown_service" in home.run("ls", "any:none/", expected_code=1).stderr
+    offices[b"paris"].stop(signal.SIGKILL)
+    for arguments in (["nc", "none.any"], ["ls", "any:none/"]):
+        error = home.run(*arguments, input="", expected_code=1).stderr
+        assert "unreachable: no " in error and "office paris did not answer" in error
 
 
 def test_office_whose_server_is_down_fails_no_request(cluster, offices, home, start_server):

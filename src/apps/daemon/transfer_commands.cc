@@ -11,7 +11,12 @@ void AddTransferControlCommands(LocalApiServer& server, Node& node, transfer::Tr
   server.AddCommand("offices", [&node](const json::object& request, const ControlReply& reply) {
     const auto get_name = [&](NodeId office) { return node.GetRouter().GetMemberName(office); };
     reply(NormalizeName(GetString(request, "service")).map([&](const std::string& service) {
-      return json::object{{"offices", ToJsonArray(node.RankOffices(service), get_name)}};
+      const OfficeRanking ranking = node.RankOffices(service);
+      json::object response{{"offices", ToJsonArray(ranking.offices, get_name)}};
+      if (!ranking.absence_status) {
+        response["problem"] = ranking.absence_status.error().message;
+      }
+      return response;
     }));
   });
   server.AddCommand("transfers", [&log](const json::object&, const ControlReply& reply) {

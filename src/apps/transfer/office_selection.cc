@@ -23,6 +23,16 @@ constexpr Duration kCallTimeout = 30s;
 // Offices that each fail with their own version would otherwise take turns for ever.
 constexpr int kMaxReleaseCount = 3;
 
+Result<json::object> QueryShareOffices(client::Client& client, std::string_view share) {
+  const json::object request{{"service", GetShareServiceName(share)}};
+  return client.Call("offices", json::serialize(request), kCallTimeout)
+      .map([](const std::string& response) { return json::parse(response).as_object(); });
+}
+
+std::vector<std::string> GetOfficeNames(const json::object& response) {
+  return json::value_to<std::vector<std::string>>(response.at("offices"));
+}
+
 }  // namespace
 
 bool IsSourceError(const Error& error) {
@@ -37,25 +47,28 @@ std::string GetShareServiceName(std::string_view share) {
 }
 
 Result<std::vector<std::string>> ListShareOffices(client::Client& client, std::string_view share) {
-  const json::object request{{"service", GetShareServiceName(share)}};
-  return client.Call("offices", json::serialize(request), kCallTimeout)
-      .map([](const std::string& response) {
-        return json::value_to<std::vector<std::string>>(json::parse(response).at("offices"));
-      });
+  return QueryShareOffices(client, share).map(GetOfficeNames);
 }
 
 Result<std::vector<std::string>> ListSourceNodes(client::Client& client, const RemotePath& remote) {
   if (!remote.IsAnycast()) {
     return std::vector{remote.node};
   }
+  json::object response;
   for (Duration elapsed{}; elapsed < kRecordTimeout; elapsed += kRecordPollInterval) {
-    if (auto offices = ListShareOffices(client, remote.share); !offices || !offices->empty()) {
+    ASSIGN_OR_RETURN(response, QueryShareOffices(client, remote.share));
+    if (std::vector<std::string> offices = GetOfficeNames(response); !offices.empty()) {
       return offices;
     }
     std::this_thread::sleep_for(kRecordPollInterval);
   }
-  return MakeError(ErrorCode::kUnknownService, "no known office offers share {}",
-                   QuoteText(remote.share));
+  const std::string message =
+      fmt::format("no known office offers share {}", QuoteText(remote.share));
+  if (const json::value* problem = response.if_contains("problem")) {
+    return MakeError(ErrorCode::kUnreachable, "{}, but {}", message,
+                     json::value_to<std::string>(*problem));
+  }
+  return MakeError(ErrorCode::kUnknownService, "{}", message);
 }
 
 Result<RemotePath> OfficeRotation::SelectSource(client::Client& client) {

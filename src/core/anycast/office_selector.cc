@@ -36,12 +36,18 @@ constexpr size_t kMaxHoldDownCount = 4096;
 constexpr Duration kMaxRelistingTime = 2s;
 // As long as the StreamDispatcher lets a stream wait. Its own error would not name the cause.
 constexpr Duration kMaxCatchUpWait = 2500ms;
+// As long as a caller of RankOffices() polls before it reports that no office has the service.
+constexpr Duration kMaxConfirmationAge = 3s;
 
 // False if the only refusals came from offices that lack the service.
 bool IsRefused(const DispatchRequest& request) {
   return std::ranges::any_of(request.refusals, [](const Refusal& refusal) {
     return refusal.code != ErrorCode::kUnknownService;
   });
+}
+
+tl::unexpected<Error> MakeUnknownServiceError(std::string_view name) {
+  return MakeError(ErrorCode::kUnknownService, "no office offers service \"{}\"", name);
 }
 
 }  // namespace
@@ -108,12 +114,7 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
     AvoidRefusingOffices(request, service, candidates);
   }
   if (candidates.empty()) {
-    // The record of an office that has just begun to offer the service may be on its way.
-    if (!is_refused && (catalog_.IsSettling() || !directory_.HasPublicRecords(request.open_time))) {
-      directory_.RequestRecordComparison();
-      return std::nullopt;
-    }
-    return MakeError(ErrorCode::kUnknownService, "no office offers service \"{}\"", name);
+    return is_refused ? MakeUnknownServiceError(name) : ConfirmAbsence(request, name);
   }
   // A refused stream is safe to retry, which it would no longer be after a move to a dead office.
   const Candidate& best = candidates.front();
@@ -148,6 +149,28 @@ Result<std::optional<NodeId>> OfficeSelector::SelectOffice(const DispatchRequest
   }
   StartTrial(best.office, service);
   return best.office;
+}
+
+// The record of an office that has just begun to offer the service may be on its way, or may be
+// unable to leave that office.
+Result<std::optional<NodeId>> OfficeSelector::ConfirmAbsence(const DispatchRequest& request,
+                                                             std::string_view name) {
+  RecordConfirmer& confirmer = catalog_.GetConfirmer();
+  confirmer.RequestConfirmations(request.open_time);
+  if (catalog_.IsSettling() || !directory_.HasPublicRecords(request.open_time)) {
+    directory_.RequestRecordComparison();
+    return std::nullopt;
+  }
+  const Result<> status = confirmer.CheckRecords(request.open_time);
+  if (status) {
+    return MakeUnknownServiceError(name);
+  }
+  if (context_.GetNow() < request.open_time + kMaxCatchUpWait) {
+    directory_.RequestRecordComparison();
+    return std::nullopt;
+  }
+  return MakeError(ErrorCode::kUnreachable, "no office is known to offer service \"{}\", but {}",
+                   name, status.error().message);
 }
 
 // If an office that refused has itself only just answered again, the outage may have been this
@@ -196,7 +219,7 @@ bool OfficeSelector::HasRefused(NodeId office, const DispatchRequest& request) c
   });
 }
 
-std::vector<NodeId> OfficeSelector::RankOffices(const std::string& service) {
+OfficeRanking OfficeSelector::RankOffices(const std::string& service) {
   std::vector<NodeId> offices;
   for (const Candidate& candidate : ListCandidates({}, service)) {
     offices.push_back(candidate.office);
@@ -206,10 +229,13 @@ std::vector<NodeId> OfficeSelector::RankOffices(const std::string& service) {
       health_.RequestCheck(candidate.office, /*is_urgent=*/false);
     }
   }
-  if (offices.empty()) {
-    directory_.RequestRecordComparison();
+  if (!offices.empty()) {
+    return {std::move(offices)};
   }
-  return offices;
+  directory_.RequestRecordComparison();
+  RecordConfirmer& confirmer = catalog_.GetConfirmer();
+  confirmer.RequestConfirmations(context_.GetNow() - (kMaxConfirmationAge / 3));
+  return {.absence_status = confirmer.CheckRecords(context_.GetNow() - kMaxConfirmationAge)};
 }
 
 std::vector<OfficeSelector::Candidate> OfficeSelector::ListCandidates(

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "anycast/office_ranking.h"
 #include "anycast/peer_health.h"
 #include "anycast/service_catalog.h"
 #include "base/action_budget.h"
@@ -35,9 +36,8 @@ class OfficeSelector final : public DestinationPolicy {
                  std::function<OfficeEstimate(NodeId office)> estimate_office,
                  std::function<Duration(NodeId office)> get_silence);
 
-  // For a caller that fails over by itself: the offices that may offer `service`, best first. Those
-  // that are down come last. Starts to refresh what is in doubt.
-  std::vector<NodeId> RankOffices(const std::string& service);
+  // For a caller that fails over by itself. Starts to refresh what is in doubt.
+  OfficeRanking RankOffices(const std::string& service);
 
   bool NeedsSelection(NodeId destination) const override;
   Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
@@ -93,6 +93,9 @@ class OfficeSelector final : public DestinationPolicy {
 
   Result<std::optional<NodeId>> SelectOffice(const DispatchRequest& request,
                                              const std::string& service);
+  // For a stream without a candidate. Returns std::nullopt while it must wait.
+  Result<std::optional<NodeId>> ConfirmAbsence(const DispatchRequest& request,
+                                               std::string_view name);
   // Reorders and filters the sorted `candidates` for a stream that has been refused.
   // True if a refused stream should wait for one of `candidates`, none of which is usable.
   bool MayReturnSoon(const DispatchRequest& request,

@@ -30,6 +30,7 @@ ServiceCatalog::~ServiceCatalog() = default;
 
 void ServiceCatalog::Start() {
   hosts_->Start();
+  confirmer_.Start();
   rpc_.Serve(std::string(kCatalogService), [this](NodeId, ByteView) {
     Bytes response;
     ByteWriter writer(response);

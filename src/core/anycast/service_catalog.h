@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "anycast/record_confirmer.h"
 #include "directory/directory.h"
 
 namespace vantage {
@@ -23,6 +24,7 @@ class ServiceCatalog {
   ~ServiceCatalog();
 
   HostDirectory& GetHosts() { return *hosts_; }
+  RecordConfirmer& GetConfirmer() { return confirmer_; }
 
   // Starts to answer requests for this node's list.
   void Start();
@@ -57,6 +59,7 @@ class ServiceCatalog {
   const Directory& directory_;
   Rpc& rpc_;
   std::unique_ptr<HostDirectory> hosts_;
+  RecordConfirmer confirmer_{context_, directory_, rpc_};
   // At most one for each office.
   std::map<NodeId, Entry> entries_;
   Instant settling_end_time_ = kDistantPast;

@@ -98,6 +98,7 @@ void OwnRecord::HandleForeignRecord(const MemberRecord& foreign) {
 
 void OwnRecord::ScheduleSigning() {
   if (record_) {
+    unsigned_change_time_ = std::min(unsigned_change_time_, context_.GetNow());
     signing_timer_.ArmNoLaterThan(std::max(context_.GetNow(), next_signing_time_));
   }
 }
@@ -107,6 +108,7 @@ void OwnRecord::Sign() {
     content_.version = std::max(content_.version, stored->version);
   }
   ++content_.version;
+  unsigned_change_time_ = kDistantFuture;
   content_.setup_key = setup_keys_.GetCurrentKey().GetPublicKey();
   content_.next_setup_key = setup_keys_.GetNextKey().GetPublicKey();
   record_ = MemberRecord::Sign(setup_keys_.GetIdentity(), content_);

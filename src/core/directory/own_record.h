@@ -27,6 +27,9 @@ class OwnRecord {
   // Includes the names that Get() omits for lack of room, or because they are not signed yet.
   const std::vector<std::string>& GetServices() const { return content_.services; }
 
+  // When the oldest change that Get() lacks was made, or kDistantFuture.
+  Instant GetUnsignedChangeTime() const { return unsigned_change_time_; }
+
   // True while another process keeps publishing records with this node's key.
   bool IsCloned() const;
 
@@ -53,6 +56,7 @@ class OwnRecord {
   MemberRecordPtr record_;
   // The earliest time of the next version.
   Instant next_signing_time_ = kDistantPast;
+  Instant unsigned_change_time_ = kDistantFuture;
   // Counts the records of other processes that replaced this one, without a long pause.
   size_t conflict_count_ = 0;
   Instant conflict_time_ = kDistantPast;

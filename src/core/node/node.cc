@@ -263,7 +263,7 @@ RelayQuota& Node::GetRelayQuota() { return components_->relay.GetQuota(); }
 Router& Node::GetRouter() { return components_->router; }
 HostDirectory& Node::GetHosts() { return components_->GetHosts(); }
 
-std::vector<NodeId> Node::RankOffices(const std::string& service) {
+OfficeRanking Node::RankOffices(const std::string& service) {
   return components_->office_selector.RankOffices(service);
 }
 const MemberStore& Node::GetMembers() const { return components_->members; }

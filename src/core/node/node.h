@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "anycast/office_ranking.h"
 #include "base/address.h"
 #include "base/background_executor.h"
 #include "base/counters.h"
@@ -121,7 +122,7 @@ class Node {
   Router& GetRouter();
   HostDirectory& GetHosts();
   // See OfficeSelector::RankOffices().
-  std::vector<NodeId> RankOffices(const std::string& service);
+  OfficeRanking RankOffices(const std::string& service);
   RelayQuota& GetRelayQuota();
   const MemberStore& GetMembers() const;
   const Neighbors& GetNeighbors() const;

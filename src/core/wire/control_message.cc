@@ -179,12 +179,6 @@ std::optional<HealthMessage> DecodeHealthMessage(ByteView encoded) {
 }
 
 template <>
-struct PackedElement<NodeId> {
-  static void Write(NodeId id, ByteWriter& writer) { writer.WriteU64(static_cast<uint64_t>(id)); }
-  static NodeId Read(ByteReader& reader) { return NodeId{reader.ReadU64()}; }
-};
-
-template <>
 struct PackedElement<Duration> {
   static void Write(Duration rtt, ByteWriter& writer) {
     writer.WriteUnsigned(CountSteps(rtt, kRttStep, GetMaxUnsigned(2)), 2);

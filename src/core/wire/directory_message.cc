@@ -81,6 +81,27 @@ struct FieldList<NameResponse> {
   }
 };
 
+template <>
+struct FieldList<RecordQuery> {
+  static void Visit(auto& codec, auto& query) {
+    codec(query.held_fingerprint, query.includes_other_offices);
+  }
+};
+
+template <>
+struct FieldList<ConfirmedRecord> {
+  static void Visit(auto& codec, auto& record) {
+    codec(record.office, record.fingerprint, record.age_ms);
+  }
+};
+
+template <>
+struct FieldList<RecordConfirmations> {
+  static void Visit(auto& codec, auto& response) {
+    codec(response.record, response.confirmed_records, response.silent_offices);
+  }
+};
+
 Bytes EncodeDirectoryMessage(const DirectoryMessage& message) { return EncodeFields(message); }
 
 std::optional<DirectoryMessage> DecodeDirectoryMessage(ByteView encoded) {

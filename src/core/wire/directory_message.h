@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/node_id.h"
 #include "base/units.h"
 #include "wire/replica_health.h"
 
@@ -146,11 +147,40 @@ struct NameResponse {
   bool operator==(const NameResponse&) const = default;
 };
 
+// The request of the "_confirm" service: asks an office whether its record has changed.
+struct RecordQuery {
+  // Of the requester's copy of that record.
+  uint64_t held_fingerprint = 0;
+  // The responder reports what the other offices have answered, and asks them again.
+  bool includes_other_offices = false;
+
+  bool operator==(const RecordQuery&) const = default;
+};
+
+// The record with `fingerprint` has every change that `office` made over `age_ms` ago.
+struct ConfirmedRecord {
+  NodeId office{};
+  uint64_t fingerprint = 0;
+  uint32_t age_ms = 0;
+
+  bool operator==(const ConfirmedRecord&) const = default;
+};
+
+struct RecordConfirmations {
+  // That of the responder, unless the requester holds it.
+  Bytes record;
+  std::vector<ConfirmedRecord> confirmed_records;
+  // Those that do not answer the responder's queries.
+  std::vector<NodeId> silent_offices;
+
+  bool operator==(const RecordConfirmations&) const = default;
+};
+
 // The index of an alternative is its type on the wire: append only.
 using DirectoryMessage =
     std::variant<DirectoryItems, BucketDigests, DifferenceRequest, DifferenceResponse,
                  MemberListRequest, MemberListResponse, ReservationRequest, ReservationResponse,
-                 NameRequest, NameResponse>;
+                 NameRequest, NameResponse, RecordQuery, RecordConfirmations>;
 
 Bytes EncodeDirectoryMessage(const DirectoryMessage& message);
 // Returns std::nullopt for a malformed message or one of another version.

@@ -41,6 +41,12 @@ struct PackedElement<uint64_t> {
   static uint64_t Read(ByteReader& reader) { return reader.ReadU64(); }
 };
 
+template <>
+struct PackedElement<NodeId> {
+  static void Write(NodeId id, ByteWriter& writer) { writer.WriteU64(static_cast<uint64_t>(id)); }
+  static NodeId Read(ByteReader& reader) { return NodeId{reader.ReadU64()}; }
+};
+
 template <typename T>
 concept Packable = requires(ByteReader& reader) { PackedElement<T>::Read(reader); };
 
