@@ -7,6 +7,7 @@
 #include "file_system/windows_names.h"
 #include "fuzz/fuzz_target.h"
 #include "mirror/publication_record.h"
+#include "transfer/copy_layout.h"
 #include "transfer/delta.h"
 #include "transfer/exclude_list.h"
 #include "transfer/field_codec.h"
@@ -153,6 +154,7 @@ void RunInput(ByteView input) {
   CheckCodec<transfer::PublicationRecord>(input);
   CheckCodec<transfer::FillRecord>(input);
   CheckMountRecord(input);
+  std::ignore = transfer::AnswerCopyLayoutsCommand({{"fields", AsText(input)}}, {{"/mnt"}});
   std::ignore = transfer::DecodeHistoryEntry(input);
   CheckManifest(input);
   CheckDelta(input);

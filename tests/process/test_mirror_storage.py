@@ -5,7 +5,6 @@ import shutil
 import pytest
 from cluster import wait_until
 from disks import mount_directory, mount_tmpfs
-from known_bugs import check_promise, mark_known_bug
 from shares import add_share, read_texts, requires_root, update_share, write_texts
 from test_mirror_absence import reinstall_share_state, wait_for_problem
 from test_mirror_order import Studio
@@ -108,16 +107,58 @@ def test_connected_mirror_marks_its_emptied_copy(home, share, upload, obstacle):
     assert read_texts(upload.destination) == {"assets/a": "1", "scene": "1"}
 
 
-@mark_known_bug("a put recognizes an emptied copy only once its daemon has marked it",
-                is_deterministic=False)
-def test_put_refuses_a_copy_that_has_just_been_emptied(home, share, upload):
-    write_texts(share / "latest", {"a": "1"})
-    copy = set_mirror(home, write_texts(upload.source, {"scene": "1"}) / "assets")
+def fill_copy_in_upload(home, share, upload, texts, path=None):
+    """Returns the copy, which has been uploaded, and which its mirror cannot fill again."""
+    write_texts(share / "latest", texts)
+    copy = write_texts(upload.source, {"scene": "1"}) / "assets"
+    set_mirror(home, path or copy)
     wait_for_state(home, "current")
     upload.run()
+    set_mirror(home, path or copy, hours=format_hours(2, 3))
+    wait_for_state(home, "current")
+    return copy
+
+
+@pytest.mark.parametrize("loss", ["emptied", "only_dotfiles", "removed", "removed_while_off"])
+def test_put_refuses_a_copy_that_has_just_been_emptied(home, share, upload, loss):
+    texts = {"a": "1", ".config": "1"} if loss == "only_dotfiles" else {"a": "1"}
+    copy = fill_copy_in_upload(home, share, upload, texts)
+    expected = read_texts(upload.destination)
+    if loss == "removed_while_off":
+        home.stop()
     (copy / "a").unlink()
-    home.run(*upload.get_arguments(), "--delete", expected_code=None)
-    check_promise("assets/a" in read_texts(upload.destination), "the put has deleted assets/a")
+    if loss.startswith("removed"):
+        copy.rmdir()
+    if loss == "removed_while_off":
+        home.start()
+    write_texts(upload.source, {"scene": "2"})
+    assert "is incomplete" in upload.run_failing(options=["--delete"])
+    assert read_texts(upload.destination) == expected
+    upload.run(options=["--delete", "--exclude", "assets"])
+    assert read_texts(upload.destination) == expected | {"scene": "2"}
+
+
+def test_put_finds_an_emptied_copy_that_is_configured_through_a_symlink(home, share, upload,
+                                                                        tmp_path):
+    (tmp_path / "link").symlink_to(upload.source)
+    copy = fill_copy_in_upload(home, share, upload, {"a": "1"}, tmp_path / "link/assets")
+    (copy / "a").unlink()
+    assert "is incomplete" in upload.run_failing(options=["--delete"])
+
+
+@requires_root
+def test_put_refuses_a_new_empty_disk_in_a_copy(home, share, upload):
+    copy = fill_copy_in_upload(home, share, upload, {"a": "1", "data/b": "1"})
+    with mount_tmpfs(copy / "data", "1M"):
+        assert "is incomplete" in upload.run_failing(options=["--delete"])
+    upload.run(options=["--delete"])
+
+
+@pytest.mark.parametrize("texts", [{}, {".config": "1"}], ids=["empty", "only_dotfiles"])
+def test_put_sends_a_copy_that_is_as_empty_as_its_source(home, share, upload, texts):
+    (share / "latest").mkdir()
+    fill_copy_in_upload(home, share, upload, texts)
+    upload.run(options=["--delete"])
 
 
 def test_copy_that_has_only_its_dotfiles_left_is_not_offered(cluster, office, home, tmp_path):

@@ -198,7 +198,7 @@ class Daemon {
           share_server_ = std::make_unique<transfer::ShareServer>(config_, transfer_log_,
                                                                   peer_service_->GetPublisher());
           mirrors_.Reconfigure(config_);
-          AddTransferControlCommands(*local_api_, *node_, *transfer_log_);
+          AddTransferControlCommands(*local_api_, *node_, *transfer_log_, mirrors_);
         });
   }
 

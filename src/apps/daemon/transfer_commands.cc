@@ -6,7 +6,8 @@
 
 namespace vantage {
 
-void AddTransferControlCommands(LocalApiServer& server, Node& node, transfer::TransferLog& log) {
+void AddTransferControlCommands(LocalApiServer& server, Node& node, transfer::TransferLog& log,
+                                const transfer::MirrorService& mirrors) {
   namespace json = boost::json;
   server.AddCommand("offices", [&node](const json::object& request, const ControlReply& reply) {
     const auto get_name = [&](NodeId office) { return node.GetRouter().GetMemberName(office); };
@@ -19,6 +20,10 @@ void AddTransferControlCommands(LocalApiServer& server, Node& node, transfer::Tr
       return response;
     }));
   });
+  server.AddCommand(std::string(transfer::kCopyLayoutsCommand),
+                    [&mirrors](const json::object& request, const ControlReply& reply) {
+                      reply(transfer::AnswerCopyLayoutsCommand(request, mirrors.ListCopyLayouts()));
+                    });
   server.AddCommand("transfers", [&log](const json::object&, const ControlReply& reply) {
     reply(log.ListTransfers());
   });

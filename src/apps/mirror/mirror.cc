@@ -67,6 +67,7 @@ void Mirror::Run() {
   if (stop_.stop_requested()) {
     return;
   }
+  PublishLayout();
   // The mounts are recorded even if the source never answers. An update reports any problem.
   static_cast<void>(copy_.PinVolume());
   do {
@@ -226,7 +227,7 @@ Result<> Mirror::AcceptPublication(SourceWatch& watch, const Publication& next) 
   RETURN_IF_ERROR(copy_.RecordReplacement(storage));
   if (copy_.Matches(next.identity)) {
     RETURN_IF_ERROR(tracker_.RecordCopy(next));
-    return copy_.RecordFill(storage, FillKind::kUnchanged).map([&] {
+    return RecordFill(storage, FillKind::kUnchanged).map([&] {
       RecordSuccess(watch.GetNode(), next.identity.version);
     });
   }
@@ -309,9 +310,9 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   const Result<> status = result.and_then([&](const TransferResult& transferred) -> Result<> {
     const Result<> failures = CheckFailures(transferred.summary);
     RETURN_IF_ERROR(failures ? tracker_.RecordCopy(next) : tracker_.RecordPartialCopy());
-    RETURN_IF_ERROR(copy_.RecordFill(storage, transferred.manifest.value().GetUnavailablePath()
-                                                  ? FillKind::kDeletionsPending
-                                                  : FillKind::kUpdated));
+    RETURN_IF_ERROR(RecordFill(storage, transferred.manifest.value().GetUnavailablePath()
+                                            ? FillKind::kDeletionsPending
+                                            : FillKind::kUpdated));
     return failures.and_then([&] {
       // The source can have changed since `identity` was sent. Its next state then differs too.
       return copy_.RecordMatch({transferred.version, identity.attribute_digest},
@@ -335,8 +336,24 @@ void Mirror::SetCurrentConfig(std::shared_ptr<const Config> config) {
 void Mirror::ReviewCopy() {
   const Instant start_time = ReadMonotonicClock();
   static_cast<void>(CheckPath().and_then([&] { return copy_.ReviewUnfilledCopy(); }));
+  PublishLayout();
   const Instant now = ReadMonotonicClock();
   review_time_ = now + std::max(review_pacer_.ComputeInterval(now - start_time), kMinCheckInterval);
+}
+
+Result<> Mirror::RecordFill(const SourceStorage& storage, FillKind kind) {
+  return copy_.RecordFill(storage, kind).map([this] { PublishLayout(); });
+}
+
+void Mirror::PublishLayout() {
+  CopyLayout layout = CopyLayout::Load(mirror_, config_.state_directory);
+  const std::lock_guard lock(slot_->layout_mutex);
+  slot_->layout = std::move(layout);
+}
+
+CopyLayout Mirror::GetLayout() const {
+  const std::lock_guard lock(slot_->layout_mutex);
+  return slot_->layout.value_or(CopyLayout::FromConfig(mirror_));
 }
 
 Result<> Mirror::CheckPath() const {

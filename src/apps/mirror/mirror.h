@@ -42,6 +42,7 @@ class Mirror {
   // These may run on any thread.
   const MirrorConfig& GetConfig() const { return mirror_; }
   MirrorStatus GetStatus() const;
+  CopyLayout GetLayout() const;
   void Stop() { stop_.request_stop(); }
   // `config` has the shares and mirrors that later updates must not overlap.
   void SetCurrentConfig(std::shared_ptr<const Config> config);
@@ -62,6 +63,10 @@ class Mirror {
   bool IsSuperseded(const Publication& next, const SourceState& state) const;
   // Sets `review_time_`.
   void ReviewCopy();
+  // Calls LocalCopy::RecordFill(), and publishes the result.
+  Result<> RecordFill(const SourceStorage& storage, FillKind kind);
+  // Sets the result of GetLayout().
+  void PublishLayout();
   Result<> CheckPath() const;
   bool IsWithinHours() const;
   // Clears the problem.

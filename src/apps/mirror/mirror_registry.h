@@ -5,6 +5,9 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+
+#include "transfer/copy_layout.h"
 
 namespace vantage::transfer {
 
@@ -15,6 +18,9 @@ class MirrorRegistry {
     // The running mirror holds it, so that its successor begins only once it has ended.
     std::timed_mutex owner_mutex;
     std::atomic<bool> is_failing = false;
+    std::mutex layout_mutex;
+    // Absent until a mirror's thread has read it.
+    std::optional<CopyLayout> layout;
   };
 
   // The slot lasts while anybody holds it.

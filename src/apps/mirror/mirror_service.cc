@@ -53,6 +53,12 @@ bool MirrorService::Stop(Duration timeout) {
   return threads_.WaitForThreads(timeout);
 }
 
+std::vector<CopyLayout> MirrorService::ListCopyLayouts() const {
+  std::vector<CopyLayout> layouts(mirrors_.size());
+  std::ranges::transform(mirrors_, layouts.begin(), &Mirror::GetLayout);
+  return layouts;
+}
+
 boost::json::array MirrorService::DescribeMirrors() const {
   constexpr std::array kStateNames = {"connecting", "outside_hours", "updating", "current",
                                       "failed"};

@@ -34,6 +34,7 @@ class MirrorService {
   // Returns false if a thread is still blocked after `timeout`.
   bool Stop(Duration timeout);
 
+  std::vector<CopyLayout> ListCopyLayouts() const;
   // For the status report.
   boost::json::array DescribeMirrors() const;
   // Empty if every mirror is healthy.

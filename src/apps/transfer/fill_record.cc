@@ -24,34 +24,13 @@ Result<DirectoryPointer> OpenCopy(const MirrorConfig& mirror, const std::string&
                                         Confinement::kNone);
 }
 
-Result<CopyPart> InspectPart(const MirrorConfig& mirror, const std::string& path) {
-  const std::filesystem::path absolute_path = path.empty() ? mirror.path : mirror.path / path;
-  if (std::error_code error; std::filesystem::is_regular_file(absolute_path, error)) {
-    return CopyPart{path};
-  }
-  ASSIGN_OR_RETURN(const DirectoryPointer directory,
-                   GetNativeFileSystem().OpenRoot(absolute_path.generic_string(),
-                                                  absolute_path.string(), Confinement::kNone));
-  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, directory->ListChildren());
-  const auto is_ignored = [](const DirectoryEntry& child) {
-    return IsReservedName(child.name) || child.name == kRecoveryDirectoryName;
-  };
-  return CopyPart{path,
-                  directory->GetVolumeTraits().is_native ? GetDirectoryIdentity(absolute_path) : "",
-                  std::ranges::all_of(children, is_ignored),
-                  std::ranges::all_of(children, [&](const DirectoryEntry& child) {
-                    return is_ignored(child) || child.name.starts_with('.');
-                  })};
-}
-
 bool HasFilledParts(const FillRecord& record, const std::vector<CopyPart>& parts) {
   if (record.parts.empty()) {
     return !parts.front().is_empty;
   }
   return std::ranges::equal(record.parts, parts, [](const CopyPart& filled, const CopyPart& part) {
     return filled.path == part.path && filled.identity == part.identity &&
-           (filled.is_empty || !part.is_empty) &&
-           (filled.has_only_dotfiles || !part.has_only_dotfiles);
+           !part.IsEmptierThan(filled);
   });
 }
 
@@ -105,8 +84,28 @@ Result<> FillRecord::Store(const MirrorConfig& mirror,
                           ExistingFile::kReplace);
 }
 
+Result<CopyPart> InspectCopyPart(const MirrorConfig& mirror, const std::string& path) {
+  const std::filesystem::path absolute_path = path.empty() ? mirror.path : mirror.path / path;
+  if (std::error_code error; std::filesystem::is_regular_file(absolute_path, error)) {
+    return CopyPart{path};
+  }
+  ASSIGN_OR_RETURN(const DirectoryPointer directory,
+                   GetNativeFileSystem().OpenRoot(absolute_path.generic_string(),
+                                                  absolute_path.string(), Confinement::kNone));
+  ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> children, directory->ListChildren());
+  const auto is_ignored = [](const DirectoryEntry& child) {
+    return IsReservedName(child.name) || child.name == kRecoveryDirectoryName;
+  };
+  return CopyPart{path,
+                  directory->GetVolumeTraits().is_native ? GetDirectoryIdentity(absolute_path) : "",
+                  std::ranges::all_of(children, is_ignored),
+                  std::ranges::all_of(children, [&](const DirectoryEntry& child) {
+                    return is_ignored(child) || child.name.starts_with('.');
+                  })};
+}
+
 Result<std::vector<CopyPart>> ListCopyParts(const MirrorConfig& mirror) {
-  ASSIGN_OR_RETURN(CopyPart root, InspectPart(mirror, ""));
+  ASSIGN_OR_RETURN(CopyPart root, InspectCopyPart(mirror, ""));
   std::vector<CopyPart> parts = {std::move(root)};
   std::error_code error;
   const std::string root_path = std::filesystem::canonical(mirror.path, error).generic_string();
@@ -121,14 +120,14 @@ Result<std::vector<CopyPart>> ListCopyParts(const MirrorConfig& mirror) {
             GetRelativePath(mount_point.generic_string(), root_path).value_or("");
         !path.empty() && OverlapsTree(mount_point.generic_string(), root_path, excludes)) {
       // The scan of a reader reports an entry that cannot be opened.
-      parts.push_back(InspectPart(mirror, path).value_or(CopyPart{path}));
+      parts.push_back(InspectCopyPart(mirror, path).value_or(CopyPart{path}));
     }
   }
   return parts;
 }
 
 Result<bool> IsCopyEmpty(const MirrorConfig& mirror) {
-  return InspectPart(mirror, "").map([](const CopyPart& root) { return root.is_empty; });
+  return InspectCopyPart(mirror, "").map([](const CopyPart& root) { return root.is_empty; });
 }
 
 Result<> CheckCopyIsFilled(const MirrorConfig& mirror, const std::filesystem::path& state_directory,

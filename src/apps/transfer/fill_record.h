@@ -38,6 +38,10 @@ struct CopyPart {
   // It is a directory that `rm -r *` would not change.
   bool has_only_dotfiles = false;
 
+  bool IsEmptierThan(const CopyPart& other) const {
+    return (is_empty && !other.is_empty) || (has_only_dotfiles && !other.has_only_dotfiles);
+  }
+
   bool operator==(const CopyPart&) const = default;
 };
 
@@ -62,8 +66,9 @@ struct FillRecord {
   bool operator==(const FillRecord&) const = default;
 };
 
-// The root comes first, and excluded mount points are omitted. These two fail if the copy is
-// missing.
+// These three fail if the copy is missing. `path` is relative to its root.
+Result<CopyPart> InspectCopyPart(const MirrorConfig& mirror, const std::string& path);
+// The root comes first, and excluded mount points are omitted.
 Result<std::vector<CopyPart>> ListCopyParts(const MirrorConfig& mirror);
 Result<bool> IsCopyEmpty(const MirrorConfig& mirror);
 

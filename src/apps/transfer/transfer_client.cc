@@ -7,6 +7,7 @@
 #include "file_system/activity.h"
 #include "file_system/native_file_system.h"
 #include "io/system.h"
+#include "transfer/copy_layout.h"
 #include "transfer/early_data.h"
 #include "transfer/file_operations.h"
 #include "transfer/interruptible_sleep.h"
@@ -386,9 +387,14 @@ class Upload {
     request.is_dry_run = options.is_dry_run;
     request.precondition = options.precondition;
     request.expected_version = options.expected_version;
-    source_.SetLocationCheck([&command](const Source& opened) {
-      return opened.CheckPath().and_then(
-          [&] { return command.CheckLocalMounts(command.options.local_path); });
+    source_.SetLocationCheck([&command, &options](const Source& opened) -> Result<> {
+      RETURN_IF_ERROR(opened.CheckPath());
+      RETURN_IF_ERROR(command.CheckLocalMounts(options.local_path));
+      return opened.IsTree() && options.deletes_extra_entries
+                 ? CheckTreeHasNoEmptiedCopy(options.socket_path,
+                                             command.ResolveLocalPath(options.local_path),
+                                             ExcludeList(options.exclude_patterns))
+                 : Result<>();
     });
     // After this walk, a symlink such as `latest` may move while the upload waits or hashes.
     verifier_ = TryStartThread([this, &options](const std::stop_token& stop) {
