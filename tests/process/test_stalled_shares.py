@@ -1,6 +1,7 @@
 """A share whose file server does not answer delays only its own transfers."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -177,28 +178,50 @@ def test_stalled_mount_inside_a_share_delays_no_other_share_on_its_disk(cluster,
             home.run("get", "london:local/a", tmp_path / "a")
 
 
-def test_other_share_works_while_a_stalled_one_has_all_its_threads(cluster, office, home, forward,
-                                                                   tmp_path):
+def connect_readers(cluster, home, tmp_path, stack):
+    """Returns the clients of 16 new homes, and the request of a `get` of builds/PATH."""
     readers = [cluster.add_node(f"reader-{index}", "home", ["--group", "artists"])
                for index in range(16)]
     for reader in readers:
         reader.start()
+    listener = stack.enter_context(vantage.Client(home.socket_path)).listen("vantage-share", ["*"])
+    with start_commands(home, [["get", f"{home.name}:builds/PATH", tmp_path / "copy"]]):
+        request = listener.accept(TIMEOUT).read(timeout=TIMEOUT)
+    return [stack.enter_context(vantage.Client(reader.socket_path)) for reader in readers], request
+
+
+def count_threads(node):
+    return len(os.listdir(f"/proc/{node.process.pid}/task"))
+
+
+def test_other_share_works_while_a_stalled_one_has_all_its_threads(cluster, office, home, forward,
+                                                                   tmp_path):
     with contextlib.ExitStack() as stack:
-        listener = stack.enter_context(vantage.Client(home.socket_path)).listen(
-            "vantage-share", ["*"])
-        with start_commands(home, [["get", f"{home.name}:builds/a", tmp_path / "copy"]]):
-            request = listener.accept(TIMEOUT).read(timeout=TIMEOUT)
-        clients = [stack.enter_context(vantage.Client(reader.socket_path)) for reader in readers]
+        clients, request = connect_readers(cluster, home, tmp_path, stack)
         streams = []
 
         def has_all_threads():
             """Replaces the streams that a busy office has refused."""
             for index, client in enumerate(clients):
-                count = sum(owner == index and not stream.error for owner, stream in streams)
-                streams.extend((index, client.connect("vantage-share.london", request))
-                               for _ in range(64 - count))
-            return len(os.listdir(f"/proc/{office.process.pid}/task")) > 1024
+                for _ in range(64 - sum(owner == index and not stream.error
+                                        for owner, stream in streams)):
+                    own_request = request.replace(b"PATH", b"%04x" % len(streams))
+                    streams.append((index, client.connect("vantage-share.london", own_request)))
+            return count_threads(office) > 1024
         wait_until(has_all_threads, "1,024 gets wait for the share")
+        home.run("ls", "london:local")
+
+
+def test_equal_gets_share_their_threads(cluster, office, home, forward, tmp_path):
+    with contextlib.ExitStack() as stack:
+        clients, request = connect_readers(cluster, home, tmp_path, stack)
+        streams = [client.connect("vantage-share.london", request)
+                   for client in clients for _ in range(64)]
+        wait_until(lambda: json.loads(office.run("transfers", "--json").stdout)["running_count"]
+                   == len(streams), "the office has every request")
+        # The stall adds a thread each second.
+        assert count_threads(office) < 100
+        assert not any(stream.error for stream in streams)
         home.run("ls", "london:local")
 
 

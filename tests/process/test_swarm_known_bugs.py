@@ -57,7 +57,6 @@ def test_several_readers_leave_an_office_whose_share_stalls(cluster, office, fil
 
 
 @requires_strace
-@mark_known_bug("a reader that meets a late origin never uses peers", is_deterministic=False)
 def test_reader_uses_peers_after_its_origin_was_late(cluster, office, home, file_server, tmp_path):
     reader = cluster.add_node("reader")
     cluster.start()
@@ -73,4 +72,4 @@ def test_reader_uses_peers_after_its_origin_was_late(cluster, office, home, file
             file_server.send_signal(signal.SIGCONT)
             time.sleep(4)
         summary = json.loads(process.communicate(timeout=TIMEOUT)[0])
-    check_promise(summary["peer_bytes"] > 0, f"{summary=}")
+    assert summary["peer_bytes"] > 0, summary

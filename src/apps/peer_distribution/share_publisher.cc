@@ -9,8 +9,8 @@
 namespace vantage {
 namespace {
 
-// If the event loop takes longer, a download does without peers.
-constexpr Duration kPublicationTimeout = 2s;
+// A wait for the event loop checks this often whether that has stopped.
+constexpr Duration kStopPollInterval = 100ms;
 
 Result<std::shared_ptr<FilePieceStore>> LoadVersion(const transfer::PublishedSnapshot& published,
                                                     const std::shared_ptr<LoopMailbox>& mailbox) {
@@ -69,14 +69,17 @@ transfer::SnapshotPublisher SharePublisher::GetCallback() {
           PublishedPointer shared = PublishSnapshot(own, reader_id, header);
           promise->set_value({std::move(shared), std::move(header)});
         };
-    // It holds `promise` too, which a mailbox that closes would otherwise break.
-    const auto complete_header = [promise, future = promise->get_future().share(),
-                                  deadline = std::chrono::steady_clock::now() +
-                                             kPublicationTimeout](transfer::Header& header) {
-      if (future.wait_until(deadline) == std::future_status::ready) {
-        header = future.get().second;
-      }
-    };
+    // It holds `promise` too, which a mailbox that closes would otherwise break. It has no timeout,
+    // because a late loop could not send the header anyway, and its readers need peers most.
+    const auto complete_header =
+        [promise, mailbox, future = promise->get_future().share()](transfer::Header& header) {
+          while (future.wait_for(kStopPollInterval) != std::future_status::ready) {
+            if (!mailbox->Post([] {})) {
+              return;
+            }
+          }
+          header = future.get().second;
+        };
     return mailbox->Post(publish) ? complete_header : transfer::HeaderCompleter();
   };
 }
@@ -98,8 +101,7 @@ SharePublisher::PublishedPointer SharePublisher::PublishSnapshot(PublishedPointe
   if (swarm::IsManifestDistributed(snapshot.manifest_size, counts.reader_count) &&
       !snapshot.manifest_chunks.empty()) {
     header.manifest_chunks = snapshot.manifest_chunks;
-    PublishSwarm(published, transfer::ComputeManifestDigest(snapshot.manifest_chunks), reader,
-                 LoadManifest);
+    PublishSwarm(published, snapshot.manifest_digest, reader, LoadManifest);
   }
   return published;
 }

@@ -49,22 +49,27 @@ struct DownloadServer::Reader {
   }
 };
 
-void DownloadServer::AddDownload(AcceptedDownload download) {
+void DownloadServer::AddDownloads(std::vector<AcceptedDownload> downloads) {
   std::unique_lock lock(mutex_);
-  ThreadPool& pool = pools_[download.pool_key];
+  ThreadPool& pool = pools_[downloads.front().pool_key];
   ThreadPool::Reservation reservation = pool.ReserveThread();
   if (!reservation) {
     lock.unlock();
     const Error error{ErrorCode::kOverloaded, "cannot start a thread"};
-    download.messages.QueueError(error);
-    download.messages.TryFlush(/*is_complete=*/true);
-    download.on_end(tl::unexpected(error));
+    for (const AcceptedDownload& download : downloads) {
+      download.messages.QueueError(error);
+      download.messages.TryFlush(/*is_complete=*/true);
+      download.on_end(tl::unexpected(error));
+    }
     return;
   }
-  SourceState& state = sources_[download.source_key];
-  const auto added = std::make_shared<Reader>(std::move(download), pool, std::move(reservation));
-  readers_.insert(added);
-  state.waiting_readers.push_back(added);
+  SourceState& state = sources_[downloads.front().source_key];
+  for (AcceptedDownload& download : std::exchange(downloads, {})) {
+    const auto added = std::make_shared<Reader>(std::move(download), pool, pool.ReserveThread());
+    readers_.insert(added);
+    state.waiting_readers.push_back(added);
+  }
+  reservation.reset();
   if (std::exchange(state.is_scanning, true)) {
     return;
   }

@@ -18,15 +18,20 @@ using HeaderCompleter = std::function<void(Header& header)>;
 // The share and the device of a download's root. Other devices can be mounted below that root.
 using PoolKey = std::pair<std::string, uint64_t>;
 
-// An accepted `get`. Its references must stay valid until `on_end` runs.
-struct AcceptedDownload {
-  MessageStream& messages;
-  Progress& progress;
+// What equal requests for a `get` have in common.
+struct DownloadSource {
   Source source;
   ExcludeList excludes;
   // Equal only for downloads of one open file or directory with equal patterns.
   std::string source_key;
   PoolKey pool_key;
+  Accept accept;
+};
+
+// An accepted `get`. Its references must stay valid until `on_end` runs.
+struct AcceptedDownload : DownloadSource {
+  MessageStream& messages;
+  Progress& progress;
   // Runs before the header is sent. It must not wait, and may return null.
   std::function<HeaderCompleter(const std::shared_ptr<const SharedSnapshot>& snapshot)> on_snapshot;
   // Runs once, and closes the stream. An error has been sent.
@@ -39,8 +44,9 @@ class DownloadServer {
  public:
   explicit DownloadServer(TransferCache& cache) : cache_(cache) {}
 
-  // Unless another thread is scanning its source, this one does, until no download waits for that.
-  void AddDownload(AcceptedDownload download);
+  // `downloads` have one source, and are not empty. Unless another thread is scanning it, this one
+  // does, until no download waits for that.
+  void AddDownloads(std::vector<AcceptedDownload> downloads);
   // Ends the downloads whose streams this side has reset, and forgets the old snapshots. Returns
   // true if there were any of those.
   bool Sweep();

@@ -285,26 +285,21 @@ Result<Source> OpenCurrentSource(const Request& request, const OpenShare& share)
   return OpenCheckedSource(request, share, accept);
 }
 
-Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& request,
-                                        const OpenShare& share, Progress& progress) {
-  const ActivityObserver observer([&] { messages.ReportWork(); });
+Result<DownloadSource> OpenDownloadSource(const Request& request, const OpenShare& share) {
   Accept accept;
   ASSIGN_OR_RETURN(Source source, OpenCheckedSource(request, share, accept));
   ASSIGN_OR_RETURN(const FileStatus status, source.GetRoot().GetStatus());
   accept.is_tree = source.IsTree();
   accept.source_mode = status.mode & kPermissionBits;
-  RETURN_IF_ERROR(messages.Send(MessageType::kAccept, accept.Encode()));
-  RETURN_IF_ERROR(messages.Flush());
   // A snapshot is valid only for the path whose location has been checked.
   const Request key{Operation::kGet, request.share, request.path, request.exclude_patterns,
                     request.transaction_id};
-  return AcceptedDownload{messages,
-                          progress,
-                          std::move(source),
-                          ExcludeList(request.exclude_patterns),
-                          fmt::format("{} {} {} {}", status.device, status.inode, status.mount_id,
-                                      AsText(key.Encode())),
-                          {request.share, status.device}};
+  return DownloadSource{std::move(source),
+                        ExcludeList(request.exclude_patterns),
+                        fmt::format("{} {} {} {}", status.device, status.inode, status.mount_id,
+                                    AsText(key.Encode())),
+                        {request.share, status.device},
+                        std::move(accept)};
 }
 
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,

@@ -31,9 +31,7 @@ struct OpenShare {
 
 // Opens what a `get` of `request` would send.
 Result<Source> OpenCurrentSource(const Request& request, const OpenShare& share);
-// Opens the source of a `get`, and accepts it.
-Result<AcceptedDownload> AcceptDownload(MessageStream& messages, const Request& request,
-                                        const OpenShare& share, Progress& progress);
+Result<DownloadSource> OpenDownloadSource(const Request& request, const OpenShare& share);
 // Runs the server's side of one attempt of `put`, `ls` or `history`.
 Result<Summary> HandleRequest(MessageStream& messages, const AuthorizedRequest& authorized,
                               const OpenShare& share, Progress& progress);

@@ -2,6 +2,7 @@
 
 #include "swarm/messages.h"
 #include "transfer/chunk_reader.h"
+#include "transfer/piece_layout.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -60,6 +61,7 @@ Result<std::shared_ptr<const SharedSnapshot>> SharedSnapshot::Create(SourceSnaps
   }));
   shared->manifest_batches.push_back(encoder.TakeBatch());
   SplitManifest(*shared);
+  shared->manifest_digest = ComputeManifestDigest(shared->manifest_chunks);
   shared->snapshot = std::move(snapshot);
   return shared;
 }

@@ -18,6 +18,8 @@ struct SharedSnapshot {
   std::vector<Bytes> manifest_batches;
   // Their concatenation, in the parts that a swarm exchanges. Empty if it is too large.
   std::vector<Chunk> manifest_chunks;
+  // ComputeManifestDigest() of those parts.
+  Sha256Digest manifest_digest{};
   uint64_t manifest_size = 0;
   // The segment of a file whose chunks follow its manifest unasked.
   std::optional<LocatedSegment> pushed_segment;

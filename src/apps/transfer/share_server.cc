@@ -3,18 +3,23 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/text.h"
+#include "file_system/activity.h"
 #include "file_system/native_file_system.h"
 #include "io/system.h"
+#include "stream/stream_types.h"
 #include "transfer/result_macros.h"
 #include "transfer/share_root.h"
 
 namespace vantage::transfer {
 namespace {
 
+static_assert(IsQueuedService(kServiceName));
+
 constexpr size_t kMaxTransferCount = 8192;
-// Of each share, and of the requests that have not named one yet. A running download has none.
+// Of each share. A running download has none.
 constexpr size_t kMaxThreadCount = 1024;
 constexpr size_t kMaxPeerTransferCount = 64;
 // Per share. These count towards no other limit, so that a stalled share does not block the others.
@@ -25,6 +30,10 @@ constexpr Duration kRequestTimeout = 30s;
 constexpr Duration kMinMaintenanceInterval = 10min;
 constexpr Duration kMaxMaintenanceInterval = 6h;
 constexpr Duration kSweepInterval = 5s;
+// So many simultaneous readers get kAccept with their header, which saves two packets for each.
+constexpr size_t kMinCrowdSize = 8;
+// In the EventQueue. The workers have the following IDs.
+constexpr uint64_t kListenerId = 0;
 constexpr const char* kUnknownRequest = "operation=unknown";
 
 bool IsPeerAllowed(const AccessList& rules, const client::Peer& peer) {
@@ -152,15 +161,21 @@ void ShareServer::StartMaintenance() {
 }
 
 void ShareServer::Run(const std::stop_token& stop) {
-  // AdmitPeer() limits them.
+  // CheckThreadLimits() limits them.
   std::optional<ThreadPool> threads(SIZE_MAX);
   while (std::optional<client::Listener> listener = accept_thread_.Listen(stop)) {
-    const std::stop_callback close_listener(stop, [&] { listener->Close(); });
+    const std::function<void()> wake_thread = events_.MakeCallback(kListenerId);
+    const std::stop_callback close_listener(stop, [&] {
+      listener->Close();
+      wake_thread();
+    });
+    listener->SetEventCallback(wake_thread);
     AcceptTransfers(*listener, *threads);
   }
   for (const std::lock_guard lock(mutex_); Worker & worker : workers_) {
     worker.stream.Reset("the peer's daemon is stopping");
   }
+  ExpireNewWorkers(kDistantFuture);
   threads.reset();
   downloads_.Stop();
   accept_thread_ended_.release();
@@ -170,13 +185,20 @@ void ShareServer::AcceptTransfers(client::Listener& listener, ThreadPool& thread
   Instant sweep_time = ReadMonotonicClock();
   const Instant start_time = ReadMonotonicClock();
   for (Instant maintenance_time = start_time + kMinMaintenanceInterval;;) {
-    Result<client::Stream> stream = listener.Accept(kSweepInterval);
-    if (!stream && stream.error().code != ErrorCode::kTimeout) {
+    // One at a time, so that the requests of the earlier streams come first.
+    Result<client::Stream> stream = listener.Accept(0s);
+    if (stream) {
+      AddWorker(std::move(*stream));
+    } else if (stream.error().code != ErrorCode::kTimeout) {
       break;
+    }
+    for (const uint64_t id : events_.TakeIds(stream ? 0s : kSweepInterval)) {
+      ReadRequest(id, threads);
     }
     const Instant now = ReadMonotonicClock();
     if (now >= sweep_time + kSweepInterval) {
       sweep_time = now;
+      ExpireNewWorkers(now - kRequestTimeout);
       if (const bool has_dropped_snapshot = downloads_.Sweep();
           has_freed_memory_.exchange(false) || has_dropped_snapshot) {
         TrimHeap();
@@ -187,13 +209,10 @@ void ShareServer::AcceptTransfers(client::Listener& listener, ThreadPool& thread
       const std::lock_guard lock(mutex_);
       StartMaintenance();
     }
-    if (stream) {
-      StartWorker(std::move(*stream), threads);
-    }
   }
 }
 
-void ShareServer::StartWorker(client::Stream stream, ThreadPool& threads) {
+void ShareServer::AddWorker(client::Stream stream) {
   std::unique_lock lock(mutex_);
   if (const Result<> admission = AdmitPeer(stream.GetPeer()); !admission) {
     lock.unlock();
@@ -203,15 +222,79 @@ void ShareServer::StartWorker(client::Stream stream, ThreadPool& threads) {
   ++peer_worker_counts_[stream.GetPeer().name];
   Worker& worker = workers_.emplace_back(std::move(stream));
   worker.position = std::prev(workers_.end());
-  threaded_workers_.insert(&worker);
   lock.unlock();
-  if (!threads.TryAddTask([this, &worker] {
-        ServeStream(worker);
-        EndThread(worker);
-      })) {
-    RefuseStream(worker.stream, {ErrorCode::kOverloaded, "cannot start a thread"});
+  worker.description = kUnknownRequest;
+  worker.start_time = ReadMonotonicClock();
+  new_workers_.emplace(++last_worker_id_, &worker);
+  const std::function<void()> callback = events_.MakeCallback(last_worker_id_);
+  worker.stream.SetEventCallback(callback);
+  callback();
+}
+
+void ShareServer::ReadRequest(uint64_t id, ThreadPool& threads) {
+  const auto entry = new_workers_.find(id);
+  if (entry == new_workers_.end()) {
+    return;
+  }
+  Worker& worker = *entry->second;
+  const Result<std::optional<Message>> message = worker.messages.TryReceive();
+  if (message && !*message) {
+    return;
+  }
+  new_workers_.erase(entry);
+  worker.stream.SetEventCallback(nullptr);
+  const Result<> status =
+      message.and_then([](const auto& first) { return first->GetPayload(MessageType::kRequest); })
+          .and_then(Request::Decode)
+          .and_then([&](const Request& request) { return StartRequest(worker, request, threads); });
+  if (!status) {
+    worker.Fail(status.error());
     EndThread(worker);
   }
+}
+
+void ShareServer::ExpireNewWorkers(Instant start_time) {
+  while (!new_workers_.empty() && new_workers_.begin()->second->start_time < start_time) {
+    Worker& worker = *new_workers_.extract(new_workers_.begin()).mapped();
+    worker.Fail({ErrorCode::kTimeout,
+                 fmt::format("no request has arrived: timeout_s={}", kRequestTimeout / 1s)});
+    EndThread(worker);
+  }
+}
+
+Result<> ShareServer::StartRequest(Worker& worker, const Request& request, ThreadPool& threads) {
+  worker.description = DescribeRequest(request);
+  const bool is_download = request.operation == Operation::kGet;
+  std::unique_lock lock(mutex_);
+  ASSIGN_OR_RETURN(worker.request, AuthorizeRequest(*config_, request, worker.stream.GetPeer()));
+  worker.config = config_;
+  if (is_download || request.operation == Operation::kPut) {
+    worker.log_entry =
+        log_->Begin({"share", is_download ? "get" : "put", worker.stream.GetPeer().name,
+                     JoinPath(request.share, request.path)},
+                    worker.progress);
+  }
+  const std::string key = fmt::format("{} {}", fmt::ptr(config_.get()), AsText(request.Encode()));
+  worker.has_own_thread = !is_download || !download_batcher_.TryJoinBatch(key, &worker);
+  if (const Result<> status =
+          worker.has_own_thread ? CheckThreadLimits(*worker.request) : Result<>();
+      !status) {
+    return status;
+  }
+  threaded_workers_.insert(&worker);
+  if (!worker.has_own_thread) {
+    return {};
+  }
+  lock.unlock();
+  std::function<void()> task = [this, &worker] { ServeRequest(worker); };
+  if (is_download) {
+    task = [this, batch = download_batcher_.StartBatch(key, &worker)]() mutable {
+      ServeDownloads(std::move(batch));
+    };
+  }
+  return threads.TryAddTask(std::move(task))
+             ? Result<>()
+             : MakeError(ErrorCode::kOverloaded, "cannot start a thread");
 }
 
 void ShareServer::EndThread(Worker& worker) {
@@ -235,15 +318,15 @@ void ShareServer::ReleaseWorker(Worker& worker) {
   has_freed_memory_ = true;
 }
 
-Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
-  const std::lock_guard lock(mutex_);
-  ASSIGN_OR_RETURN(AuthorizedRequest authorized,
-                   AuthorizeRequest(*config_, request, worker.stream.GetPeer()));
+Result<> ShareServer::CheckThreadLimits(const AuthorizedRequest& authorized) const {
+  const Request& request = authorized.request;
   size_t thread_count = 0;
   size_t abandoned_count = 0;
   for (const Worker* other : threaded_workers_) {
-    if (other->request && other->request->share_path == authorized.share_path) {
-      ++(other->IsAbandoned() ? abandoned_count : thread_count);
+    if (other->request->share_path == authorized.share_path) {
+      const bool is_abandoned = other->IsAbandoned();
+      abandoned_count += is_abandoned ? 1 : 0;
+      thread_count += !is_abandoned && other->has_own_thread ? 1 : 0;
     }
   }
   if (thread_count >= kMaxThreadCount) {
@@ -255,8 +338,6 @@ Result<> ShareServer::AuthorizeWorker(Worker& worker, const Request& request) {
                      "the file system of share {} does not answer: blocked_transfer_count={}",
                      QuoteText(request.share), abandoned_count);
   }
-  worker.request = std::move(authorized);
-  worker.config = config_;
   return {};
 }
 
@@ -269,26 +350,26 @@ Result<> ShareServer::AdmitPeer(const client::Peer& peer) const {
   const auto entry = peer_worker_counts_.find(peer.name);
   size_t peer_transfer_count = entry != peer_worker_counts_.end() ? entry->second : 0;
   size_t transfer_count = workers_.size();
-  size_t thread_count = threaded_workers_.size();
   const auto is_full = [&] {
-    return transfer_count >= kMaxTransferCount || thread_count >= kMaxThreadCount ||
-           peer_transfer_count >= kMaxPeerTransferCount;
+    return transfer_count >= kMaxTransferCount || peer_transfer_count >= kMaxPeerTransferCount;
   };
   for (auto worker = threaded_workers_.begin(); is_full() && worker != threaded_workers_.end();
        ++worker) {
-    thread_count -= (*worker)->request ? 1 : 0;
     if ((*worker)->IsAbandoned()) {
       --transfer_count;
       peer_transfer_count -= (*worker)->stream.GetPeer().name == peer.name ? 1 : 0;
     }
   }
   if (is_full()) {
-    return MakeError(
-        ErrorCode::kOverloaded,
-        "too many transfers: max_transfers={}, max_threads={}, max_transfers_per_peer={}",
-        kMaxTransferCount, kMaxThreadCount, kMaxPeerTransferCount);
+    return MakeError(ErrorCode::kOverloaded,
+                     "too many transfers: max_transfers={}, max_transfers_per_peer={}",
+                     kMaxTransferCount, kMaxPeerTransferCount);
   }
   return {};
+}
+
+const ShareConfig& ShareServer::Worker::GetShare() const {
+  return *std::ranges::find(config->shares, request->request.share, &ShareConfig::name);
 }
 
 void ShareServer::Worker::RecordResult(const Result<>& result) const {
@@ -306,62 +387,79 @@ void ShareServer::Worker::Finish(const Result<>& result) {
   stream.Close();
 }
 
-void ShareServer::ServeStream(Worker& worker) {
-  worker.description = kUnknownRequest;
-  std::optional<Summary> summary;
-  const Result<> status = CatchThreadFailure([&]() -> Result<> {
-    ASSIGN_OR_RETURN(const Request request,
-                     worker.messages.ReceivePayload(MessageType::kRequest, kRequestTimeout)
-                         .and_then(Request::Decode));
-    worker.description = DescribeRequest(request);
-    ASSIGN_OR_RETURN(summary, ServeRequest(worker, request));
-    return {};
-  });
-  if (!status) {
-    worker.RecordResult(status);
-    worker.messages.CloseWithError(status.error());
-  } else if (summary) {
-    worker.Finish(CheckFailures(*summary));
-  }
+void ShareServer::Worker::Fail(const Error& error) {
+  RecordResult(tl::unexpected(error));
+  messages.CloseWithError(error);
 }
 
-Result<std::optional<Summary>> ShareServer::ServeRequest(Worker& worker, const Request& request) {
-  RETURN_IF_ERROR(AuthorizeWorker(worker, request));
-  if (request.operation == Operation::kGet || request.operation == Operation::kPut) {
-    worker.log_entry =
-        log_->Begin({"share", request.operation == Operation::kGet ? "get" : "put",
-                     worker.stream.GetPeer().name, JoinPath(request.share, request.path)},
-                    worker.progress);
-  }
-  const Config& config = *worker.config;
-  const ShareConfig& share = *std::ranges::find(config.shares, request.share, &ShareConfig::name);
+Result<OpenShare> ShareServer::OpenRequestedShare(const Worker& worker) {
+  const ShareConfig& share = worker.GetShare();
   const auto open_root = [&share, owner = worker.config, state = shared_state_] {
     return OpenShareRoot(share, *owner, state->path_inspector);
   };
-  ASSIGN_OR_RETURN(const ShareRoot root, request.operation == Operation::kGet
-                                             ? download_roots_.OpenRoot(share, open_root)
-                                             : open_root());
-  const OpenShare open_share{GetNativeFileSystem(),
-                             root.directory,
-                             root.layout,
-                             MakeShareRetention(shared_state_, share, root.directory),
-                             cache_,
-                             open_root};
-  if (request.operation != Operation::kGet) {
-    return HandleRequest(worker.messages, *worker.request, open_share, worker.progress);
+  ASSIGN_OR_RETURN(const ShareRoot root, open_root());
+  return OpenShare{GetNativeFileSystem(),
+                   root.directory,
+                   root.layout,
+                   MakeShareRetention(shared_state_, share, root.directory),
+                   cache_,
+                   open_root};
+}
+
+void ShareServer::ServeRequest(Worker& worker) {
+  Summary summary;
+  const Result<> status = CatchThreadFailure([&]() -> Result<> {
+    ASSIGN_OR_RETURN(const OpenShare share, OpenRequestedShare(worker));
+    ASSIGN_OR_RETURN(summary,
+                     HandleRequest(worker.messages, *worker.request, share, worker.progress));
+    return {};
+  });
+  status ? worker.Finish(CheckFailures(summary)) : worker.Fail(status.error());
+  EndThread(worker);
+}
+
+void ShareServer::ServeDownloads(std::shared_ptr<DownloadBatcher::Batch> batch) {
+  const std::vector<Worker*> workers = batch->TakeItems();
+  std::vector<AcceptedDownload> downloads;
+  const Result<> status = CatchThreadFailure([&]() -> Result<> {
+    ASSIGN_OR_RETURN(const OpenShare share, OpenRequestedShare(*workers.front()));
+    const ActivityObserver observer([&] {
+      std::ranges::for_each(workers, [](Worker* worker) { worker->messages.ReportWork(); });
+    });
+    ASSIGN_OR_RETURN(const DownloadSource source,
+                     OpenDownloadSource(workers.front()->request->request, share));
+    for (Worker* worker : workers) {
+      downloads.push_back(AcceptDownload(*worker, source));
+      if (workers.size() < kMinCrowdSize) {
+        worker->messages.TryFlush(/*is_complete=*/true);
+      }
+    }
+    return {};
+  });
+  batch.reset();
+  if (!status) {
+    std::ranges::for_each(workers, [&](Worker* worker) { worker->Fail(status.error()); });
   }
-  ASSIGN_OR_RETURN(AcceptedDownload download,
-                   AcceptDownload(worker.messages, request, open_share, worker.progress));
-  download.on_snapshot = [this, &worker, &share, source = download.source](const auto& snapshot) {
-    return publisher_({share, source, snapshot}, worker.stream.GetPeer().name);
+  // This thread may scan for later readers too, and then counts as the first one's.
+  std::ranges::for_each(workers | std::views::drop(1),
+                        [this](Worker* worker) { EndThread(*worker); });
+  if (status) {
+    downloads_.AddDownloads(std::move(downloads));
+  }
+  EndThread(*workers.front());
+}
+
+AcceptedDownload ShareServer::AcceptDownload(Worker& worker, const DownloadSource& source) {
+  worker.messages.QueueMessage(MessageType::kAccept, source.accept.Encode());
+  ++worker.user_count;
+  const auto publish_snapshot = [this, &worker, source = source.source](const auto& snapshot) {
+    return publisher_({worker.GetShare(), source, snapshot}, worker.stream.GetPeer().name);
   };
-  download.on_end = [this, &worker](const Result<Summary>& result) {
+  const auto end_download = [this, &worker](const Result<Summary>& result) {
     worker.Finish(result.and_then(CheckFailures));
     ReleaseWorker(worker);
   };
-  ++worker.user_count;
-  downloads_.AddDownload(std::move(download));
-  return std::nullopt;
+  return {source, worker.messages, worker.progress, publish_snapshot, end_download};
 }
 
 Result<AuthorizedRequest> AuthorizeRequest(const Config& config, const Request& request,

@@ -13,11 +13,12 @@
 
 #include "client/client.h"
 #include "config/config.h"
+#include "transfer/event_queue.h"
 #include "transfer/message_stream.h"
 #include "transfer/path_inspector.h"
+#include "transfer/request_batcher.h"
 #include "transfer/request_handler.h"
 #include "transfer/server_thread.h"
-#include "transfer/share_root_batcher.h"
 #include "transfer/transfer_log.h"
 
 namespace vantage::transfer {
@@ -37,9 +38,9 @@ using SnapshotPublisher =
     std::function<HeaderCompleter(PublishedSnapshot published, const std::string& reader)>;
 
 // Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
-// daemon's local API, so disk I/O and hashing never run on the event loop. A request has a thread
-// until it ends, or until the DownloadServer takes it. Without shares it has no thread and offers
-// no service.
+// daemon's local API, so disk I/O and hashing never run on the event loop. One thread reads all
+// requests. Equal downloads then share a thread until the DownloadServer takes them, and any other
+// request has its own. Without shares it has no thread and offers no service.
 class ShareServer {
  public:
   // The LocalApiServer must already listen.
@@ -60,8 +61,11 @@ class ShareServer {
     client::Stream stream;
     MessageStream messages{stream};
     std::string description;
-    // Its thread, and the DownloadServer.
+    Instant start_time;
+    // The thread that serves it, and the DownloadServer.
     std::atomic<int> user_count = 1;
+    // False for a download that has joined the batch of another.
+    bool has_own_thread = false;
     // Set once the request is authorized.
     std::optional<AuthorizedRequest> request;
     std::shared_ptr<const Config> config;
@@ -71,13 +75,18 @@ class ShareServer {
     // Its own, in `workers_`.
     std::list<Worker>::iterator position;
 
+    // Requires `request`.
+    const ShareConfig& GetShare() const;
     // Logs the attempt.
     void RecordResult(const Result<>& result) const;
     // Does so, and closes the stream, for a request whose peer already has the result.
     void Finish(const Result<>& result);
+    // Logs `error`, sends it and closes the stream.
+    void Fail(const Error& error);
     // True if its thread outlives its stream, as when it is blocked in a stalled file system.
-    bool IsAbandoned() const { return request && stream.GetError(); }
+    bool IsAbandoned() const { return stream.GetError().has_value(); }
   };
+  using DownloadBatcher = RequestBatcher<Worker*>;
 
   // Outlives the server, because its detached threads can be blocked in a stalled file system.
   struct SharedState {
@@ -97,28 +106,43 @@ class ShareServer {
   void AcceptTransfers(client::Listener& listener, ThreadPool& threads);
   // Records the mount of each share and deletes its expired data. Requires `mutex_`.
   void StartMaintenance();
-  void StartWorker(client::Stream stream, ThreadPool& threads);
+  void AddWorker(client::Stream stream);
+  // Fails unless `peer` may use some share and is within the limits. Requires `mutex_`.
+  Result<> AdmitPeer(const client::Peer& peer) const;
+  // Does nothing unless `id` is in `new_workers_` and its request has arrived or failed.
+  void ReadRequest(uint64_t id, ThreadPool& threads);
+  // Fails those of `new_workers_` that came before `start_time`.
+  void ExpireNewWorkers(Instant start_time);
+  Result<> StartRequest(Worker& worker, const Request& request, ThreadPool& threads);
+  // Requires `mutex_`.
+  Result<> CheckThreadLimits(const AuthorizedRequest& authorized) const;
+  // Called for each worker once no thread but the DownloadServer's uses it.
   void EndThread(Worker& worker);
   // The last of its users destroys it.
   void ReleaseWorker(Worker& worker);
-  // Fails unless `peer` may use some share and is within the limits. Requires `mutex_`.
-  Result<> AdmitPeer(const client::Peer& peer) const;
-  // Serves one request, logs its result and closes the stream.
-  void ServeStream(Worker& worker);
-  // Returns nothing if the DownloadServer has taken the request.
-  Result<std::optional<Summary>> ServeRequest(Worker& worker, const Request& request);
-  Result<> AuthorizeWorker(Worker& worker, const Request& request);
+
+  // The remaining methods run on the threads of requests.
+  Result<OpenShare> OpenRequestedShare(const Worker& worker);
+  // Serves a request other than `get`, logs its result and closes the stream.
+  void ServeRequest(Worker& worker);
+  void ServeDownloads(std::shared_ptr<DownloadBatcher::Batch> batch);
+  AcceptedDownload AcceptDownload(Worker& worker, const DownloadSource& source);
 
   const std::shared_ptr<TransferLog> log_;
   const SnapshotPublisher publisher_;
   TransferCache cache_;
-  ShareRootBatcher download_roots_;
+  DownloadBatcher download_batcher_;
+  // The next three members belong to `accept_thread_`. These workers have no request yet.
+  std::map<uint64_t, Worker*> new_workers_;
+  uint64_t last_worker_id_ = 0;
+  EventQueue events_;
   const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
   // Guards Worker::request and the next four members. No request scans `workers_`, which holds
   // thousands during a release.
   mutable std::mutex mutex_;
   std::shared_ptr<const Config> config_;
   std::list<Worker> workers_;
+  // Those with a request that a thread serves or will serve.
   std::set<const Worker*> threaded_workers_;
   std::map<std::string, size_t> peer_worker_counts_;
   // Since the last sweep.
