@@ -9,6 +9,7 @@
 #include "base/address.h"
 #include "base/bytes.h"
 #include "gateway/gateway_context.h"
+#include "io/worker_pool.h"
 
 namespace vantage {
 

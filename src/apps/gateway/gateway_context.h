@@ -7,8 +7,6 @@
 #include "gateway/owning_list.h"
 #include "io/event_loop.h"
 #include "io/host_resolver.h"
-#include "io/system.h"
-#include "io/worker_pool.h"
 #include "membership/host_table.h"
 #include "stream/stream_host.h"
 
@@ -36,17 +34,10 @@ struct GatewayContext {
   size_t socket_count = 0;
   // Of the listeners on the names' ports. At most half of `max_socket_count`.
   size_t resolver_descriptor_count = 0;
-  // Of `readers`.
+  // Reads of sockets that the loop has offloaded.
   size_t pending_read_count = 0;
   // They outlive the forward or service that created them, so a reload does not end them.
   OwningList connections;
-  // Connects to services while the loop is busy. On loopback, connect() runs both ends of the TCP
-  // handshake, which costs as much as ten datagrams.
-  WorkerPool connector{loop, /*max_thread_count=*/1};
-  // Read the sockets of fast bulk streams while the loop is busy. Besides the copy, a read on
-  // loopback runs the sender's half of TCP.
-  WorkerPool readers{loop, GetStageThreadCount(), WorkerPool::ThreadPriority::kNormal,
-                     WorkerPool::Wakeup::kChained};
 };
 
 // An element of GatewayContext::connections that counts as one socket.

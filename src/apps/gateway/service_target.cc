@@ -15,8 +15,6 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxPendingCount = 1024;
-// Beyond this the loop connects too, so that a burst of streams does not reach kMaxPendingCount.
-constexpr size_t kMaxQueuedCount = 256;
 // Per address. Covers two retransmissions of the SYN.
 constexpr Duration kConnectTimeout = 5s;
 // An abandoned attempt of this age counts as silence (RFC 8305, section 5).
@@ -32,7 +30,14 @@ constexpr uint32_t kExtraSourceCount = 128;
 
 // Starts one TCP connection. Any thread may run it.
 struct ConnectionAttempt {
-  void Run(bool will_send) {
+  // A loopback connection is usually established at once, which saves a turn.
+  void Run() {
+    StartConnection();
+    is_connected = socket.and_then(
+        [this](const Descriptor& descriptor) { return PollConnection(descriptor.Get(), target); });
+  }
+
+  void StartConnection() {
     if (reused_port) {
       const SocketAddress source = target.IsIpv4() ? SocketAddress::FromIpv4(0, *reused_port)
                                                    : SocketAddress{.port = *reused_port};
@@ -55,7 +60,9 @@ struct ConnectionAttempt {
   std::optional<SocketAddress> extra_source;
   std::optional<uint16_t> reused_port;
   bool prefers_default_source = true;
+  bool will_send = false;
   Result<Descriptor> socket;
+  Result<bool> is_connected;
 };
 
 }  // namespace
@@ -67,12 +74,12 @@ struct ServiceTarget::SharedState {
     context.streams.Refuse(stream, error);
   }
 
-  std::shared_ptr<ConnectionAttempt> PrepareAttempt(const SocketAddress& target) {
-    auto attempt = std::make_shared<ConnectionAttempt>(target);
+  ConnectionAttempt PrepareAttempt(const SocketAddress& target) {
+    ConnectionAttempt attempt{.target = target};
     if (target.IsIpv4() && IsLoopback(target)) {
       source_index = (source_index + 1) % kExtraSourceCount;
-      attempt->extra_source = SocketAddress::FromIpv4(kFirstExtraSource + source_index, 0);
-      attempt->prefers_default_source = label.use_count() <= kMaxConnectionsFromDefaultSource;
+      attempt.extra_source = SocketAddress::FromIpv4(kFirstExtraSource + source_index, 0);
+      attempt.prefers_default_source = label.use_count() <= kMaxConnectionsFromDefaultSource;
     }
     return attempt;
   }
@@ -148,25 +155,19 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   void Connect() {
     attempt_ = shared_->PrepareAttempt(GetAddress());
     if (ShouldReusePorts()) {
-      attempt_->reused_port = shared_->recent_ports.TakePort(GetNow());
+      attempt_.reused_port = shared_->recent_ports.TakePort(GetNow());
     }
-    if (!GetContext().loop.IsBusy() || shared_->pending_count > kMaxQueuedCount) {
-      attempt_->Run(IsLoopback(GetAddress()) && GetStreams().HasUnreadData(stream_));
+    attempt_.will_send = IsLoopback(GetAddress()) && GetStreams().HasUnreadData(stream_);
+    if (EventLoop& loop = GetContext().loop; loop.ShouldOffload()) {
+      // On loopback, connect() runs both ends of the handshake, which costs as much as ten
+      // datagrams. The server gets no data before the stream is accepted.
+      task_ = loop.GetOffloadPool().Submit(
+          OffloadPool::TaskKind::kConnection, [this] { attempt_.Run(); },
+          [this] { FinishAttempt(); });
+    } else {
+      attempt_.Run();
       FinishAttempt();
-      return;
     }
-    // Once the work has ended, the attempt exists only if this object does.
-    GetContext().connector.Submit(
-        [weak_attempt = std::weak_ptr(attempt_)] {
-          if (const auto attempt = weak_attempt.lock()) {
-            attempt->Run(/*will_send=*/false);
-          }
-        },
-        [this, weak_attempt = std::weak_ptr(attempt_)] {
-          if (!weak_attempt.expired()) {
-            FinishAttempt();
-          }
-        });
   }
 
  private:
@@ -179,15 +180,15 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   }
 
   void FinishAttempt() {
-    Result<Descriptor>& socket = attempt_->socket;
-    if (!socket) {
-      HandleFailure(Error(socket.error()));
-      return;
+    if (attempt_.socket) {
+      socket_.emplace(GetContext().loop, std::move(*attempt_.socket), [this](Readiness) {
+        HandleProgress(PollConnection(socket_->Get(), GetAddress()));
+      });
     }
-    socket_.emplace(GetContext().loop, std::move(*socket), [this](Readiness) { PollSocket(); });
-    timer_.ArmAfter(kConnectTimeout);
-    // A loopback connection is usually established by now, which saves a turn.
-    PollSocket();
+    if (attempt_.is_connected == false) {
+      timer_.ArmAfter(kConnectTimeout);
+    }
+    HandleProgress(std::move(attempt_.is_connected));
   }
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents /*events*/) override {
@@ -198,10 +199,9 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     Destroy();
   }
 
-  void PollSocket() {
-    const Result<bool> is_connected = PollConnection(socket_->Get(), GetAddress());
+  void HandleProgress(Result<bool> is_connected) {
     if (!is_connected) {
-      HandleFailure(is_connected.error());
+      HandleFailure(Error(std::move(is_connected.error())));
     } else if (!*is_connected) {
       socket_->Wait(Readiness::kWritable);
     } else if (!SendPreamble()) {
@@ -240,7 +240,7 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     }
     const StreamHandle stream = std::exchange(stream_, {});
     GetStreams().Accept(stream, {.stream_class = shared_->stream_class});
-    StartBridge(GetContext(), std::move(socket), stream, shared_->label);
+    StartBridge(GetContext(), std::move(socket), stream, shared_->label, /*may_have_input=*/false);
     Destroy();
   }
 
@@ -250,7 +250,9 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
   // Precedes the stream's data.
   Bytes preamble_;
   size_t address_index_ = 0;
-  std::shared_ptr<ConnectionAttempt> attempt_;
+  ConnectionAttempt attempt_;
+  // Uses `attempt_`.
+  OffloadPool::Handle task_;
   std::optional<WatchedDescriptor> socket_;
   Timer timer_;
 };

@@ -36,19 +36,16 @@ class BusyServiceTargetTest : public testing::Test, public StreamListener {
     });
   }
 
-  EventLoop loop{/*min_busy_load=*/0};
+  EventLoop loop{/*min_busy_load=*/0, /*max_thread_count=*/2};
   StreamHost streams{loop.GetRuntime(), {}, [this](NodeId) { return &session.GetOpener(); }};
   LoopbackSession session{
       loop.GetRuntime(), streams,
       std::make_shared<Certificate>(TestAuthority().CreateIdentity("node").certificate)};
   FailureLog failures{loop.GetRuntime()};
-  GatewayContext context{
-      .loop = loop,
-      .streams = streams,
-      .failures = failures,
-      .max_socket_count = RaiseDescriptorLimit(),
-      .readers = WorkerPool(loop, /*max_thread_count=*/2, WorkerPool::ThreadPriority::kNormal,
-                            WorkerPool::Wakeup::kChained)};
+  GatewayContext context{.loop = loop,
+                         .streams = streams,
+                         .failures = failures,
+                         .max_socket_count = RaiseDescriptorLimit()};
   Descriptor listener = ListenTcp(SocketAddress::FromIpv4(kLoopbackIpv4, 0)).value();
   ServiceTarget target{
       context,
@@ -162,6 +159,40 @@ TEST_F(BackgroundReadTest, EndsAConnectionWhileItsReadIsPending) {
   });
   EXPECT_TRUE(has_read_in_background);
   EXPECT_FALSE(client->has_read_end);
+}
+
+// Returns what the next connection sends, until its end of file.
+void ServeEcho(int listener) {
+  pollfd event{.fd = listener, .events = POLLIN};
+  poll(&event, 1, /*timeout=*/30'000);
+  const Descriptor connection(accept(listener, nullptr, nullptr));
+  // So small that the bridge fills the socket.
+  std::array<uint8_t, 512> buffer{};
+  ssize_t size = 0;
+  while ((size = recv(connection.Get(), buffer.data(), buffer.size(), 0)) > 0) {
+    send(connection.Get(), buffer.data(), size, MSG_NOSIGNAL);
+  }
+  if (size == 0) {
+    EnableOrderlyClose(connection.Get());
+  }
+}
+
+TEST_F(BusyServiceTargetTest, EchoesEveryByteAndTheEnd) {
+  for (const Duration batch_interval : {Duration::zero(), Duration(1ms)}) {
+    loop.SetBatchInterval(batch_interval, kDistantFuture);
+    for (const uint64_t size : {0, 200, 3'000'001}) {
+      const std::jthread server(ServeEcho, listener.Get());
+      TestApplication client(streams);
+      client.handle = streams.Open(NodeId{1}, "echo", {&client}).value();
+      client.Send(size, /*shuts_down=*/true);
+
+      EXPECT_TRUE(RunUntil([&] { return client.has_read_end || client.read_error; }));
+      EXPECT_TRUE(client.has_read_end);
+      EXPECT_EQ(client.read, size);
+      streams.Close(client.handle);
+      EXPECT_TRUE(RunUntil([&] { return context.socket_count == 0; }));
+    }
+  }
 }
 
 }  // namespace

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <span>
 #include <utility>
 
 #include "gateway/drain_timeout.h"
 #include "gateway/http_exchange_tracker.h"
 #include "gateway/lingering_close.h"
-#include "io/background_read.h"
+#include "io/offloaded_io.h"
 #include "io/socket.h"
 #include "io/socket_io.h"
 
@@ -50,7 +51,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
         label_(std::move(label)) {}
   // Unless Advance() has released them in an orderly way, both sides are reset.
   ~SocketBridge() override {
-    FinishPendingRead();
+    FinishPendingCall();
     // Applications reset connections routinely, so that is no failure.
     if (const std::optional<Error> error = GetStreams().GetError(stream_);
         error && error->code != ErrorCode::kReset) {
@@ -61,18 +62,24 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
           *label_, {ErrorCode::kReset, "the connection was aborted with unsent data"});
     }
     GetStreams().Reset(stream_, "the local connection was aborted");
+    if (GatewayContext& context = GetContext();
+        socket_.Get() >= 0 && context.loop.ShouldOffload()) {
+      ++context.socket_count;
+      socket_.CloseInBackground([&context] { --context.socket_count; });
+    }
   }
 
   const void* GetOrigin() const override { return label_.get(); }
 
-  void Start() {
+  void Start(bool may_have_input) {
     GetStreams().SetHandler(stream_, this);
     if (GetStreams().IsIncomingHttpExchange(stream_)) {
       http_exchange_ = std::make_unique<HttpExchangeTracker>();
     }
-    CopyOutput();
-    CopyInput();
-    Advance();
+    if (!may_have_input) {
+      socket_.Wait(Readiness::kReadable);
+    }
+    CopyData({.input = may_have_input, .output = true});
   }
 
  private:
@@ -86,26 +93,42 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     Duration poll_interval = kMinDrainPollInterval;
   };
 
-  // Exists while another thread may read the socket. The kernel reports an error only once, so
-  // every event finishes that read before it uses the socket.
+  struct Directions {
+    bool input = false;
+    bool output = false;
+  };
+
+  // One of these exists while another thread may use the socket. The kernel reports an error only
+  // once, so every event finishes that call before it uses the socket.
   struct PendingRead {
     DetachedBuffer buffer;
-    std::shared_ptr<BackgroundRead> read;
+    OffloadedRead read;
+    OffloadPool::Handle task;
+  };
+  struct PendingWrite {
+    OffloadedWrite write;
+    OffloadPool::Handle task;
   };
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
-    const bool has_more_input = FinishPendingRead();
+    // Its completion continues the output.
+    if (pending_write_ && !events.failed && !events.writable && !events.datagram) {
+      return;
+    }
+    Directions directions = FinishPendingCall();
     if (events.datagram) {
       RejectDatagrams();
       return;
     }
-    if (events.failed || (events.readable && !is_output_blocked_)) {
-      CopyOutput();
+    directions.output |= events.failed || (events.readable && !is_output_blocked_);
+    directions.input |= events.writable;
+    // The peer's close then needs no call for the input, so its end of file can be offloaded.
+    if (directions.input && directions.output && input_ == DirectionState::kOpen &&
+        !GetStreams().Write(stream_, {})) {
+      input_ = DirectionState::kDestinationClosed;
+      directions.input = false;
     }
-    if (events.writable || has_more_input) {
-      CopyInput();
-    }
-    Advance();
+    CopyData(directions);
   }
 
   // A UDP forward would otherwise keep this stream for as long as its source sends. Destroys this
@@ -119,16 +142,46 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   }
 
   void HandleSocketEvent(Readiness readiness) {
-    const bool has_more_input = FinishPendingRead();
-    if (readiness == Readiness::kWritable) {
-      CopyOutput();
-    } else if (readiness == Readiness::kFailed) {
+    Directions directions = FinishPendingCall();
+    if (readiness == Readiness::kFailed) {
       HandleSocketFailure();
     }
-    if (readiness == Readiness::kReadable || has_more_input) {
+    directions.output |= readiness == Readiness::kWritable;
+    directions.input |= readiness == Readiness::kReadable;
+    CopyData(directions);
+  }
+
+  // May destroy this object.
+  void CopyData(Directions directions) {
+    if (directions.output && (directions.input || !TryWriteInBackground())) {
+      CopyOutput();
+    }
+    if (directions.input) {
       CopyInput();
     }
-    Advance();
+    if (!pending_read_ && !pending_write_) {
+      Advance();
+    }
+  }
+
+  // Returns the directions that may have more data, for which no event will come.
+  Directions FinishPendingCall() {
+    return {.input = pending_read_ && FinishPendingRead(),
+            .output = pending_write_ && FinishPendingWrite()};
+  }
+
+  // False in the states that Advance() must handle at once.
+  bool CanOffload() {
+    return GetContext().loop.ShouldOffload() && !drain_ && input_ != DirectionState::kSourceReset &&
+           output_ != DirectionState::kSourceReset &&
+           !(http_exchange_ && http_exchange_->IsComplete());
+  }
+
+  template <typename Call>
+  OffloadPool::Handle OffloadCall(Call& call) {
+    return GetContext().loop.GetOffloadPool().Submit(
+        OffloadPool::TaskKind::kOther, [&call] { call.Run(); },
+        [this] { CopyData(FinishPendingCall()); });
   }
 
   void HandleSocketFailure() {
@@ -154,14 +207,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
-  // Returns true if another thread reads the input, or will once the stream has room. Advance()
-  // does nothing in the states that allow this.
+  // Returns true if another thread reads the input, or will once the stream has room.
   bool TryReadInBackground() {
-    GatewayContext& context = GetContext();
-    if (!context.loop.IsBusy() || !context.readers.AllowsThreads() ||
-        context.pending_read_count == kMaxPendingReadCount || input_ != DirectionState::kOpen ||
-        output_ == DirectionState::kSourceReset ||
-        (http_exchange_ && http_exchange_->IsComplete())) {
+    if (input_ != DirectionState::kOpen || !CanOffload() ||
+        GetContext().pending_read_count == kMaxPendingReadCount) {
       return false;
     }
     std::optional<DetachedBuffer> buffer = GetStreams().ReserveDetachedWrite(stream_);
@@ -176,26 +225,18 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   void StartPendingRead(DetachedBuffer buffer) {
     std::vector<MutableByteView> views(buffer.parts.size());
     std::ranges::transform(buffer.parts, views.begin(), &DetachedBuffer::Part::bytes);
-    const auto read = std::make_shared<BackgroundRead>(socket_.Get(), std::move(views));
-    pending_read_ = std::make_shared<PendingRead>(std::move(buffer), read);
+    pending_read_ = std::make_unique<PendingRead>(std::move(buffer),
+                                                  OffloadedRead{socket_.Get(), std::move(views)});
     ++GetContext().pending_read_count;
-    GetContext().readers.Submit(
-        [&loop = GetContext().loop, read] { loop.RunOffloadedWork([&] { read->Complete(); }); },
-        [this, pending_read = std::weak_ptr(pending_read_)] {
-          if (!pending_read.expired()) {
-            HandleStreamEvents(stream_, {});
-          }
-        });
+    pending_read_->task = OffloadCall(pending_read_->read);
   }
 
-  // Returns true if the socket may have more input, for which no event will come.
+  // Returns true if the socket may have more input.
   bool FinishPendingRead() {
-    const std::shared_ptr<PendingRead> pending = std::move(pending_read_);
-    if (!pending) {
-      return false;
-    }
+    const std::unique_ptr<PendingRead> pending = std::move(pending_read_);
     --GetContext().pending_read_count;
-    const BackgroundRead::Outcome outcome = pending->read->Complete();
+    pending->task.Finish();
+    const OffloadedRead& outcome = pending->read;
     pending->buffer.Truncate(outcome.size);
     if (http_exchange_) {
       for (const DetachedBuffer::Part& part : pending->buffer.parts) {
@@ -305,6 +346,51 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
+  // Returns true if another thread writes the output. It takes a copy, because the stream may fail
+  // and free its data meanwhile.
+  bool TryWriteInBackground() {
+    if (output_ != DirectionState::kOpen || !CanOffload()) {
+      return false;
+    }
+    const Result<ReadableData> data = GetStreams().Peek(stream_);
+    if (!data || (data->bytes.empty() && !data->is_end)) {
+      return false;
+    }
+    // With few peers one connection's writes follow each other, so the copy would only add to them.
+    if (data->has_more && !GetContext().loop.IsBatching()) {
+      return false;
+    }
+    OffloadedWrite write{.socket = socket_.Get(), .is_end = data->is_end};
+    std::array<ByteView, kMaxPartCount> storage;
+    const auto parts = std::span(storage).first(GetStreams().PeekParts(stream_, storage));
+    write.data.reserve(std::transform_reduce(parts.begin(), parts.end(), size_t{0}, std::plus(),
+                                             std::ranges::size));
+    for (const ByteView part : parts) {
+      write.data.insert(write.data.end(), part.begin(), part.end());
+    }
+    is_output_blocked_ = false;
+    pending_write_ = std::make_unique<PendingWrite>(std::move(write));
+    pending_write_->task = OffloadCall(pending_write_->write);
+    return true;
+  }
+
+  // Returns true if the socket may take more output.
+  bool FinishPendingWrite() {
+    const std::unique_ptr<PendingWrite> pending = std::move(pending_write_);
+    pending->task.Finish();
+    const OffloadedWrite& write = pending->write;
+    RecordOutput(std::array{ByteView(write.data)}, write.size);
+    if (write.error_number != 0 && write.error_number != EAGAIN) {
+      HandleSocketError(write.error_number);
+    } else if (write.size < write.data.size()) {
+      is_output_blocked_ = true;
+      socket_.Wait(Readiness::kWritable);
+    } else if (write.is_end) {
+      output_ = DirectionState::kEnded;
+    }
+    return output_ == DirectionState::kOpen && !is_output_blocked_;
+  }
+
   void CopyOutput() {
     is_output_blocked_ = false;
     for (size_t total_size = 0; output_ == DirectionState::kOpen;) {
@@ -341,6 +427,14 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
       HandleSocketError(errno);
       return true;
     }
+    const bool has_room = static_cast<size_t>(size) >= data.bytes.size();
+    RecordOutput(parts, size);
+    total_size += size;
+    return has_room;
+  }
+
+  // The socket has taken the first `size` bytes of `parts`.
+  void RecordOutput(std::span<const ByteView> parts, size_t size) {
     if (http_exchange_) {
       size_t remaining_size = size;
       for (const ByteView part : parts) {
@@ -349,13 +443,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
         remaining_size -= sent.size();
       }
     }
-    const bool has_room = static_cast<size_t>(size) >= data.bytes.size();
     GetStreams().Consume(stream_, size);
-    total_size += size;
     if (drain_) {
       drain_->timeout.RecordProgress(GetContext().loop.GetRuntime().GetNow());
     }
-    return has_room;
   }
 
   // Ends the connection if its directions allow it. May destroy this object.
@@ -459,7 +550,8 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   StreamHandle stream_;
   ConnectionLabel label_;
   std::unique_ptr<Drain> drain_;
-  std::shared_ptr<PendingRead> pending_read_;
+  std::unique_ptr<PendingRead> pending_read_;
+  std::unique_ptr<PendingWrite> pending_write_;
   std::unique_ptr<HttpExchangeTracker> http_exchange_;
   size_t measured_input_size_ = 0;
   Instant measurement_start_time_ = kDistantPast;
@@ -474,9 +566,9 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
 }  // namespace
 
 void StartBridge(GatewayContext& context, Descriptor socket, StreamHandle stream,
-                 ConnectionLabel label) {
+                 ConnectionLabel label, bool may_have_input) {
   context.connections.Emplace<SocketBridge>(context, std::move(socket), stream, std::move(label))
-      .Start();
+      .Start(may_have_input);
 }
 
 }  // namespace vantage

@@ -14,12 +14,13 @@ namespace vantage {
 using ConnectionLabel = std::shared_ptr<const std::string>;
 
 // Copies bytes between a connected socket from io/socket.h and an opened or accepted stream, and
-// takes ownership of both. Data that is already in the socket is written to the stream at once.
+// takes ownership of both. With `may_have_input`, data that is already in the socket is written to
+// the stream at once, and otherwise in the next turn.
 //
 // The directions end separately. Each side sees an end of file only if the other sent one, and
 // otherwise a reset, which follows the data that was sent before it. An incoming HTTP exchange also
 // ends once both of its messages have passed.
 void StartBridge(GatewayContext& context, Descriptor socket, StreamHandle stream,
-                 ConnectionLabel label);
+                 ConnectionLabel label, bool may_have_input = true);
 
 }  // namespace vantage

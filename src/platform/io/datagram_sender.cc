@@ -32,11 +32,10 @@ void DatagramSender::Batch::Send() {
   departure_time = ReadMonotonicClock();
 }
 
-DatagramSender::DatagramSender(EventLoop& loop, int socket, int family, size_t max_thread_count)
+DatagramSender::DatagramSender(EventLoop& loop, int socket, int family)
     : loop_(loop),
       socket_(socket),
       family_(family),
-      max_thread_count_(max_thread_count),
       current_(std::make_unique<Batch>(socket, family)) {}
 
 DatagramSender::~DatagramSender() { ReclaimBatches(/*max_count=*/0); }
@@ -79,7 +78,9 @@ void DatagramSender::FlushIfHalfFull() {
 
 void DatagramSender::Flush() {
   if (!queue_.empty()) {
-    ReclaimBatches(std::max(kMinQueueCapacity, kMaxQueuedBatchesPerThread * threads_.size()) - 1);
+    ReclaimBatches(std::max(kMinQueueCapacity,
+                            kMaxQueuedBatchesPerThread * loop_.GetOffloadPool().GetThreadCount()) -
+                   1);
   }
   const size_t message_count = current_->datagrams.GetMessageCount();
   if (message_count == 0) {
@@ -87,7 +88,7 @@ void DatagramSender::Flush() {
   }
   const bool is_large = message_count >= kMinQueuedMessageCount || !current_->run_parts.empty();
   // Reordering delays the peer's loss detection, so the loop overtakes no queued batch.
-  if (!queue_.empty() || (is_large && loop_.IsBusy() && StartThreads())) {
+  if (!queue_.empty() || (is_large && loop_.ShouldOffload())) {
     QueueCurrentBatch();
   } else {
     current_->WriteRuns();
@@ -96,45 +97,32 @@ void DatagramSender::Flush() {
   }
 }
 
-bool DatagramSender::StartThreads() {
-  while (threads_.size() < max_thread_count_) {
-    std::jthread thread =
-        TryStartThread([this](const std::stop_token& token) { SendQueuedBatches(token); });
-    if (!thread.joinable()) {
-      break;
-    }
-    threads_.push_back(std::move(thread));
-  }
-  return !threads_.empty();
-}
-
-// A wake-up takes as long as building several packets, so the threads wake each other.
 void DatagramSender::QueueCurrentBatch() {
   if (free_batches_.empty()) {
     free_batches_.push_back(std::make_unique<Batch>(socket_, family_));
   }
+  Batch& batch = *current_;
   std::unique_lock lock(mutex_);
-  const bool needs_wakeup = active_count_ == 0 && taken_count_ == queue_.size();
   queue_.push_back(std::exchange(current_, std::move(free_batches_.back())));
   lock.unlock();
   free_batches_.pop_back();
-  if (needs_wakeup) {
-    batch_queued_.notify_one();
-  }
+  batch.task = loop_.GetOffloadPool().Submit(
+      OffloadPool::TaskKind::kDatagrams, [this, &batch] { WriteAndSend(batch); }, nullptr);
 }
 
+// Once the first batch is written, it has left or another thread is sending it.
 void DatagramSender::ReclaimBatches(size_t max_count) {
-  const size_t old_free_count = free_batches_.size();
-  std::unique_lock lock(mutex_);
-  while (!queue_.empty() && (queue_.size() > max_count || queue_.front()->stage == Stage::kSent)) {
+  while (!queue_.empty() && (queue_.size() > max_count || queue_.front()->task.IsDone())) {
+    queue_.front()->task.Finish();
+    std::unique_lock lock(mutex_);
+    if (queue_.size() <= max_count && queue_.front()->stage != Stage::kSent) {
+      return;
+    }
     batch_left_.wait(lock, [this] { return queue_.front()->stage == Stage::kSent; });
     free_batches_.push_back(std::move(queue_.front()));
     queue_.pop_front();
-    --taken_count_;
-  }
-  lock.unlock();
-  for (const std::unique_ptr<Batch>& batch : std::span(free_batches_).subspan(old_free_count)) {
-    RecordDeparture(*batch);
+    lock.unlock();
+    RecordDeparture(*free_batches_.back());
   }
 }
 
@@ -149,33 +137,17 @@ void DatagramSender::RecordDeparture(Batch& batch) {
 
 // No thread waits for another. One that finds its batch behind an unsent one leaves it to the
 // thread that sends that one.
-void DatagramSender::SendQueuedBatches(const std::stop_token& stop_token) {
-  RequestShortTimeSlices();
+void DatagramSender::WriteAndSend(Batch& batch) {
+  batch.WriteRuns();
   std::unique_lock lock(mutex_);
-  while (batch_queued_.wait(lock, stop_token, [this] { return taken_count_ < queue_.size(); })) {
-    Batch& batch = *queue_[taken_count_++];
-    ++active_count_;
-    const bool has_backlog = taken_count_ < queue_.size();
+  batch.stage = Stage::kWritten;
+  while (Batch* sendable = FindSendableBatch()) {
+    sendable->stage = Stage::kSending;
     lock.unlock();
-    if (has_backlog) {
-      batch_queued_.notify_one();
-    }
-    loop_.RunOffloadedWork([&] {
-      batch.WriteRuns();
-      lock.lock();
-      batch.stage = Stage::kWritten;
-      while (Batch* sendable = FindSendableBatch()) {
-        sendable->stage = Stage::kSending;
-        lock.unlock();
-        sendable->Send();
-        lock.lock();
-        sendable->stage = Stage::kSent;
-        batch_left_.notify_one();
-      }
-      lock.unlock();
-    });
+    sendable->Send();
     lock.lock();
-    --active_count_;
+    sendable->stage = Stage::kSent;
+    batch_left_.notify_one();
   }
 }
 

@@ -6,7 +6,6 @@
 #include <deque>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "base/send_delay_log.h"
@@ -15,13 +14,13 @@
 
 namespace vantage {
 
-// Sends the datagrams of one UDP socket in batches. While the event loop is busy, threads encrypt
-// and send the batches. They work in parallel, but a batch leaves only after every earlier one that
-// shares a destination with it, so each peer gets its datagrams in order.
+// Sends the datagrams of one UDP socket in batches. While the event loop is busy, its OffloadPool
+// encrypts and sends them. Its threads work in parallel, but a batch leaves only after every
+// earlier one that shares a destination with it, so each peer gets its datagrams in order.
 class DatagramSender {
  public:
   // `socket` is of `family`, and must outlive the sender.
-  DatagramSender(EventLoop& loop, int socket, int family, size_t max_thread_count);
+  DatagramSender(EventLoop& loop, int socket, int family);
   DatagramSender(const DatagramSender&) = delete;
   DatagramSender& operator=(const DatagramSender&) = delete;
   // Waits until the queued batches have left.
@@ -67,22 +66,21 @@ class DatagramSender {
     size_t drop_count = 0;
     // Guarded by `mutex_` while the batch is queued.
     Stage stage = Stage::kUnwritten;
+    OffloadPool::Handle task;
   };
 
-  // Returns true if at least one thread runs.
-  bool StartThreads();
   void QueueCurrentBatch();
   // Takes back the batches that have left, and waits until at most `max_count` remain.
   void ReclaimBatches(size_t max_count);
   void RecordDeparture(Batch& batch);
-  void SendQueuedBatches(const std::stop_token& stop_token);
+  // Any thread may call it.
+  void WriteAndSend(Batch& batch);
   // Returns the first written batch whose predecessors to the same peers have left, or null.
   Batch* FindSendableBatch() const;
 
   EventLoop& loop_;
   int socket_;
   int family_;
-  size_t max_thread_count_;
   std::unique_ptr<Batch> current_;
   std::vector<std::unique_ptr<Batch>> free_batches_;
   SendDelayLog send_delays_;
@@ -90,15 +88,9 @@ class DatagramSender {
   uint64_t drop_count_ = 0;
 
   std::mutex mutex_;
-  std::condition_variable_any batch_queued_;
   std::condition_variable batch_left_;
-  // Only the event loop changes it. Threads have taken the first `taken_count_`.
+  // Only the event loop changes it.
   std::deque<std::unique_ptr<Batch>> queue_;
-  size_t taken_count_ = 0;
-  // The threads that hold a batch.
-  size_t active_count_ = 0;
-  // They start when they are first needed.
-  std::vector<std::jthread> threads_;
 };
 
 }  // namespace vantage

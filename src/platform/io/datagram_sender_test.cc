@@ -63,9 +63,9 @@ class DatagramSenderTest : public testing::TestWithParam<size_t> {};
 // A short batch is ready long before the long one ahead of it. Each round fits the smallest
 // receive buffer.
 TEST_P(DatagramSenderTest, WritesEveryPacketAndKeepsTheOrderOfEachPeer) {
-  EventLoop loop(/*min_busy_load=*/0);
+  EventLoop loop(/*min_busy_load=*/0, /*max_thread_count=*/GetParam());
   const Descriptor socket = MeshSocket::Bind(SocketAddress::FromIpv4(INADDR_LOOPBACK, 0)).value();
-  DatagramSender sender(loop, socket.Get(), AF_INET, GetParam());
+  DatagramSender sender(loop, socket.Get(), AF_INET);
   std::list<Peer> peers;
   for (int index = 0; index < 3; ++index) {
     peers.emplace_back(loop);

@@ -1,7 +1,6 @@
 #include "io/event_loop.h"
 
 #include <array>
-#include <atomic>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -9,7 +8,6 @@
 #include "base/token_bucket.h"
 #include "io/poller.h"
 #include "io/standby_thread.h"
-#include "io/system.h"
 
 namespace vantage {
 namespace {
@@ -47,7 +45,9 @@ class EventLoop::Implementation {
  public:
   using State = WatchedDescriptor::State;
 
-  explicit Implementation(double min_busy_load) : min_busy_load_(min_busy_load) {}
+  Implementation(double min_busy_load, size_t max_thread_count)
+      : min_busy_load_(min_busy_load),
+        offload_pool_(max_thread_count, [this] { poller_.Wake(); }) {}
 
   void SetAwaitedEvents(State& state, uint32_t events) {
     if (state.awaited_events == state.registered_events && events != state.awaited_events) {
@@ -63,6 +63,25 @@ class EventLoop::Implementation {
       state.registered_events = state.awaited_events;
     }
   }
+
+  // Until the work has run, the kernel may still report events, which nothing awaits.
+  void CloseInBackground(const std::shared_ptr<State>& state, std::function<void()> completion) {
+    state->awaited_events = 0;
+    offload_pool_
+        .Submit(
+            OffloadPool::TaskKind::kOther,
+            [this, state, value = state->descriptor.Release(),
+             events = std::exchange(state->registered_events, 0)] {
+              const Descriptor descriptor(value);
+              if (events != 0) {
+                poller_.SetAwaitedEvents(value, events, /*events=*/0, state.get());
+              }
+            },
+            std::move(completion))
+        .Detach();
+  }
+
+  OffloadPool& GetOffloadPool() { return offload_pool_; }
 
   void Post(Task task) {
     std::unique_lock lock(task_mutex_);
@@ -81,7 +100,10 @@ class EventLoop::Implementation {
         WaitForBatch();
         deadline = kDistantPast;
       } else {
-        CollectEvents(deadline);
+        // A task may need the loop's help.
+        CollectEvents(offload_pool_.IsEmpty()
+                          ? deadline
+                          : std::min(deadline, RoundUpToTick(runtime.GetNow() + 1ns)));
         MeasureLoad();
         deadline = RunTurn();
       }
@@ -89,12 +111,6 @@ class EventLoop::Implementation {
   }
 
   void UpdateTime() { runtime.SetTime(ReadMonotonicClock(), ReadWallClock()); }
-
-  void RunOffloadedWork(const std::function<void()>& work) {
-    const Duration start_time = ReadThreadCpuTime();
-    work();
-    offloaded_nanoseconds_ += (ReadThreadCpuTime() - start_time).count();
-  }
 
   void CollectEvents(Instant deadline) {
     for (const std::shared_ptr<State>& state : changed_states_) {
@@ -111,6 +127,7 @@ class EventLoop::Implementation {
   }
 
   void DispatchEvents() {
+    offload_pool_.StartTurn(runtime.GetNow(), IsBatching());
     for (const auto& [state, events] : ready_states_) {
       for (const Readiness readiness :
            {Readiness::kFailed, Readiness::kWritable, Readiness::kReadable}) {
@@ -128,13 +145,14 @@ class EventLoop::Implementation {
 
   void MeasureLoad() {
     if (const Duration elapsed = runtime.GetNow() - load_time_; elapsed >= kLoadInterval) {
-      const Duration cpu_time = ReadThreadCpuTime() + Duration(offloaded_nanoseconds_);
+      const Duration cpu_time =
+          ReadThreadCpuTime() + standby_cpu_time_ + offload_pool_.GetCpuTime();
       load_ = ToSeconds(cpu_time - std::exchange(cpu_time_, cpu_time)) / ToSeconds(elapsed);
       load_time_ = runtime.GetNow();
     }
   }
 
-  bool IsBusy() const { return load_ >= min_busy_load_; }
+  bool IsBusy() const { return load_ >= (IsBatching() ? min_busy_load_ / 2 : min_busy_load_); }
 
   void SetBatchInterval(Duration interval, Instant end_time) {
     batch_interval_ = interval;
@@ -156,11 +174,14 @@ class EventLoop::Implementation {
   Instant RunTurn() {
     DispatchEvents();
     UpdateTime();
-    return (*turn_handler_)();
+    const Instant deadline = (*turn_handler_)();
+    offload_pool_.WakeThread();
+    return deadline;
   }
 
   // Does not sleep if the last batch took longer than the interval.
   void WaitForBatch() {
+    offload_pool_.CompleteConnections(next_batch_time_);
     // The standby's turns may change it.
     const Duration interval = batch_interval_;
     if (next_batch_time_ > ReadMonotonicClock()) {
@@ -173,10 +194,10 @@ class EventLoop::Implementation {
     const Instant next_time =
         RoundUpToPeriod(ReadMonotonicClock(), IsBatching() ? batch_interval_ : kPacingTick);
     if (!is_stopped) {
-      RunOffloadedWork([this] {
-        CollectEvents(kDistantPast);
-        RunTurn();
-      });
+      const Duration start_time = ReadThreadCpuTime();
+      CollectEvents(kDistantPast);
+      RunTurn();
+      standby_cpu_time_ += ReadThreadCpuTime() - start_time;
     }
     return next_time;
   }
@@ -195,13 +216,14 @@ class EventLoop::Implementation {
   double load_ = 0;
   Instant load_time_ = runtime.GetNow();
   Duration cpu_time_ = ReadThreadCpuTime();
-  std::atomic<Duration::rep> offloaded_nanoseconds_ = 0;
+  Duration standby_cpu_time_{};
+  OffloadPool offload_pool_;
   const TurnHandler* turn_handler_ = nullptr;
   StandbyThread standby_{[this] { return RunStandbyTurn(); }};
 };
 
-EventLoop::EventLoop(double min_busy_load)
-    : implementation_(std::make_unique<Implementation>(min_busy_load)) {}
+EventLoop::EventLoop(double min_busy_load, size_t max_thread_count)
+    : implementation_(std::make_unique<Implementation>(min_busy_load, max_thread_count)) {}
 
 EventLoop::~EventLoop() = default;
 
@@ -211,9 +233,9 @@ void EventLoop::UpdateTime() { implementation_->UpdateTime(); }
 
 bool EventLoop::IsBusy() const { return implementation_->IsBusy(); }
 
-void EventLoop::RunOffloadedWork(const std::function<void()>& work) {
-  implementation_->RunOffloadedWork(work);
-}
+bool EventLoop::ShouldOffload() { return IsBusy() && GetOffloadPool().HasRoom(); }
+
+OffloadPool& EventLoop::GetOffloadPool() { return implementation_->GetOffloadPool(); }
 
 void EventLoop::SetBatchInterval(Duration interval, Instant end_time) {
   implementation_->SetBatchInterval(interval, end_time);
@@ -245,6 +267,10 @@ Descriptor WatchedDescriptor::Release() {
   state_->awaited_events = 0;
   state_->loop.UpdateRegistration(*state_);
   return std::move(state_->descriptor);
+}
+
+void WatchedDescriptor::CloseInBackground(std::function<void()> completion) {
+  state_->loop.CloseInBackground(state_, std::move(completion));
 }
 
 }  // namespace vantage

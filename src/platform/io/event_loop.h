@@ -6,6 +6,8 @@
 
 #include "base/timer.h"
 #include "io/descriptor.h"
+#include "io/offload_pool.h"
+#include "io/system.h"
 
 namespace vantage {
 
@@ -19,9 +21,10 @@ class EventLoop {
   // wait for the batch interval.
   using TurnHandler = std::function<Instant()>;
 
-  // IsBusy() holds while the thread uses at least `min_busy_load` of a core. Below the default,
-  // waking another thread would only add latency and CPU time.
-  explicit EventLoop(double min_busy_load = 0.8);
+  // IsBusy() holds while the thread and its OffloadPool use at least `min_busy_load` of a core, or
+  // half of that while the loop batches, because one wake-up then serves a whole interval's work.
+  // Below the default, waking another thread would only add latency and CPU time.
+  explicit EventLoop(double min_busy_load = 0.8, size_t max_thread_count = GetStageThreadCount());
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -32,9 +35,10 @@ class EventLoop {
   void UpdateTime();
   // True if the thread has recently used so much of a core that work is worth passing to another.
   bool IsBusy() const;
-  // Runs such work on the calling thread, which may be any. Its CPU time counts as the loop's, so
-  // that passing work on does not end IsBusy().
-  void RunOffloadedWork(const std::function<void()>& work);
+  // True if IsBusy(), and the pool has room for a task.
+  bool ShouldOffload();
+  // The completions of its tasks run as callbacks do.
+  OffloadPool& GetOffloadPool();
   // Until `end_time`, the loop wakes only at multiples of `interval`, and then handles all input
   // and timers that have become due. With an `interval` of zero, it wakes for each.
   // Meanwhile a StandbyThread may run some of the turns, never two at once.
@@ -80,6 +84,8 @@ class WatchedDescriptor {
   void CancelWaits();
   // Cancels all waits and gives up the descriptor. Only destruction is legal afterwards.
   Descriptor Release();
+  // The same, but the loop's OffloadPool closes the descriptor, and then runs `completion`.
+  void CloseInBackground(std::function<void()> completion);
 
  private:
   friend class EventLoop;

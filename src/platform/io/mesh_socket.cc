@@ -43,7 +43,7 @@ MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
       receiver_(std::move(receiver)),
       socket_(loop, std::move(socket), [this](Readiness) { ReceiveDatagrams(); }),
       bulk_socket_(loop, OpenBulkSocket(socket_.Get()), [this](Readiness) { ReceiveDatagrams(); }),
-      sender_(loop, socket_.Get(), GetFamily(GetAddress()), GetStageThreadCount()),
+      sender_(loop, socket_.Get(), GetFamily(GetAddress())),
       reader_(socket_.Get()),
       bulk_reader_(bulk_socket_.Get()),
       read_timer_(loop.GetRuntime(), [this] { ReceiveDatagrams(); }) {

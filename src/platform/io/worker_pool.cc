@@ -18,13 +18,9 @@ void WorkerPool::Submit(std::function<void()> work, std::function<void()> comple
     loop_.Post(std::move(completion));
     return;
   }
-  const bool needs_wakeup =
-      wakeup_ == Wakeup::kImmediate || (running_count_ == 0 && tasks_.empty());
   tasks_.emplace_back(std::move(work), std::move(completion));
   lock.unlock();
-  if (needs_wakeup) {
-    condition_.notify_one();
-  }
+  condition_.notify_one();
 }
 
 void WorkerPool::RunTasks(const std::stop_token& stop_token) {
@@ -36,16 +32,10 @@ void WorkerPool::RunTasks(const std::stop_token& stop_token) {
          !stop_token.stop_requested()) {
     auto [work, completion] = std::move(tasks_.front());
     tasks_.pop_front();
-    ++running_count_;
-    const bool needs_wakeup = wakeup_ == Wakeup::kChained && !tasks_.empty();
     lock.unlock();
-    if (needs_wakeup) {
-      condition_.notify_one();
-    }
     std::exchange(work, {})();
     loop_.Post(std::move(completion));
     lock.lock();
-    --running_count_;
   }
 }
 

@@ -19,16 +19,12 @@ namespace vantage {
 class WorkerPool final : public BackgroundExecutor {
  public:
   enum class ThreadPriority : uint8_t { kNormal, kLow };
-  // With kChained, a new task may wait for a running one, and the threads wake each other. That
-  // saves the loop most wake-ups, and suits short tasks that never block.
-  enum class Wakeup : uint8_t { kImmediate, kChained };
 
   WorkerPool(EventLoop& loop, size_t max_thread_count,
-             ThreadPriority priority = ThreadPriority::kNormal, Wakeup wakeup = Wakeup::kImmediate)
-      : loop_(loop), max_thread_count_(max_thread_count), priority_(priority), wakeup_(wakeup) {}
+             ThreadPriority priority = ThreadPriority::kNormal)
+      : loop_(loop), max_thread_count_(max_thread_count), priority_(priority) {}
 
   void Submit(std::function<void()> work, std::function<void()> completion) override;
-  bool AllowsThreads() const { return max_thread_count_ > 0; }
 
  private:
   void RunTasks(const std::stop_token& stop_token);
@@ -36,9 +32,7 @@ class WorkerPool final : public BackgroundExecutor {
   EventLoop& loop_;
   size_t max_thread_count_;
   ThreadPriority priority_;
-  Wakeup wakeup_;
   std::mutex mutex_;
-  size_t running_count_ = 0;
   std::condition_variable_any condition_;
   std::deque<std::pair<std::function<void()>, std::function<void()>>> tasks_;
   std::vector<std::jthread> threads_;
