@@ -18,25 +18,25 @@ constexpr Duration kMinDistantDelay = 1s;
 
 }  // namespace
 
-void Timer::ArmAt(Instant deadline) {
+void Timer::Arm(Instant deadline, bool is_lazy) {
   deadline = std::min(deadline, kDistantFuture);
   if (!IsArmed() && deadline == kDistantFuture) {
     return;
   }
-  const bool is_distant = deadline >= runtime_.GetNow() + kMinDistantDelay;
+  is_lazy = is_lazy || deadline >= runtime_.GetNow() + kMinDistantDelay;
   const uint64_t sequence = runtime_.next_sequence_++;
-  if (IsArmed() && deadline < kDistantFuture && is_distant == is_distant_) {
-    runtime_.GetHeap(is_distant).UpdateEntry({deadline, sequence, slot_});
+  if (IsArmed() && deadline < kDistantFuture && is_lazy == is_lazy_) {
+    runtime_.GetHeap(is_lazy).UpdateEntry({deadline, sequence, slot_});
   } else {
     if (IsArmed()) {
-      runtime_.GetHeap(is_distant_).RemoveEntry(slot_);
+      runtime_.GetHeap(is_lazy_).RemoveEntry(slot_);
     }
     if (deadline < kDistantFuture) {
-      slot_ = runtime_.GetHeap(is_distant).AddEntry(deadline, sequence, *this);
+      slot_ = runtime_.GetHeap(is_lazy).AddEntry(deadline, sequence, *this);
     }
   }
   deadline_ = deadline;
-  is_distant_ = is_distant;
+  is_lazy_ = is_lazy;
 }
 
 void Timer::ArmAfter(Duration delay) { ArmAt(runtime_.GetNow() + delay); }
@@ -44,7 +44,7 @@ void Timer::ArmAfter(Duration delay) { ArmAt(runtime_.GetNow() + delay); }
 void Timer::ArmCoarselyAfter(Duration delay) {
   const Duration period(std::bit_floor(static_cast<uint64_t>(std::max(delay / 2, 1ns).count())));
   const Duration uptime = runtime_.GetNow() + delay + (period / 2) - runtime_.start_time_;
-  ArmAt(runtime_.start_time_ + uptime - (uptime % period));
+  ArmLazilyAt(runtime_.start_time_ + uptime - (uptime % period));
 }
 
 TimerHeap::~TimerHeap() {
@@ -105,8 +105,8 @@ void Runtime::RunExpiredTimers() {
     mean_lateness_ += (lateness - mean_lateness_) / kLatenessSampleCount;
   }
   last_run_time_ = now_;
-  while (GetNextDeadline() <= now_) {
-    Timer& timer = GetHeap(distant_timers_.GetFront() < near_timers_.GetFront()).GetFrontTimer();
+  while (std::min(lazy_timers_.GetFront().deadline, exact_timers_.GetFront().deadline) <= now_) {
+    Timer& timer = GetHeap(lazy_timers_.GetFront() < exact_timers_.GetFront()).GetFrontTimer();
     timer.Cancel();
     timer.callback_();
   }

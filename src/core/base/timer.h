@@ -72,15 +72,20 @@ class Timer {
   ~Timer() { Cancel(); }
 
   // Replaces the deadline. kDistantFuture cancels.
-  void ArmAt(Instant deadline);
+  void ArmAt(Instant deadline) { Arm(deadline, /*is_lazy=*/false); }
+  // Lets the timer wait for the owner's next wake-up after `deadline`, for at most the Runtime's
+  // timer slack. Any timer that is armed a second or more ahead may do so too.
+  void ArmLazilyAt(Instant deadline) { Arm(deadline, /*is_lazy=*/true); }
   void ArmAfter(Duration delay);
   // Expires within a quarter of `delay` of that time, at an instant that the Runtime's other such
   // timers share. For periodic work of each peer, whose wake-ups would cost more than the work.
+  // The timer is lazy.
   void ArmCoarselyAfter(Duration delay);
   // Arms the timer unless it already expires at or before `deadline`.
-  void ArmNoLaterThan(Instant deadline) {
+  void ArmNoLaterThan(Instant deadline);
+  void ArmLazilyNoLaterThan(Instant deadline) {
     if (deadline < GetDeadline()) {
-      ArmAt(deadline);
+      ArmLazilyAt(deadline);
     }
   }
   void Cancel() { ArmAt(kDistantFuture); }
@@ -92,12 +97,14 @@ class Timer {
   friend class Runtime;
   friend class TimerHeap;
 
+  void Arm(Instant deadline, bool is_lazy);
+
   Runtime& runtime_;
   std::function<void()> callback_;
   Instant deadline_ = kDistantFuture;
   // Where the timer's entry is, while it is armed.
   uint32_t slot_ = 0;
-  bool is_distant_ = false;
+  bool is_lazy_ = false;
 };
 
 // The time, timers and randomness of one node. The owner sets the time; nothing here reads a clock.
@@ -130,15 +137,18 @@ class Runtime {
   void SetTurnDelay(Duration delay) { turn_delay_ = delay; }
   BatchGrid& GetBatchGrid() { return batch_grid_; }
   const BatchGrid& GetBatchGrid() const { return batch_grid_; }
-  // Returns kDistantFuture if no timer is armed.
+  // How long a lazy timer may wait to share a wake-up, which costs as much as ten packets.
+  void SetTimerSlack(Duration slack) { timer_slack_ = slack; }
+  // Returns when the owner must run the timers, or kDistantFuture if none is armed.
   Instant GetNextDeadline() const {
-    return std::min(near_timers_.GetFront().deadline, distant_timers_.GetFront().deadline);
+    return std::min(exact_timers_.GetFront().deadline,
+                    lazy_timers_.GetFront().deadline + timer_slack_);
   }
 
  private:
   friend class Timer;
 
-  TimerHeap& GetHeap(bool is_distant) { return is_distant ? distant_timers_ : near_timers_; }
+  TimerHeap& GetHeap(bool is_lazy) { return is_lazy ? lazy_timers_ : exact_timers_; }
 
   RandomSource& random_;
   static constexpr Duration kMinStallTime = 25ms;
@@ -151,12 +161,19 @@ class Runtime {
   Instant last_run_time_ = kDistantFuture;
   Duration mean_lateness_{};
   Duration turn_delay_{};
+  Duration timer_slack_{};
   BatchGrid batch_grid_{RoundUpToPeriod(start_time_ - 1s, 1ms)};
   // Most timers of a large node are those of idle peers, and most changes are to others. Kept
   // apart, the idle ones are not moved by those changes.
-  TimerHeap near_timers_;
-  TimerHeap distant_timers_;
+  TimerHeap exact_timers_;
+  TimerHeap lazy_timers_;
   uint64_t next_sequence_ = 0;
 };
+
+inline void Timer::ArmNoLaterThan(Instant deadline) {
+  if (deadline < deadline_ || (is_lazy_ && deadline < deadline_ + runtime_.timer_slack_)) {
+    ArmAt(std::min(deadline, deadline_));
+  }
+}
 
 }  // namespace vantage

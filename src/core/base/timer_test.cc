@@ -37,6 +37,29 @@ TEST_F(TimerTest, CoarseTimersShareFewDeadlinesNearTheirDelays) {
   EXPECT_LE(deadlines.size(), 6);
 }
 
+TEST_F(TimerTest, ALazyTimerSharesAWakeupWithinTheSlackAndKeepsItsOrder) {
+  runtime.SetTimerSlack(30ms);
+  first.ArmLazilyAt(Instant(10ms));
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(40ms));
+  second.ArmAt(Instant(20ms));
+  third.ArmLazilyAt(Instant(21ms));
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(20ms));
+  RunAt(20ms);
+  EXPECT_EQ(calls, "12");
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(51ms));
+}
+
+TEST_F(TimerTest, AnExactDeadlineWithinTheSlackEndsTheLaziness) {
+  runtime.SetTimerSlack(30ms);
+  first.ArmLazilyAt(Instant(10ms));
+  first.ArmNoLaterThan(Instant(50ms));
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(40ms));
+  first.ArmNoLaterThan(Instant(20ms));
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(10ms));
+  first.ArmLazilyNoLaterThan(Instant(15ms));
+  EXPECT_EQ(runtime.GetNextDeadline(), Instant(10ms));
+}
+
 TEST_F(TimerTest, RunsOnceInDeadlineOrderAndThenInArmingOrder) {
   first.ArmAfter(20ms);
   third.ArmAfter(10ms);

@@ -224,7 +224,7 @@ void Download::HandleTimer() {
   if (now - std::exchange(check_time_, now) > kPeerOnlyTimeout / 2) {
     progress_time_ = now;
   }
-  timer_.ArmAfter(runtime_.GetRandom().DrawInterval(kCheckInterval, 0.2));
+  timer_.ArmLazilyAt(now + runtime_.GetRandom().DrawInterval(kCheckInterval, 0.2));
   CheckRoutes();
   CheckSources();
   ReplaceSlowestSource();

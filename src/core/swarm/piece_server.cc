@@ -91,7 +91,7 @@ void PieceServer::AddPiece(const SwarmId& swarm, PieceIndex index) {
       reader->unannounced_pieces.push_back(index);
       reader->announcement_time =
           std::min(reader->announcement_time, runtime_.GetNow() + kHaveDelay);
-      timer_.ArmNoLaterThan(reader->announcement_time);
+      timer_.ArmLazilyNoLaterThan(reader->announcement_time);
     }
   }
 }
@@ -323,7 +323,7 @@ void PieceServer::WriteOutput(Reader& reader, const OfferState& offer) {
     reader.channel.QueueFrame(FrameType::kHave, EncodeIndices(indices));
     reader.announcement_time = kDistantFuture;
   }
-  timer_.ArmNoLaterThan(reader.announcement_time);
+  timer_.ArmLazilyNoLaterThan(reader.announcement_time);
   if (reader.channel.GetQueuedSize() == 0) {
     return;
   }

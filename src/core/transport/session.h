@@ -74,7 +74,13 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void SelectCircuits();
   // Returns those of `assigned` that work, and the interactive circuit in place of any others.
   std::vector<Circuit*> SelectBulkCircuits(const std::vector<CircuitNumber>& assigned) const;
-  void ScheduleMaintenance(Instant time) { maintenance_timer_.ArmNoLaterThan(time); }
+  void ScheduleMaintenance(Instant time) {
+    if (time > runtime_.GetNow() && !IsStalled()) {
+      maintenance_timer_.ArmLazilyNoLaterThan(time);
+    } else {
+      maintenance_timer_.ArmNoLaterThan(time);
+    }
+  }
   SessionAdmission& GetAdmission() { return admission_; }
   const SessionAdmission& GetAdmission() const { return admission_; }
   bool HasWaitingData() const;

@@ -15,6 +15,8 @@ namespace {
 // Reading the CPU time is a system call. Unlike the time spent awake, it does not grow on a machine
 // that has no core to spare.
 constexpr Duration kLoadInterval = 50ms;
+// WallTime counts seconds, and a turn updates the time after each burst.
+constexpr Duration kWallClockInterval = 10ms;
 
 // By Readiness.
 constexpr std::array<uint32_t, 3> kEventMasks = {Poller::kReadable, Poller::kWritable,
@@ -47,7 +49,9 @@ class EventLoop::Implementation {
 
   Implementation(double min_busy_load, size_t max_thread_count)
       : min_busy_load_(min_busy_load),
-        offload_pool_(max_thread_count, [this] { poller_.Wake(); }) {}
+        offload_pool_(max_thread_count, [this] { poller_.Wake(); }) {
+    runtime.SetTimerSlack(BatchGrid::kReadPeriod);
+  }
 
   void SetAwaitedEvents(State& state, uint32_t events) {
     if (state.awaited_events == state.registered_events && events != state.awaited_events) {
@@ -110,7 +114,12 @@ class EventLoop::Implementation {
     }
   }
 
-  void UpdateTime() { runtime.SetTime(ReadMonotonicClock(), ReadWallClock()); }
+  void UpdateTime() {
+    const Instant now = ReadMonotonicClock();
+    const bool reads_wall_clock = now >= next_wall_clock_time_;
+    next_wall_clock_time_ = reads_wall_clock ? now + kWallClockInterval : next_wall_clock_time_;
+    runtime.SetTime(now, reads_wall_clock ? ReadWallClock() : runtime.GetWallTime());
+  }
 
   void CollectEvents(Instant deadline) {
     for (const std::shared_ptr<State>& state : changed_states_) {
@@ -206,6 +215,7 @@ class EventLoop::Implementation {
   Duration batch_interval_{};
   Instant batching_end_time_ = kDistantPast;
   Instant next_batch_time_;
+  Instant next_wall_clock_time_ = kDistantPast;
   // Has every state whose awaited and registered events differ.
   std::vector<std::shared_ptr<State>> changed_states_;
   std::vector<std::pair<std::shared_ptr<State>, uint32_t>> ready_states_;
