@@ -8,9 +8,9 @@ namespace vantage {
 // time. A wake-up costs as much as ten packets, so sending, reading and acknowledging share them.
 class BatchGrid {
  public:
-  // A node that sends bulk also reads it, and its acknowledgments, at this period.
+  // A node sends bulk at this period. So does it read bulk if it relays it, or sends it fast.
   static constexpr Duration kTick = 4ms;
-  // A node that only receives bulk reads and acknowledges it at this period.
+  // A node that is the endpoint of slower bulk reads and acknowledges it at this period.
   static constexpr Duration kReadPeriod = 8 * kTick;
   // How much later than otherwise feedback may leave.
   static constexpr Duration kMaxFeedbackDelay = 18ms;
@@ -21,6 +21,9 @@ class BatchGrid {
 
   void SetActive(bool is_active) { is_active_ = is_active; }
   bool IsActive() const { return is_active_; }
+  // The timeouts of a circuit allow for the read period of its endpoints, but not of its relays.
+  void HandleBulkRelayed(Instant now) { last_relay_time_ = now; }
+  Instant GetLastRelayTime() const { return last_relay_time_; }
 
   // Returns `time` unless IsActive().
   Instant RoundUpToTick(Instant time) const {
@@ -38,6 +41,7 @@ class BatchGrid {
   }
 
   Instant origin_;
+  Instant last_relay_time_ = kDistantPast;
   bool is_active_ = false;
 };
 

@@ -173,6 +173,9 @@ bool RelayTable::ForwardPacket(Neighbor& from, const IncomingPayload& payload,
     NotifyOpener(id, *circuit, CircuitNotice::Reason::kDraining);
   }
   circuit->last_packet_time = context_.runtime.GetNow();
+  if (IsPaced(header.priority)) {
+    context_.runtime.GetBatchGrid().HandleBulkRelayed(circuit->last_packet_time);
+  }
   const bool is_compact = IsPaced(header.priority) && IsPacedData(payload.kind, payload.urgency);
   if (payload.bytes.size() + (is_compact ? Link::kCompactOverhead : Link::kOverhead) >
       leg->next_hop->GetMaxDatagramSize()) {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
+#include "base/token_bucket.h"
 #include "io/mesh_port.h"
 #include "io/socket_address.h"
 #include "io/socket_primitives.h"
@@ -41,12 +43,13 @@ Result<Descriptor> MeshSocket::Bind(const SocketAddress& address) {
 MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
     : loop_(loop),
       receiver_(std::move(receiver)),
-      socket_(loop, std::move(socket), [this](Readiness) { ReceiveDatagrams(); }),
+      socket_(loop, std::move(socket), [this](Readiness) { HandleReadable(); }),
       bulk_socket_(loop, OpenBulkSocket(socket_.Get()), [this](Readiness) { ReceiveDatagrams(); }),
       sender_(loop, socket_.Get(), GetFamily(GetAddress())),
       reader_(socket_.Get()),
       bulk_reader_(bulk_socket_.Get()),
-      read_timer_(loop.GetRuntime(), [this] { ReceiveDatagrams(); }) {
+      read_timer_(loop.GetRuntime(), [this] { ReceiveDatagrams(); }),
+      early_read_timer_(loop.GetRuntime(), [this] { ReceiveDatagrams(); }) {
   timestamp_converter_.UpdateOffset();
   timestamp_converter_.ForgetEarlierOffsets();
   ScheduleRead(std::nullopt);
@@ -54,13 +57,14 @@ MeshSocket::MeshSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
 
 void MeshSocket::SendDatagram(const AddressPair& address, size_t size) {
   if (IsBulkData(GetBuffer().first(size))) {
-    moderator_.HandleBulkSent(loop_.GetRuntime().GetNow());
+    moderator_.HandleBulkSent(loop_.GetRuntime().GetNow(), size);
   }
   sender_.SendDatagram(address, size);
 }
 
 void MeshSocket::SendRun(const AddressPair& address, const std::shared_ptr<const PacketRun>& run) {
-  moderator_.HandleBulkSent(loop_.GetRuntime().GetNow());
+  moderator_.HandleBulkSent(loop_.GetRuntime().GetNow(),
+                            run->GetPacketCount() * run->GetPacketSize());
   sender_.SendRun(address, run);
 }
 
@@ -84,6 +88,11 @@ MeshSocketStatistics MeshSocket::GetStatistics() const {
           .send_drop_count = sender_.GetDropCount()};
 }
 
+void MeshSocket::HandleReadable() {
+  is_readable_ = true;
+  ReceiveDatagrams();
+}
+
 // A turn of the event loop sends more than one batch holds. If it also read only one, a busy node
 // would drop acknowledgments and then spend its time on needless retransmissions.
 void MeshSocket::ReceiveDatagrams() {
@@ -95,7 +104,9 @@ void MeshSocket::ReceiveDatagrams() {
 bool MeshSocket::ReceiveBatch() {
   // A link reports a gap in its sequence numbers as loss, so no datagram may overtake one in the
   // other socket. That holds once a read finds nothing new since the other socket's last read.
-  reader_.ReadMessages();
+  if (std::exchange(is_readable_, false) || reader_.HasBacklog()) {
+    reader_.ReadMessages();
+  }
   while (bulk_reader_.ReadMessages() && reader_.ReadMessages()) {
   }
   timestamp_converter_.UpdateOffset();
@@ -157,6 +168,8 @@ void MeshSocket::DeliverMessage(const ReceivedMessage& message) {
 void MeshSocket::ScheduleRead(std::optional<Instant> read_time) {
   socket_.Wait(Readiness::kReadable);
   read_timer_.ArmAt(read_time.value_or(kDistantFuture));
+  const Instant early_time = RoundUpToTick(loop_.GetRuntime().GetNow() + 1ns);
+  early_read_timer_.ArmLazilyAt(read_time > early_time ? early_time : kDistantFuture);
   if (read_time) {
     bulk_socket_.CancelWaits();
   } else if (bulk_socket_.Get() >= 0) {

@@ -57,6 +57,7 @@ class MeshSocket final : public DatagramSink {
   MeshSocketStatistics GetStatistics() const;
 
  private:
+  void HandleReadable();
   void ReceiveDatagrams();
   // Returns true if more should be read before the node sends.
   bool ReceiveBatch();
@@ -77,7 +78,11 @@ class MeshSocket final : public DatagramSink {
   ReadModerator moderator_;
   BatchingPolicy batching_policy_;
   Timer read_timer_;
+  // Reads the bulk socket in any earlier wake-up, before the timers that await its packets.
+  Timer early_read_timer_;
   TimestampConverter timestamp_converter_;
+  // The loop has reported the main socket since its last read.
+  bool is_readable_ = false;
   Instant last_receive_time_ = kDistantPast;
 };
 

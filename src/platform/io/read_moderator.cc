@@ -34,7 +34,8 @@ std::optional<Instant> ReadModerator::HandleRead(Instant now, size_t byte_count,
   const bool is_dense = read_time_ || elapsed < kMaxInterval;
   dense_read_count_ = is_dense ? std::min(dense_read_count_ + 1, kMinDenseReadCount) : 0;
   const Duration interval = std::min(
-      now - last_send_time_ < kMaxInterval ? kMaxInterval / 4 : kMaxInterval,
+      now < grid.GetLastRelayTime() + kMaxInterval ? kPacingTick
+                                                   : GetSendTime(now, kPacingTick, kMaxInterval),
       Scale(std::min(elapsed, kMaxInterval), kBatchSize / static_cast<double>(byte_count)));
   if (dense_read_count_ < kMinDenseReadCount || interval < kMinInterval) {
     read_time_.reset();
@@ -60,10 +61,19 @@ std::optional<Instant> ReadModerator::ScheduleBatchRead(Instant now, size_t byte
   if (fill_time < kMinInterval) {
     return std::nullopt;
   }
-  const bool reads_each_tick =
-      now - std::max(last_send_time_, last_large_message_time_) < kIdleTimeout;
-  return std::min(reads_each_tick ? grid.RoundUpToTick(now + 1ns) : grid.GetNextReadTime(now),
-                  now + fill_time);
+  const Duration interval =
+      now < std::max(grid.GetLastRelayTime(), last_large_message_time_) + kIdleTimeout
+          ? BatchGrid::kTick
+          : GetSendTime(now, BatchGrid::kTick, BatchGrid::kReadPeriod + BatchGrid::kTick);
+  return std::min({grid.RoundUpToTick(now + interval - BatchGrid::kTick + 1ns),
+                   grid.GetNextReadTime(now), now + fill_time});
+}
+
+Duration ReadModerator::GetSendTime(Instant now, Duration min_time, Duration max_time) const {
+  const Bandwidth rate = send_rate_.GetRate(now);
+  return rate.GetBytesIn(max_time) <= kBatchSize
+             ? max_time
+             : std::max(min_time, rate.GetTransferTime(kBatchSize));
 }
 
 }  // namespace vantage

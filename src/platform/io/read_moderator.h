@@ -18,16 +18,20 @@ class ReadModerator {
   // `byte_count` is what a read at `now` took from the bulk socket. Returns the time of the next
   // read, or std::nullopt if the next packet should cause it.
   std::optional<Instant> HandleRead(Instant now, size_t byte_count, const BatchGrid& grid = {});
-  // A node that sends bulk wakes on every pacing tick anyway, and may be relaying what it reads.
-  void HandleBulkSent(Instant now) { last_send_time_ = now; }
+  // Acknowledgments arrive in the bulk socket, and wait no longer than sending a batch takes.
+  void HandleBulkSent(Instant now, size_t byte_count) {
+    send_rate_.Add(now, static_cast<double>(byte_count));
+  }
   // A large message must not wait for BatchGrid::kReadPeriod.
   void HandleLargeMessageRead(Instant now) { last_large_message_time_ = now; }
 
  private:
+  // Returns how long sending a batch takes, between `min_time` and `max_time`.
+  Duration GetSendTime(Instant now, Duration min_time, Duration max_time) const;
   std::optional<Instant> ScheduleBatchRead(Instant now, size_t byte_count, const BatchGrid& grid);
 
   RateMeter read_rate_{100ms};
-  Instant last_send_time_ = kDistantPast;
+  RateMeter send_rate_{100ms};
   Instant last_large_message_time_ = kDistantPast;
   // Of the last read that found data.
   Instant last_data_time_ = kDistantPast;

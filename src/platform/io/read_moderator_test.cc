@@ -14,7 +14,9 @@ struct ReadStatistics {
 };
 
 // Feeds one second of evenly spaced packets to a moderated reader.
-ReadStatistics ReadPackets(Duration gap, bool is_sending = false, bool uses_grid = false) {
+// The reader sends a packet for each `send_gap` meanwhile.
+ReadStatistics ReadPackets(Duration gap, bool is_relaying = false, bool uses_grid = false,
+                           Duration send_gap = 1h) {
   BatchGrid grid;
   grid.SetActive(uses_grid);
   ReadModerator moderator;
@@ -27,9 +29,10 @@ ReadStatistics ReadPackets(Duration gap, bool is_sending = false, bool uses_grid
     for (; arrival_time <= now; arrival_time += gap) {
       ++packet_count;
     }
-    if (is_sending) {
-      moderator.HandleBulkSent(now);
+    if (is_relaying) {
+      grid.HandleBulkRelayed(now);
     }
+    moderator.HandleBulkSent(now, packet_count * kPacketSize * gap / send_gap);
     read_time = moderator.HandleRead(now, packet_count * kPacketSize, grid);
     ++statistics.read_count;
     statistics.max_packet_count = std::max(statistics.max_packet_count, packet_count);
@@ -49,8 +52,18 @@ TEST(ReadModeratorTest, ReadsSparseTrafficAtOnceWithNoExtraRead) {
   EXPECT_EQ(statistics.max_wait, 0ms);
 }
 
-TEST(ReadModeratorTest, ReadsOnEveryTickWhileSending) {
-  EXPECT_LE(ReadPackets(250us, /*is_sending=*/true).max_wait, 1ms);
+TEST(ReadModeratorTest, ReadsOnEveryTickWhileRelaying) {
+  EXPECT_LE(ReadPackets(250us, /*is_relaying=*/true).max_wait, 1ms);
+}
+
+TEST(ReadModeratorTest, ASenderReadsOnEveryTickOnlyIfItIsFast) {
+  for (const bool uses_grid : {false, true}) {
+    const auto count_reads = [&](Duration send_gap) {
+      return ReadPackets(1ms, /*is_relaying=*/false, uses_grid, send_gap).read_count;
+    };
+    EXPECT_EQ(count_reads(1ms), count_reads(1h));
+    EXPECT_GE(count_reads(10us), 0.8 * (1s / (uses_grid ? BatchGrid::kTick : 1ms)));
+  }
 }
 
 TEST(ReadModeratorTest, KeepsBatchesSmallAtHighRates) {
@@ -71,11 +84,11 @@ TEST(ReadModeratorTest, StopsTheTimerWhenTrafficEnds) {
 
 TEST(ReadModeratorTest, OnTheBatchGridAReceiverWakesOncePerReadPeriod) {
   for (const Duration gap : {1ms, 10ms}) {
-    const ReadStatistics statistics = ReadPackets(gap, /*is_sending=*/false, /*uses_grid=*/true);
+    const ReadStatistics statistics = ReadPackets(gap, /*is_relaying=*/false, /*uses_grid=*/true);
     EXPECT_LE(statistics.read_count, 33);
     EXPECT_LE(statistics.max_wait, BatchGrid::kReadPeriod);
   }
-  EXPECT_LE(ReadPackets(1ms, /*is_sending=*/true, /*uses_grid=*/true).max_wait, BatchGrid::kTick);
+  EXPECT_LE(ReadPackets(1ms, /*is_relaying=*/true, /*uses_grid=*/true).max_wait, BatchGrid::kTick);
 }
 
 TEST(ReadModeratorTest, OnTheBatchGridALargeMessageWaitsOneTickAndIdlenessStopsTheTimer) {
