@@ -3,6 +3,7 @@
 #include "client/local_protocol.h"
 #include "file_system/posix_file_system.h"
 #include "io/local_socket.h"
+#include "io/socket_io.h"
 #include "transfer/result_macros.h"
 
 namespace vantage {
@@ -228,10 +229,17 @@ void Holding::CloseSocket() {
 }
 
 void Holding::SendFrame(PeerFrame type, ByteView prefix, ByteView content) {
-  output_.Append(
-      swarm::FrameParser::EncodeHeader(static_cast<uint8_t>(type), prefix.size() + content.size()));
-  output_.Append(prefix);
-  output_.Append(content);
+  const Bytes header =
+      swarm::FrameParser::EncodeHeader(static_cast<uint8_t>(type), prefix.size() + content.size());
+  const std::array<ByteView, 3> parts = {header, prefix, content};
+  // A piece is copied only if the socket is full. FlushOutput() handles a failure.
+  size_t sent_size =
+      output_.IsEmpty() ? std::max<ssize_t>(0, SendGathered(socket_->Get(), parts)) : 0;
+  for (const ByteView part : parts) {
+    const size_t skipped_size = std::min(sent_size, part.size());
+    output_.Append(part.subspan(skipped_size));
+    sent_size -= skipped_size;
+  }
   FlushOutput();
 }
 

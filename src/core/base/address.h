@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <compare>
 #include <cstdint>
 #include <string>
+#include <tuple>
 
 namespace vantage {
 
@@ -21,7 +23,16 @@ struct SocketAddress {
   // Returns "192.0.2.1:7400" or "[2001:db8::1]:7400".
   std::string ToString() const;
 
-  auto operator<=>(const SocketAddress&) const = default;
+  // The order is that of the members. The default would call memcmp() for each step of a lookup.
+  std::strong_ordering operator<=>(const SocketAddress& other) const {
+    return GetSortKey() <=> other.GetSortKey();
+  }
+  bool operator==(const SocketAddress& other) const { return GetSortKey() == other.GetSortKey(); }
+
+ private:
+  std::tuple<uint64_t, uint64_t, uint16_t> GetSortKey() const {
+    return {boost::endian::load_big_u64(ip.data()), boost::endian::load_big_u64(&ip[8]), port};
+  }
 };
 
 // Names a tunnel, which carries datagrams over TCP, on one node. Zero names none.

@@ -63,7 +63,7 @@ void PortFallback::SendDatagram(const AddressPair& address, size_t size) {
   if (peer == nullptr || peer->socket == kListenSocket) {
     listen_socket_.SendDatagram(address, size);
   } else {
-    sockets_.at(peer->socket).sink->SendCopy(address, GetBuffer().first(size));
+    AcquireSink(peer->socket).SendCopy(address, GetBuffer().first(size));
   }
   if (peer == nullptr) {
     return;
@@ -151,20 +151,33 @@ void PortFallback::SelectSocket(SocketId socket, Peer& peer) {
 }
 
 void PortFallback::SendEchoRequest(SocketId socket, const SocketAddress& remote, const Peer& peer) {
-  DatagramSink& sink = socket == kListenSocket ? listen_socket_ : *sockets_.at(socket).sink;
-  vantage::SendEchoRequest(sink, remote, peer.nonce);
+  vantage::SendEchoRequest(AcquireSink(socket), remote, peer.nonce);
+}
+
+DatagramSink& PortFallback::AcquireSink(SocketId socket) {
+  if (socket == kListenSocket) {
+    return listen_socket_;
+  }
+  has_unflushed_output_ = true;
+  return *sockets_.at(socket).sink;
 }
 
 void PortFallback::CallEachSocket(void (DatagramSink::*method)()) {
-  for (const Socket& socket : sockets_ | std::views::values) {
-    std::invoke(method, socket.sink);
+  if (has_unflushed_output_) {
+    for (const Socket& socket : sockets_ | std::views::values) {
+      std::invoke(method, socket.sink);
+    }
   }
   std::invoke(method, listen_socket_);
 }
 
 void PortFallback::FinishBurst() { CallEachSocket(&DatagramSink::FinishBurst); }
 void PortFallback::EndGsoBatch() { CallEachSocket(&DatagramSink::EndGsoBatch); }
-void PortFallback::Flush() { CallEachSocket(&DatagramSink::Flush); }
+
+void PortFallback::Flush() {
+  CallEachSocket(&DatagramSink::Flush);
+  has_unflushed_output_ = false;
+}
 
 void PortFallback::RemoveUnused() {
   const Instant now = runtime_.GetNow();

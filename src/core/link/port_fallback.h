@@ -69,6 +69,7 @@ class PortFallback final : public DatagramSink {
   void ContinueTest(SocketId socket, const SocketAddress& remote, Peer& peer);
   void SelectSocket(SocketId socket, Peer& peer);
   void SendEchoRequest(SocketId socket, const SocketAddress& remote, const Peer& peer);
+  DatagramSink& AcquireSink(SocketId socket);
   void CallEachSocket(void (DatagramSink::*method)());
   void RemoveUnused();
 
@@ -77,6 +78,8 @@ class PortFallback final : public DatagramSink {
   SocketFactory open_socket_;
   SocketId next_socket_id_ = kListenSocket + 1;
   std::map<SocketId, Socket> sockets_;
+  // In one of `sockets_`.
+  bool has_unflushed_output_ = false;
   std::map<SocketAddress, Peer> peers_;
   Timer cleanup_timer_;
 };

@@ -48,8 +48,7 @@ class EventLoop::Implementation {
   using State = WatchedDescriptor::State;
 
   Implementation(double min_busy_load, size_t max_thread_count)
-      : min_busy_load_(min_busy_load),
-        offload_pool_(max_thread_count, [this] { poller_.Wake(); }) {
+      : min_busy_load_(min_busy_load), offload_pool_(max_thread_count, [this] { poller_.Wake(); }) {
     runtime.SetTimerSlack(BatchGrid::kReadPeriod);
   }
 

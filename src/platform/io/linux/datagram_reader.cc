@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxMessageCount = 64;
 // The most that GRO coalesces.
 constexpr size_t kMaxMessageSize = 65'536;
+constexpr size_t kPaddingSize = 1536;
 constexpr size_t kControlSize =
     CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int));
 
@@ -54,14 +55,12 @@ struct DatagramReader::Buffers {
     NativeAddress source;
     iovec vector;
     alignas(cmsghdr) std::array<uint8_t, kControlSize> control;
-    // Never initialized, so only the pages that datagrams reach become resident.
-    std::array<uint8_t, kMaxMessageSize> data;
   };
 
   // recvmmsg() overwrites the lengths of each header that it fills.
   void ResetHeader(size_t index) {
     Slot& slot = slots[index];
-    slot.vector = {.iov_base = slot.data.data(), .iov_len = slot.data.size()};
+    slot.vector = {.iov_base = data[index].data(), .iov_len = kMaxMessageSize};
     headers[index].msg_hdr = {.msg_name = &slot.source,
                               .msg_namelen = sizeof(slot.source),
                               .msg_iov = &slot.vector,
@@ -73,6 +72,9 @@ struct DatagramReader::Buffers {
   std::array<mmsghdr, kMaxMessageCount> headers;
   std::array<ReceivedMessage, kMaxMessageCount> messages;
   std::array<Slot, kMaxMessageCount> slots;
+  // Never initialized, so only the pages that datagrams reach become resident. The padding maps
+  // consecutive datagrams to different sets of the cache.
+  std::array<std::array<uint8_t, kMaxMessageSize + kPaddingSize>, kMaxMessageCount> data;
 };
 
 DatagramReader::DatagramReader(int socket)
@@ -92,10 +94,10 @@ bool DatagramReader::ReadMessages() {
       0, recvmmsg(socket_, buffers_->headers.data() + end_, kMaxMessageCount - end_, 0, nullptr));
   for (size_t index = end_; index < end_ + count; ++index) {
     mmsghdr& header = buffers_->headers[index];
-    Buffers::Slot& slot = buffers_->slots[index];
+    const Buffers::Slot& slot = buffers_->slots[index];
     buffers_->messages[index] = {.address = {.remote = ToSocketAddress(slot.source.generic)},
                                  .segment_size = kMaxMessageSize,
-                                 .data = {slot.data.data(), header.msg_len}};
+                                 .data = {buffers_->data[index].data(), header.msg_len}};
     ParseControlMessages(header.msg_hdr, buffers_->messages[index]);
     buffers_->ResetHeader(index);
   }
