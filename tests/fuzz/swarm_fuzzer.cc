@@ -87,7 +87,8 @@ void RunInput(ByteView input) {
     CheckInvariant(swarm::DecodeIndices(swarm::EncodeIndices(*indices)) == *indices,
                    "a piece list survives a round trip");
   }
-  CheckInvariant(transfer::DecodePiece(input).value_or(Bytes()).size() <=
+  Bytes buffer;
+  CheckInvariant(transfer::DecodePiece(input, buffer).value_or(ByteView()).size() <=
                      std::max(input.size(), swarm::kMaxPayloadSize),
                  "a piece has a bounded size");
   CheckTracker(input);

@@ -1,6 +1,7 @@
 #include "cli/progress_display.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "cli/report_format.h"
@@ -9,10 +10,11 @@
 namespace vantage {
 namespace {
 
-// Between updates of the bar, of plain lines, and of the route, which costs a status call.
+// Between updates of the bar, and of plain lines.
 constexpr Duration kTerminalInterval = 250ms;
 constexpr Duration kPlainInterval = 2s;
-constexpr Duration kRouteInterval = 2s;
+// The route costs a status call. It stays empty while only peers send.
+constexpr uint64_t kUpdatesPerRoute = 8;
 constexpr Duration kRateTimeConstant = 3s;
 constexpr size_t kDefaultColumnCount = 80;
 // The columns that the text beside the bar usually needs.
@@ -87,10 +89,13 @@ void ProgressDisplay::RunUpdates(const std::stop_token& stop) {
   std::string route;
   std::condition_variable_any sleep;
   std::unique_lock lock(mutex_);
-  for (int64_t update_index = 0;
+  for (uint64_t update_index = 0;
        !sleep.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); });
        ++update_index) {
-    if (route.empty() || update_index % (kRouteInterval / interval) == 0) {
+    const bool is_stalled =
+        !is_terminal_ && progress_.transferred_byte_count == previous_byte_count;
+    if (update_index % kUpdatesPerRoute == 0 || is_stalled ||
+        (route.empty() && std::has_single_bit(update_index))) {
       lock.unlock();
       route = describe_route_();
       lock.lock();

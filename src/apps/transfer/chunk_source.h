@@ -44,6 +44,7 @@ class IncomingFile {
   Result<> Fail(std::string_view message);
   // A later call opens the staged copy again.
   void Close() { file_ = nullptr; }
+  bool IsOpen() const { return file_ != nullptr; }
 
  private:
   Result<> Open();

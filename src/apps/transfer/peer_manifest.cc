@@ -23,8 +23,8 @@ Result<FilePointer> FetchManifestFromPeers(PeerOptions& options, const std::vect
     return need;
   };
   const auto store_piece = [&](const swarm::PieceMessage& piece, bool) -> Result<bool> {
-    const Bytes content = DecodePiece(piece.data).value_or(Bytes());
-    ByteReader reader(content);
+    Bytes buffer;
+    ByteReader reader(DecodePiece(piece.data, buffer).value_or(ByteView()));
     for (const PieceChunk& located : layout.GetPieceChunks(piece.index)) {
       const ByteView data = reader.ReadBytes(located.chunk.size);
       if (Chunk::FromContent(data) != located.chunk) {
@@ -32,7 +32,7 @@ Result<FilePointer> FetchManifestFromPeers(PeerOptions& options, const std::vect
       }
       RETURN_IF_ERROR(file->Write(located.offset, data));
     }
-    RETURN_IF_ERROR(socket->Send(PeerFrame::kHave, swarm::EncodeIndices({&piece.index, 1})));
+    socket->QueueFrame(PeerFrame::kHave, swarm::EncodeIndices({&piece.index, 1}));
     return true;
   };
   ASSIGN_OR_RETURN(swarm::PieceSet missing_pieces,

@@ -118,8 +118,10 @@ Result<> PeerSession::OfferPieces(std::span<const swarm::PieceIndex> indices) {
       offered.push_back(index);
     }
   }
-  return offered.empty() ? Result<>()
-                         : socket_->Send(PeerFrame::kHave, swarm::EncodeIndices(offered));
+  if (!offered.empty()) {
+    socket_->QueueFrame(PeerFrame::kHave, swarm::EncodeIndices(offered));
+  }
+  return {};
 }
 
 // The descriptor of a staged file follows it to the destination. A remote file system would keep an

@@ -77,12 +77,12 @@ Result<> PeerSocket::ReceivePieces(swarm::PieceSet missing_pieces,
       return MakeProtocolError("the daemon has sent a piece that is not needed");
     }
     ASSIGN_OR_RETURN(const bool is_valid, store_piece(piece, frame.type == PeerFrame::kPeerPiece));
-    RETURN_IF_ERROR(Send(PeerFrame::kVerdict, EncodeNumbers({piece.index, is_valid ? 1U : 0U})));
+    QueueFrame(PeerFrame::kVerdict, EncodeNumbers({piece.index, is_valid ? 1U : 0U}));
     if (is_valid) {
       missing_pieces.Erase(piece.index);
     }
   }
-  return {};
+  return Flush();
 }
 
 // Each failure is transient. The next attempt finds out whether the source has changed or the
@@ -110,10 +110,22 @@ Result<PeerSocket::Frame> PeerSocket::ReceivePiece() {
   }
 }
 
+void PeerSocket::QueueFrame(PeerFrame type, ByteView payload) {
+  const Bytes header = swarm::FrameParser::EncodeHeader(static_cast<uint8_t>(type), payload.size());
+  output_.insert(output_.end(), header.begin(), header.end());
+  output_.insert(output_.end(), payload.begin(), payload.end());
+}
+
 Result<> PeerSocket::Send(PeerFrame type, ByteView payload, const File* file) {
-  Bytes frame = swarm::FrameParser::EncodeHeader(static_cast<uint8_t>(type), payload.size());
-  frame.insert(frame.end(), payload.begin(), payload.end());
-  for (ByteView rest = frame; !rest.empty();) {
+  // The daemon assigns a descriptor to the frame that it arrives with.
+  RETURN_IF_ERROR(file != nullptr ? Flush() : Result<>());
+  QueueFrame(type, payload);
+  return Flush(file);
+}
+
+Result<> PeerSocket::Flush(const File* file) {
+  const Bytes frames = std::exchange(output_, {});
+  for (ByteView rest = frames; !rest.empty();) {
     const ssize_t size = file != nullptr
                              ? SendWithDescriptor(socket_.Get(), rest, GetFileDescriptor(*file))
                              : SendBytes(socket_.Get(), rest.data(), rest.size());
@@ -130,6 +142,7 @@ Result<> PeerSocket::Send(PeerFrame type, ByteView payload, const File* file) {
 
 Result<std::optional<PeerSocket::Frame>> PeerSocket::Receive(Duration timeout) {
   buffer_.resize(kReadSize);
+  RETURN_IF_ERROR(frames_.empty() ? Flush() : Result<>());
   while (frames_.empty()) {
     const ssize_t size = ReceiveBytes(socket_.Get(), buffer_.data(), buffer_.size());
     if (size < 0 && errno == EAGAIN) {

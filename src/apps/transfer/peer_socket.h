@@ -51,6 +51,8 @@ class PeerSocket {
       std::function<Result<bool>(const swarm::PieceMessage& piece, bool is_from_peer)>;
   Result<> ReceivePieces(swarm::PieceSet missing_pieces, const PieceHandler& store_piece);
 
+  // The frame leaves with the next Send(), or before Receive() waits. Each write wakes the daemon.
+  void QueueFrame(PeerFrame type, ByteView payload);
   // `file` accompanies the frame unless it is null.
   Result<> Send(PeerFrame type, ByteView payload = {}, const File* file = nullptr);
   // Returns nothing if no byte arrives for `timeout`.
@@ -58,6 +60,7 @@ class PeerSocket {
 
  private:
   Result<Frame> ReceivePiece();
+  Result<> Flush(const File* file = nullptr);
   // Returns false after `timeout`.
   bool WaitUntilReady(SocketEvents awaited, Duration timeout) const;
 
@@ -68,6 +71,7 @@ class PeerSocket {
   swarm::FrameParser parser_{kMaxPeerFrameSize};
   std::deque<Frame> frames_;
   Bytes buffer_;
+  Bytes output_;
 };
 
 }  // namespace vantage::transfer

@@ -5,6 +5,12 @@
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
+namespace {
+
+// Pieces arrive in random order, and reopening a staged file takes ten system calls.
+constexpr size_t kMaxOpenFileCount = 32;
+
+}  // namespace
 
 Result<> PeerSource::FetchChunks(ChunkRequest& request) {
   return request.SupplyChunks([&](uint64_t offset, const Chunk& chunk) -> Result<bool> {
@@ -66,7 +72,8 @@ Result<bool> PeerSource::StorePiece(const swarm::PieceMessage& piece, bool is_fr
 }
 
 Result<bool> PeerSource::WritePiece(swarm::PieceIndex index, ByteView payload) {
-  const Result<Bytes> content = DecodePiece(payload);
+  Bytes buffer;
+  const Result<ByteView> content = DecodePiece(payload, buffer);
   if (!content) {
     return false;
   }
@@ -80,18 +87,25 @@ Result<bool> PeerSource::WritePiece(swarm::PieceIndex index, ByteView payload) {
       if (target.is_written) {
         continue;
       }
-      if (open_file_ && open_file_ != target.file) {
-        open_file_->Close();
-      }
-      open_file_ = target.file;
+      TrackOpenFile(*target.file);
       ASSIGN_OR_RETURN(target.is_written,
-                       open_file_->WriteChunk(target.offset, located.chunk, data));
+                       target.file->WriteChunk(target.offset, located.chunk, data));
       if (!target.is_written) {
         return false;
       }
     }
   }
   return true;
+}
+
+void PeerSource::TrackOpenFile(IncomingFile& file) {
+  std::erase_if(open_files_,
+                [&](const IncomingFile* other) { return other == &file || !other->IsOpen(); });
+  if (open_files_.size() == kMaxOpenFileCount) {
+    open_files_.front()->Close();
+    open_files_.erase(open_files_.begin());
+  }
+  open_files_.push_back(&file);
 }
 
 }  // namespace vantage::transfer

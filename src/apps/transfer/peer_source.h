@@ -32,14 +32,16 @@ class PeerSource final : public ChunkSource {
   Result<bool> StorePiece(const swarm::PieceMessage& piece, bool is_from_peer);
   // Returns false unless `payload` has the needed chunks of the piece.
   Result<bool> WritePiece(swarm::PieceIndex index, ByteView payload);
+  // Call before a write to `file`. Closes the least recently written file if too many are open.
+  void TrackOpenFile(IncomingFile& file);
 
   PeerSession& session_;
   Transaction& transaction_;
   Progress& progress_;
   // Sorted by chunk from the start of Finish().
   std::vector<Target> targets_;
-  // No other file is open.
-  std::shared_ptr<IncomingFile> open_file_;
+  // No other file is open. The latest to be written is last.
+  std::vector<IncomingFile*> open_files_;
 };
 
 }  // namespace vantage::transfer

@@ -126,14 +126,16 @@ bool IsChunkSelected(ByteView selection, size_t chunk_index) {
                                (selection[chunk_index / 8] >> (chunk_index % 8) & 1) != 0);
 }
 
-Result<Bytes> DecodePiece(ByteView payload) {
+Result<ByteView> DecodePiece(ByteView payload, Bytes& buffer) {
   if (payload.empty() || payload.back() > static_cast<uint8_t>(PieceEncoding::kCompressed)) {
     return MakeProtocolError("unknown encoding of a piece");
   }
   const ByteView data = payload.first(payload.size() - 1);
-  return PieceEncoding{payload.back()} == PieceEncoding::kRaw
-             ? CopyBytes(data)
-             : DecompressBlock(data, swarm::kMaxPayloadSize);
+  if (PieceEncoding{payload.back()} == PieceEncoding::kRaw) {
+    return data;
+  }
+  ASSIGN_OR_RETURN(buffer, DecompressBlock(data, swarm::kMaxPayloadSize));
+  return buffer;
 }
 
 }  // namespace vantage::transfer

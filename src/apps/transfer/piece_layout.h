@@ -74,7 +74,8 @@ Result<PieceLayout> BuildManifestLayout(const std::vector<Chunk>& chunks);
 
 // Bit N % 8 of byte N / 8 stands for the piece's chunk N. An empty selection has every chunk.
 bool IsChunkSelected(ByteView selection, size_t chunk_index);
-// Returns the concatenated chunks of an untrusted payload, which are not verified yet.
-Result<Bytes> DecodePiece(ByteView payload);
+// Returns the concatenated chunks of an untrusted payload, which are not verified yet. They are in
+// `payload` or in `buffer`.
+Result<ByteView> DecodePiece(ByteView payload, Bytes& buffer);
 
 }  // namespace vantage::transfer
