@@ -61,5 +61,56 @@ TEST(PacketCountTest, AllButTheLastPacketOfAReplyAreFragments) {
   EXPECT_NEAR(counter.fragment_count, 700, 15);
 }
 
+// Classifies the packets of all nodes after the warm-up.
+class ControlPacketCounter final : public PacketObserver {
+ public:
+  explicit ControlPacketCounter(Simulator& simulator) : simulator_(simulator) {
+    simulator.AddObserver(*this);
+  }
+
+  void HandleSent(const NetworkPacket& packet) override {
+    if (simulator_.GetNow() < simulator_.GetScenario().warmup || !IsLinkPacket(packet.data)) {
+      return;
+    }
+    ByteReader reader(packet.data);
+    const LinkHeader header = ReadLinkHeader(reader);
+    data_count += IsBulkData(packet.data) ? 1 : 0;
+    waking_count += IsBulkPacket(packet.data) ? 0 : 1;
+    link_probe_count += header.urgency == ReportUrgency::kImmediate ? 1 : 0;
+  }
+
+  int data_count = 0;
+  // Those that the receiver must read at once.
+  int waking_count = 0;
+  int link_probe_count = 0;
+
+ private:
+  Simulator& simulator_;
+};
+
+Scenario MakePull(double rate_mbit) {
+  return MakeTestScenario(FormatNode("home", 5, rate_mbit) + FormatNode("office", 200, 200) +
+                              FormatPath("home", "office", 130, "loss_percent = 2") +
+                              FormatTraffic("bulk", "home", "office", "direction = 'pull'"),
+                          "settle_s = 5\nduration_s = 40\nwarmup_s = 10");
+}
+
+TEST(PacketCountTest, CreditAndAcknowledgmentsOfAPullRarelyWakeAnEndpoint) {
+  const Scenario scenario = MakePull(5);
+  WorkloadRunner runner(scenario);
+  ControlPacketCounter counter(runner.GetSimulator());
+  ExpectNoFailure(runner.Run());
+  EXPECT_LT(counter.waking_count, counter.data_count / 20);
+}
+
+// Most of its packets ask for a late report, which must not count as overdue.
+TEST(PacketCountTest, SlowPullDrawsFewLinkProbes) {
+  const Scenario scenario = MakePull(1.5);
+  WorkloadRunner runner(scenario);
+  ControlPacketCounter counter(runner.GetSimulator());
+  ExpectNoFailure(runner.Run());
+  EXPECT_LT(counter.link_probe_count, 30);
+}
+
 }  // namespace
 }  // namespace vantage::testbed

@@ -12,6 +12,12 @@ constexpr double kSlowReaderGain = 2;
 constexpr uint64_t kMaxWindow = uint64_t{96} << 20;
 // The sender keeps credit for one whole interactive message between updates.
 constexpr uint64_t kMinCreditIncrease = kInitialStreamWindow / 2;
+// Each update costs a packet and its acknowledgment. Between two, six round trips of credit remain.
+constexpr uint64_t kUpdatesPerWindow = 4;
+// With this many round trips of credit, and this many bytes, the sender outlasts the retransmission
+// of an update.
+constexpr double kSpareCreditGain = 3;
+constexpr double kMinSpareCredit = kMinCreditIncrease / 2.0;
 // On shorter paths the scheduling delays of the two processes dominate the round trip.
 constexpr Duration kMinWindowInterval = 10ms;
 
@@ -103,25 +109,30 @@ void ReceiveBuffer::Discard() {
   out_of_order_.reset();
 }
 
-bool ReceiveBuffer::UpdateCredit(Instant now, Duration rtt) {
+CreditUpdate ReceiveBuffer::UpdateCredit(Instant now, Duration rtt) {
   if (is_discarded_ || final_size_ != kUnknownSize || GetHighestOffset() <= kMinCreditIncrease) {
-    return false;
+    return CreditUpdate::kNone;
   }
   // Arrivals measure the path even while a gap blocks the reader. Unread bytes are subtracted, so
   // that only the second term counts when the reader is the bottleneck.
   const Duration interval = GetWindowInterval(rtt);
-  const double target_window = std::max(kWindowGain * (recent_arrivals_.GetValue(now, interval) -
-                                                       static_cast<double>(GetUnreadBytes())),
-                                        kSlowReaderGain * recent_reads_.GetValue(now, interval));
+  const double arrivals = recent_arrivals_.GetValue(now, interval);
+  const double target_window =
+      std::max(kWindowGain * (arrivals - static_cast<double>(GetUnreadBytes())),
+               kSlowReaderGain * recent_reads_.GetValue(now, interval));
   const uint64_t max_window =
       std::min(kMaxWindow, kInitialStreamWindow + chunks_.GetAccount().GetGrowthAllowance());
   const auto window = static_cast<uint64_t>(std::clamp(
       target_window, static_cast<double>(kInitialStreamWindow), static_cast<double>(max_window)));
-  if (consumed_ + window < credit_limit_ + std::max(kMinCreditIncrease, window / 16)) {
-    return false;
+  if (consumed_ + window <
+      credit_limit_ + std::max(kMinCreditIncrease, window / kUpdatesPerWindow)) {
+    return CreditUpdate::kNone;
   }
+  const uint64_t spare_credit = credit_limit_ - std::min(credit_limit_, GetHighestOffset());
   credit_limit_ = consumed_ + window;
-  return true;
+  return static_cast<double>(spare_credit) >= std::max(kSpareCreditGain * arrivals, kMinSpareCredit)
+             ? CreditUpdate::kRoutine
+             : CreditUpdate::kUrgent;
 }
 
 }  // namespace vantage

@@ -21,6 +21,13 @@ inline constexpr uint64_t kMaxLargeMessageSize = uint64_t{1280} << 10;
 // Part of the protocol.
 inline constexpr uint64_t kMaxCreditOverdraft = kMaxLargeMessageSize;
 
+enum class CreditUpdate : uint8_t {
+  kNone,
+  // The sender has enough credit to wait for a retransmission of the frame.
+  kRoutine,
+  kUrgent,
+};
+
 // The receiving direction of a stream: reassembly and the flow-control window.
 class ReceiveBuffer {
  public:
@@ -38,8 +45,8 @@ class ReceiveBuffer {
   // Releases the data and ignores all later frames.
   void Discard();
 
-  // Raises the credit limit and returns true if the increase is worth a frame.
-  bool UpdateCredit(Instant now, Duration rtt);
+  // Raises the credit limit if the increase is worth a frame.
+  CreditUpdate UpdateCredit(Instant now, Duration rtt);
 
   uint64_t GetCreditLimit() const { return credit_limit_; }
   uint64_t GetWindow() const { return credit_limit_ - std::min(credit_limit_, consumed_); }

@@ -19,6 +19,10 @@ struct SentFrame {
   bool has_fin = false;
   // Only ends a stream whose exchange is over, so its loss delays no application.
   bool is_cleanup = false;
+  // See StateVersions::IsRoutine().
+  bool is_routine = false;
+
+  bool NeedsCopies() const { return !is_cleanup && !is_routine; }
 
   // For kData. The FIN occupies the position after the last byte.
   Range GetRange() const { return {offset, offset + size + (has_fin ? 1 : 0)}; }

@@ -46,6 +46,14 @@ class StateVersions {
     // A version that has not been sent yet absorbs further changes.
     version_ += phase_ == Phase::kChanged ? 0 : 1;
     phase_ = Phase::kChanged;
+    is_routine_ = false;
+  }
+  void AddCreditUpdate(CreditUpdate update) {
+    if (update != CreditUpdate::kNone) {
+      const bool is_routine = update == CreditUpdate::kRoutine && (IsAcked() || is_routine_);
+      MarkChanged();
+      is_routine_ = is_routine;
+    }
   }
   // Returns the version that was sent.
   uint32_t MarkSent() {
@@ -60,16 +68,20 @@ class StateVersions {
   void HandleLost(uint64_t version) {
     if (version == version_ && phase_ == Phase::kInFlight) {
       phase_ = Phase::kLost;
+      is_routine_ = false;
     }
   }
   bool ShouldSend() const { return phase_ == Phase::kChanged || phase_ == Phase::kLost; }
   bool IsAcked() const { return phase_ == Phase::kAcked; }
+  // All changes that the peer may lack are CreditUpdate::kRoutine, and none has been lost.
+  bool IsRoutine() const { return is_routine_; }
 
  private:
   enum class Phase : uint32_t { kChanged, kInFlight, kLost, kAcked };
 
-  uint32_t version_ : 30 = 0;
+  uint32_t version_ : 29 = 0;
   Phase phase_ : 2 = Phase::kAcked;
+  bool is_routine_ : 1 = false;
 };
 
 // The state of one stream, shared by the classes of this directory. StreamTable owns it until the

@@ -297,9 +297,7 @@ void StreamHost::Consume(StreamHandle handle, size_t size) {
   // A stream without a multiplexer is complete, so it needs no more credit.
   const Duration rtt = stream->multiplexer != nullptr ? stream->multiplexer->rtt_ : Duration();
   stream->receive.Consume(size, now, rtt);
-  if (stream->receive.UpdateCredit(now, rtt)) {
-    stream->state.MarkChanged();
-  }
+  stream->state.AddCreditUpdate(stream->receive.UpdateCredit(now, rtt));
   table_->Update(*stream, /*has_progressed=*/true);
 }
 

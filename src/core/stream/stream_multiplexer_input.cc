@@ -189,9 +189,9 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
   }
   if (receive.GetContiguousOffset() > old_offset || receive.IsComplete() != was_complete) {
     table_.RaiseEvent(stream, StreamEvent::kReadable);
-  } else if (stream.IsUsable() && receive.UpdateCredit(GetNow(), rtt_)) {
+  } else if (stream.IsUsable()) {
     // The window also grows while a gap keeps the reader from consuming.
-    stream.state.MarkChanged();
+    stream.state.AddCreditUpdate(receive.UpdateCredit(GetNow(), rtt_));
   }
   // The sender has missed acknowledgments, and a slow route could spend seconds on duplicates.
   if (frame.offset + frame.data.size() + kMinReportedBacklog <= old_offset && stream.IsUsable() &&

@@ -168,11 +168,12 @@ bool StreamMultiplexer::WriteState(Stream& stream, ByteWriter& writer, SentFrame
     return false;
   }
   WriteFrame(frame, writer);
-  record.push_back({.stream_id = frame.header.stream_id,
-                    .offset = stream.state.MarkSent(),
-                    .kind = SentFrame::Kind::kState,
-                    .is_cleanup = frame.is_closed && frame.committed_offset == 0 &&
-                                  stream.receive.IsComplete()});
+  record.push_back(
+      {.stream_id = frame.header.stream_id,
+       .offset = stream.state.MarkSent(),
+       .kind = SentFrame::Kind::kState,
+       .is_cleanup = frame.is_closed && frame.committed_offset == 0 && stream.receive.IsComplete(),
+       .is_routine = stream.state.IsRoutine()});
   stream.is_announced = true;
   MarkFrameSent(stream);
   table_.Update(stream);

@@ -235,7 +235,7 @@ void Circuit::WritePacket(Priority priority, OutgoingPayload& payload) {
   } else if (repetitions_.GetDueTime() <= runtime_.GetNow()) {
     repetitions_.WriteCopy(runtime_.GetNow(), payload);
     // A copy often arrives after the answer to its original, and would draw a report by itself.
-    if (owner_.GetLimits().is_responder_shared) {
+    if (identity_.route.empty() || owner_.GetLimits().is_responder_shared) {
       payload.urgency = ReportUrgency::kNone;
     }
     send_timer_.ArmNoLaterThan(repetitions_.GetDueTime());
@@ -252,8 +252,9 @@ void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
   const CircuitHeader header = BuildHeader(Priority::kUrgent);
   PacketBuilder builder = StartPacket(header, payload);
   const bool is_ack_critical = acks_.IsCritical();
-  const bool can_ack_wait = runtime_.GetBatchGrid().IsActive() && acks_.HasOnlyBulk() &&
-                            !is_ack_critical && !header.HasOptionalParts();
+  // Over TCP it would also wait behind this node's own bulk.
+  const bool can_ack_wait = acks_.HasOnlyBulk() && !is_ack_critical && !header.HasOptionalParts() &&
+                            next_hop_->GetRetransmissionDelay() == Duration::zero();
   if (!redundancy_.HasCopy(Priority::kUrgent)) {
     WriteAcks(builder.frames);
     if (std::exchange(is_ping_due_, false)) {
@@ -263,13 +264,13 @@ void Circuit::WriteUrgentPacket(OutgoingPayload& payload) {
   }
   const size_t control_size = builder.frames.GetSize();
   WriteStreamFrames(builder, 0);
-  const bool is_cleanup =
-      !builder.record.empty() && std::ranges::all_of(builder.record, &SentFrame::is_cleanup);
+  const bool needs_copies =
+      builder.record.empty() || std::ranges::any_of(builder.record, &SentFrame::NeedsCopies);
   FinishPacket(builder, payload);
   if (can_ack_wait && !builder.is_tracked) {
     payload.kind = PayloadKind::kCircuitBulk;
   }
-  if (is_ack_critical || (builder.frames.GetSize() > control_size && !is_cleanup)) {
+  if (is_ack_critical || (builder.frames.GetSize() > control_size && needs_copies)) {
     ScheduleRepetition(payload);
   }
 }
