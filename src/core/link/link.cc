@@ -236,7 +236,7 @@ size_t Link::FinishPacket(Priority priority, const OutgoingPayload& payload,
     hop_repair_.AddPacket(sequence, payload.writer.GetWritten());
   }
   const size_t ip_size = TransmitPacket(priority, payload.kind, writer.GetSize());
-  path_.HandlePacketSent(priority, writer.GetSize(), ip_size);
+  path_.HandlePacketSent(priority, payload.urgency, writer.GetSize(), ip_size);
   unvalidated_allowance_ -= static_cast<int64_t>(ip_size);
   if (payload.urgency >= ReportUrgency::kPrompt) {
     last_eliciting_sequence_ = sequence;
@@ -423,7 +423,7 @@ void Link::HandleReport(const DelayReport& report) {
     unanswered_since_ = kDistantFuture;
     liveness_timer_.Cancel();
   } else {
-    unanswered_since_ = path_.GetOldestUnreportedTime();
+    unanswered_since_ = path_.GetOldestElicitingTime();
     liveness_timer_.ArmAt(GetProbeDeadline());
   }
   if (has_been_up_ && IsWorthCalibrating()) {

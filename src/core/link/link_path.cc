@@ -61,17 +61,19 @@ bool LinkPath::TryUseGso(Priority priority) {
   return is_next_gso_;
 }
 
-void LinkPath::HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size) {
+void LinkPath::HandlePacketSent(Priority priority, ReportUrgency urgency, size_t datagram_size,
+                                size_t ip_size) {
   const Instant now = context_.runtime.GetNow();
   if (sent_packets_.size() == kMaxUnreportedCount) {
     DropOldestPacket();
   }
   // The reply took their place, so the controller must see no drop in rate.
   sent_bytes_ += pacer_.TakeSkippedBytes();
-  PushGrowing(sent_packets_,
-              {now, sent_bytes_, static_cast<uint16_t>(datagram_size),
-               static_cast<uint16_t>(ip_size), pacer_.HandlePacketSent(now, priority, ip_size),
-               std::exchange(is_next_gso_, false), std::exchange(is_next_policy_gso_, false)});
+  PushGrowing(
+      sent_packets_,
+      {now, sent_bytes_, static_cast<uint16_t>(datagram_size), static_cast<uint16_t>(ip_size),
+       pacer_.HandlePacketSent(now, priority, ip_size), std::exchange(is_next_gso_, false),
+       std::exchange(is_next_policy_gso_, false), urgency >= ReportUrgency::kPrompt});
   if (priority == Priority::kUrgent && datagram_size >= kLargePacketSize) {
     large_urgent_end_ = GetNextSequence();
   }
@@ -116,6 +118,11 @@ void LinkPath::DropOldestPacket() {
 
 Instant LinkPath::GetOldestUnreportedTime() const {
   return sent_packets_.empty() ? kDistantFuture : sent_packets_.front().send_time;
+}
+
+Instant LinkPath::GetOldestElicitingTime() const {
+  const auto packet = std::ranges::find_if(sent_packets_, &SentPacket::is_eliciting);
+  return packet == sent_packets_.end() ? kDistantFuture : packet->send_time;
 }
 
 Instant LinkPath::GetWindowReleaseTime(Priority priority) const {

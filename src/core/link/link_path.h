@@ -32,7 +32,8 @@ class LinkPath {
   // If true, control packets must leave as single datagrams too.
   bool HasGsoFailed() const { return gso_fallback_.IsActive(); }
   // Consumes the next sequence number.
-  void HandlePacketSent(Priority priority, size_t datagram_size, size_t ip_size);
+  void HandlePacketSent(Priority priority, ReportUrgency urgency, size_t datagram_size,
+                        size_t ip_size);
   // The bulk packets that may follow the last one at once, as a PacketRun.
   size_t GetMaxRunLength();
   // Equals HandlePacketSent() for each packet of that run.
@@ -41,6 +42,8 @@ class LinkPath {
   std::optional<uint64_t> HandleReport(const DelayReport& report, double bulk_weight);
   // Returns the send time of the oldest packet that no report has covered, or kDistantFuture.
   Instant GetOldestUnreportedTime() const;
+  // The same among the packets that asked for a prompt report.
+  Instant GetOldestElicitingTime() const;
   // Relayed requests for this link wait for the relay's rate cap, which is reported as an incast.
   void SetRateCapWait(Duration wait);
   // See DeliveryWindow.
@@ -106,6 +109,7 @@ class LinkPath {
     // It was allowed to join a GSO batch, and `gso_policy_` decided that.
     bool is_gso = false;
     bool is_policy_gso = false;
+    bool is_eliciting = true;
   };
 
   // `delay` is empty for a lost packet.
