@@ -126,6 +126,7 @@ void LinkMap::StoreMeasurement(const Measurement& measurement) {
     entry->second.time = measurement.time;
     return;
   }
+  reachability_version_ += entry->second.is_reachable != measurement.is_reachable ? 1 : 0;
   entry->second = measurement;
   HandleRecordChange(measurement.link.peer);
   if (!is_new) {

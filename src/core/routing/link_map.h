@@ -80,6 +80,8 @@ class LinkMap {
 
   // Changes whenever a route estimate may have changed.
   uint64_t GetVersion() const { return version_; }
+  // Changes when a measured member stops or resumes answering.
+  uint64_t GetReachabilityVersion() const { return reachability_version_; }
   Instant GetStartTime() const { return start_time_; }
 
   // `rtt` is std::nullopt if `peer` did not answer.
@@ -124,6 +126,7 @@ class LinkMap {
   NodeLoad own_load_;
   Instant own_load_expiry_ = kDistantPast;
   uint64_t version_ = 1;
+  uint64_t reachability_version_ = 0;
   Instant start_time_ = context_.GetNow();
 };
 

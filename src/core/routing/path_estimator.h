@@ -15,13 +15,17 @@ class PathEstimator {
   PathEstimate EstimatePath(NodeId peer);
 
  private:
+  void ClearStaleCosts();
   Duration GetRelayedCost(NodeId peer);
 
   const RoutingContext& context_;
-  // By peer. Cleared at `cache_expiry_`, because enumerating routes is too slow for each stream.
+  // By peer, because enumerating the routes to every office is too slow for each stream.
   std::map<NodeId, Duration> relayed_costs_;
-  Instant cache_expiry_ = kDistantPast;
+  Instant cache_time_ = kDistantPast;
   uint64_t link_map_version_ = 0;
+  uint64_t reachability_version_ = 0;
+  // The start of the node, or the last change of `reachability_version_`.
+  Instant attention_time_ = context_.GetNow();
 };
 
 }  // namespace vantage
