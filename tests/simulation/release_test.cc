@@ -212,6 +212,27 @@ TEST(ReleaseTest, RequestsBetweenReadersTakeTheBestRouteAfterARelease) {
   EXPECT_LT(metrics.labels.at(0).time_ms.p99, 250);
 }
 
+// The relay halves the round trip between the homes. The late fetch prolongs the run.
+TEST(ReleaseTest, ReadersPreferDirectPathsAndCloseTheirSessionsAfterARelease) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("office", 10, 100) + FormatNode("office-b", 200, 200) +
+          FormatNode("home", 10, 50, "buffer_ms = 300\nnat = 'port-restricted'\ncount = 12") +
+          FormatNode("office-c", 10, 50) + FormatRelease(6) + FormatLateFetch("office-c", 30) +
+          FormatPath("*", "*", 160) + FormatPath("*", "office-b", 40),
+      "settle_s = 10\nduration_s = 60");
+  WorkloadRunner runner(scenario);
+  Simulator& simulator = runner.GetSimulator();
+  simulator.RunUntil(25s);
+  ASSERT_EQ(runner.GetResults().fetches.size(), 12);
+  for (int index = 0; index < 12; ++index) {
+    const Node& home = *simulator.WakeNode(GetIndex(simulator, fmt::format("home-{}", index)));
+    for (const SessionMetrics& session : home.ListSessions()) {
+      EXPECT_TRUE(!session.is_opener || home.GetMembers().IsOffice(session.peer));
+    }
+  }
+  EXPECT_LT(simulator.WakeNode(GetIndex(simulator, "office-b"))->GetCounters().relayed_bytes, 9e6);
+}
+
 // home-holder has the build by 12 s. The office is then too slow to matter.
 class HolderTest : public testing::Test {
  protected:

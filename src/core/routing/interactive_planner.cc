@@ -95,6 +95,9 @@ void InteractivePlanner::Update(bool has_been_used) {
     SetState(State::kSettled);
   }
   race_.EndOutage();
+  if (ranker_.IsReplaceable() && route_.empty()) {
+    return;
+  }
   OpenTrials(*current);
   CheckDirectPath();
   if (state_ == State::kSettled && has_been_used && circuits_.IsActive()) {

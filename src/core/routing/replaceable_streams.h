@@ -12,6 +12,7 @@ namespace vantage {
 // a known node, the origin, can send instead. A session with only such streams keeps one route: it
 // has no standby, races no routes, adds none for bulk, and its only relays are offices other than
 // the origin. The uplink of the origin, or of a home, would carry the same bytes without the peer.
+// It prefers the direct path to any relay, and closes soon after its last stream.
 class ReplaceableStreams {
  public:
   struct Entry {
@@ -34,21 +35,10 @@ class ReplaceableStreams {
     std::multimap<NodeId, Entry>::iterator entry_;
   };
 
-  // Lives as long as an application that registers streams, also while it has none.
   class Application {
    public:
-    explicit Application(ReplaceableStreams& streams) : streams_(streams) {
-      ++streams_.application_count_;
-    }
-    Application(const Application&) = delete;
-    Application& operator=(const Application&) = delete;
-    ~Application() { --streams_.application_count_; }
-
-   private:
-    ReplaceableStreams& streams_;
+    explicit Application(ReplaceableStreams& /*streams*/) {}
   };
-
-  bool HasApplication() const { return application_count_ != 0; }
 
   std::vector<Entry> ListEntries(NodeId peer) const {
     std::vector<Entry> entries;
@@ -60,7 +50,6 @@ class ReplaceableStreams {
 
  private:
   std::multimap<NodeId, Entry> entries_;
-  size_t application_count_ = 0;
 };
 
 }  // namespace vantage

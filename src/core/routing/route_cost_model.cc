@@ -11,6 +11,8 @@ constexpr double kIgnoredHopLoss = 0.025;
 constexpr double kLossWeight = 15;
 // A relay's wake-up and forwarding, in both directions.
 constexpr Duration kRelayCost = 300us;
+// Exceeds the cost of any usable direct path.
+constexpr Duration kAvoidedRelayCost = 1s;
 // Trials and standbys load a shared office, so a relay must gain more than measurements vary: a
 // link's base round trip by a little, and a single probe, taken on a busy host, by much more.
 constexpr double kLinkErrorFraction = 0.02;
@@ -66,7 +68,8 @@ Duration RouteCostModel::ComputePathCost(const Route& route, Duration rtt, doubl
 }
 
 Duration RouteCostModel::ComputeLoadCost(const Route& route) const {
-  return ComputeHomeCost(route) + ComputeImpairmentCost(route) + GetSitePenalty(route);
+  return ComputeHomeCost(route) + ComputeImpairmentCost(route) + GetSitePenalty(route) +
+         (avoids_relays_ && !route.empty() ? kAvoidedRelayCost : Duration());
 }
 
 // The relays of one site share their paths to both endpoints, but not their access links.

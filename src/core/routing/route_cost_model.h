@@ -36,6 +36,8 @@ class RouteCostModel {
   // The highest penalty of a hop.
   Duration GetPenalty(const Route& route) const;
 
+  // While set, ComputeLoadCost() ranks every relayed route behind the direct path.
+  void SetAvoidsRelays(bool avoids_relays) { avoids_relays_ = avoids_relays; }
   // Returns true if a cost has risen.
   bool RecordInteractiveBytes(uint64_t byte_count);
 
@@ -49,6 +51,7 @@ class RouteCostModel {
   NodeId peer_;
   RateMeter interactive_rate_;
   PeakRate peak_interactive_rate_;
+  bool avoids_relays_ = false;
 };
 
 }  // namespace vantage

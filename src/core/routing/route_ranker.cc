@@ -114,6 +114,9 @@ void RouteRanker::SetExhaustive(bool is_exhaustive) {
 void RouteRanker::SetOrigins(std::vector<NodeId> origins) {
   if (origins != origins_) {
     origins_ = std::move(origins);
+    // A shorter round trip gains such streams nothing, and the relay's uplink carries all their
+    // data.
+    costs_.SetAvoidsRelays(IsReplaceable());
     ranking_expiry_ = kDistantPast;
   }
 }

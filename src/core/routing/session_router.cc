@@ -20,6 +20,8 @@ constexpr Duration kMaxRecordRequestInterval = 5s;
 // Replaces the former two while this node has no link to a rendezvous office.
 constexpr Duration kReconnectInterval = 600ms;
 constexpr Duration kUseTimeout = 6s;
+// Leaves time to resend the reset of the last stream, because the close of a session is unreliable.
+constexpr Duration kReplaceableIdleTimeout = 2s;
 
 std::unique_ptr<BulkPolicy> CreateBulkPolicy(const RoutingContext& context, NodeId peer,
                                              CircuitTable& circuits, RouteRanker& ranker,
@@ -96,6 +98,12 @@ void SessionRouter::Update() {
   circuits_.Refresh();
   TrackUse();
   TrackReplaceableStreams();
+  // Its route was chosen without the origin, so a later stream is better off in a new session.
+  if (ranker_.IsReplaceable() && circuits_.GetStreamCount() == 0 &&
+      now >= circuits_.GetLastActivityTime() + kReplaceableIdleTimeout) {
+    session_.Abort({ErrorCode::kTimeout, "the session expired"});
+    return;
+  }
   interactive_.Update(last_use_time_ != kDistantPast);
   const TrackedCircuit* current = circuits_.Find(interactive_.GetRoute());
   if (current == nullptr) {
@@ -169,8 +177,6 @@ void SessionRouter::TrackReplaceableStreams() {
   if (auto entries = context_.replaceable_streams.ListEntries(session_.GetPeer());
       !entries.empty()) {
     replaceable_streams_ = std::move(entries);
-  } else if (!context_.replaceable_streams.HasApplication() && circuits_.GetStreamCount() == 0) {
-    replaceable_streams_.clear();
   }
   std::vector<NodeId> origins;
   for (const auto& [service, origin] : replaceable_streams_) {
