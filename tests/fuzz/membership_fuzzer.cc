@@ -56,6 +56,12 @@ std::vector<Bytes> ListSeedInputs() {
           Revocation::Sign(intermediate, {.name = "home-2", .group_change = {{"leads", 1, true}}})
               .value()
               .Encode(),
+          Revocation::Sign(intermediate, {.name = "home-2",
+                                          .group_change = {{"leads", 1, true}},
+                                          .former_signer = FormerSigner()})
+              .value()
+              .Encode(),
+          SignedPolicy::Sign(intermediate, 7, {}, "", FormerSigner()).value().Encode(),
           SignedPolicy::Sign(intermediate, 7, {}, "rule = []").value().Encode(),
           StoredItems{.revocations = {Bytes(3)}, .records = {Bytes(2)}}.Encode(),
           CopyBytes(AsBytes("assets.london.vantage")),

@@ -13,8 +13,7 @@ from bench.mesh import Mesh as EmulatedMesh
 from bench.network import EmulatedNetwork
 from cluster import TIMEOUT, VANTAGE, wait_until
 from emulation import make_node, make_path, make_scenario, requires_emulator
-from known_bugs import check_promise, mark_known_bug
-from members import revoke
+from members import open_stream, revoke, wait_until_voting
 from policies import get_policy_state
 from servers import echo
 from test_confirmed_changes import Mesh, retire_paris
@@ -38,7 +37,6 @@ def start_publication(pool, office, path):
     pool.submit(office.run, "ca", "publish", path, "--revoke-homes", expected_code=None)
 
 
-@mark_known_bug("an office without the revocation completes the adoption", is_deterministic=False)
 def test_adoption_in_progress_ends_with_the_declaration_of_theft(cluster, office, home,
                                                                  start_server, tmp_path):
     mesh = Mesh(cluster, office, home, start_server(echo), ["rome"])
@@ -67,21 +65,68 @@ def test_adoption_in_progress_ends_with_the_declaration_of_theft(cluster, office
     wait_until(
         lambda: office.run("group", "add", "other", "home-17", expected_code=None).returncode == 0,
         "the log commits a change")
-    check_promise(mesh.list_leads() == [], "the addition of the stolen office applies")
+    wait_until(lambda: mesh.list_leads() == [], "the addition has ended")
+    wait_until(lambda: get_policy_state(home)["problems"], "the policy is suspended")
+    for node in (office, home):
+        node.stop()
+        node.start()
+    assert mesh.list_leads() == [] and get_policy_state(home)["problems"]
+    assert "denied" in open_stream(home, "review.london").stderr
+    # The office that has adopted them signs the repetitions anew.
+    wait_until_voting(office, rome)
+    mesh.apply_changes(office)
+    mesh.assert_changes_apply()
 
 
-@mark_known_bug("a revocation that publish refused prevents --keep-changes", is_deterministic=False)
+@pytest.mark.parametrize("is_offline", [False, True], ids=["online", "offline"])
+def test_revocation_that_ends_no_change_keeps_the_adoptions(cluster, office, home, start_server,
+                                                            tmp_path, is_offline):
+    mesh = Mesh(cluster, office, home, start_server(echo), ["rome"])
+    retire_paris(office)
+    wait_until(lambda: "signed by paris" not in home.run("policy", "show").stderr,
+               "the policy is adopted")
+    # This commit follows the adoptions.
+    office.run("group", "add", "other", "home-17")
+    if is_offline:
+        revoke(office, "paris", "--out", tmp_path / "file", "--revoke-homes")
+        result = office.run("ca", "publish", tmp_path / "file", "--revoke-homes")
+    else:
+        result = revoke(office, "paris", "--revoke-homes")
+    assert "also ends" not in result.stderr
+    mesh.assert_changes_apply()
+
+
+@pytest.mark.parametrize("is_offline", [False, True], ids=["online", "offline"])
 def test_refused_revocation_can_be_signed_again_to_keep_the_changes(cluster, office, home,
-                                                                    start_server, tmp_path):
-    Mesh(cluster, office, home, start_server(echo), [])
+                                                                    start_server, tmp_path,
+                                                                    is_offline):
+    mesh = Mesh(cluster, office, home, start_server(echo), [])
     path = tmp_path / "revocation"
     revoke(office, "paris", "--out", path, "--revoke-homes")
-    error = office.run("ca", "publish", path, expected_code=1).stderr
-    retire_paris(office, "--out", tmp_path / "retirement")
-    result = revoke(office, "paris", "--out", path, "--keep-changes", expected_code=None)
-    check_promise("ca retire" not in error or "an earlier revocation" not in result.stderr,
-                  f"publish advises a retirement, after which: {result.stderr}")
-    assert "ca retire" not in error or result.returncode == 0
+    assert "ca retire" in office.run("ca", "publish", path, expected_code=1).stderr
+    assert "not a retired" in revoke(office, "paris", "--keep-changes", expected_code=1).stderr
+    # The adoption then needs the revocation, which restores the quorum.
+    mesh.paris.stop(signal.SIGKILL)
+    retire_paris(office)
+    if is_offline:
+        revoke(office, "paris", "--out", path, "--keep-changes")
+        office.run("ca", "publish", path)
+    else:
+        revoke(office, "paris", "--keep-changes")
+    mesh.assert_changes_apply()
+
+
+def test_published_declaration_of_theft_outranks_a_later_file(cluster, office, home, start_server,
+                                                              tmp_path):
+    mesh = Mesh(cluster, office, home, start_server(echo), [])
+    path = tmp_path / "revocation"
+    revoke(office, "paris", "--out", path, "--revoke-homes")
+    office.run("ca", "publish", path, "--revoke-homes")
+    retire_paris(office)
+    assert "stay ended" in revoke(office, "paris", "--out", path, "--keep-changes").stderr
+    office.run("ca", "publish", path)
+    office.run("group", "add", "other", "home-17")
+    assert mesh.list_leads() == [] and get_policy_state(home)["problems"]
 
 
 @requires_emulator

@@ -94,10 +94,20 @@ tl::unexpected<Error> MakeConfirmationError(std::string_view office,
                        : "");
 }
 
-// A declaration of theft is final.
+// A declaration of theft is final once it is published. Only --keep-changes overrides one that may
+// be unpublished: a mesh that holds both revocations adopts nothing anyway.
 bool MayKeepChanges(const RevocationOptions& options, const Revocation& revocation) {
   return !revocation.is_retirement && (options.keeps_changes || !options.revokes_homes) &&
-         !HasEndedChanges(options.directory, revocation.name);
+         (!HasEndedChanges(options.directory, revocation.name) ||
+          (options.keeps_changes && HasOfflineRevocation(options.directory, revocation.name)));
+}
+
+// An office that lacks the revocation may be adopting the changes that it ends. The adoptions that
+// precede a revocation which ends no change stay, because --revoke-homes may confirm only homes.
+bool MustEndAdoptions(const RevocationOptions& options, const Revocation& revocation,
+                      const json::value& inspection) {
+  return options.revokes_homes && !revocation.keeps_changes && !revocation.is_retirement &&
+         CountDependentChanges(inspection) > 0;
 }
 
 Result<> CheckKeepChangesOption(const RevocationOptions& options, const Revocation& revocation) {
@@ -106,7 +116,8 @@ Result<> CheckKeepChangesOption(const RevocationOptions& options, const Revocati
   }
   return MakeError(ErrorCode::kDenied,
                    "--keep-changes does not apply to {}: {}. Nothing was revoked", revocation.name,
-                   HasEndedChanges(options.directory, revocation.name)
+                   IsRetiredOffice(options.directory, revocation.name) &&
+                           HasEndedChanges(options.directory, revocation.name)
                        ? "an earlier revocation ends its group additions and policy"
                        : "it is not a retired office; run \"vantage ca retire\" first");
 }
@@ -133,12 +144,15 @@ Result<> CheckDependentChanges(const RevocationOptions& options, const Revocatio
                      "if it cannot vote, and repeat the command",
                      changes, revocation.name);
   } else if (options.revokes_homes) {
-    fmt::print(stderr, "vantage: warning: this also ends {}\n", changes);
+    fmt::print(
+        stderr, "vantage: warning: this also ends {}{}\n", changes,
+        inspection.at("retired") == true ? ", and what other offices have adopted from it" : "");
   } else {
     return MakeError(
         ErrorCode::kDenied,
         "this would also end {0}. To keep them, run \"vantage ca retire --dir CA {1}\" "
-        "and sign the revocation without --revoke-homes. If {1} was stolen, confirm with "
+        "and sign the revocation again, with --keep-changes if it needs a confirmation. If {1} was "
+        "stolen, confirm with "
         "--revoke-homes",
         changes, revocation.name);
   }
@@ -312,13 +326,22 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
     const bool may_keep_changes = MayKeepChanges(options, revocation);
     return InspectTarget(config, revocation.name, may_keep_changes)
         .and_then([&](const json::value& inspection) {
-          revocation.keeps_changes = may_keep_changes && inspection.at("retired") == true;
+          const bool is_theft_published = inspection.at("member") == false &&
+                                          HasEndedChanges(options.directory, revocation.name);
+          revocation.keeps_changes =
+              may_keep_changes && inspection.at("retired") == true && !is_theft_published;
           revocation.issued_until =
               std::max(revocation.issued_until, GetLatestIssueTime(inspection));
           return CheckSameCa(options.directory, inspection)
               .and_then([&] { return CheckKeepChangesOption(options, revocation); })
               .and_then([&] { return CheckConsequences(options, revocation, inspection); })
               .and_then([&] { return CreateRevocation(options.directory, revocation); })
+              .and_then([&](const Revocation& created) {
+                return MustEndAdoptions(options, created, inspection)
+                           ? SignAdoptionEnding(options.directory, created,
+                                                GetLatestIssueTime(inspection))
+                           : created;
+              })
               .and_then([&](const Revocation& created) {
                 return DistributeRevocation(options, config, created, inspection);
               });
@@ -328,8 +351,8 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
 
 // A new office gets the CA directory's revocations, so signing one needs the confirmation too.
 Result<> RevokeOffline(const RevocationOptions& options, Revocation revocation) {
-  revocation.keeps_changes =
-      MayKeepChanges(options, revocation) && IsRetiredOffice(options.directory, revocation.name);
+  const bool is_retired = IsRetiredOffice(options.directory, revocation.name);
+  revocation.keeps_changes = MayKeepChanges(options, revocation) && is_retired;
   if (!revocation.is_retirement && !options.revokes_homes &&
       IsIssuedOffice(options.directory, revocation.name)) {
     return MakeConfirmationError(revocation.name, std::nullopt, revocation.keeps_changes);
@@ -338,11 +361,23 @@ Result<> RevokeOffline(const RevocationOptions& options, Revocation revocation) 
     return MakeError(ErrorCode::kInvalidArgument, "--out {} exists and is not a revocation",
                      options.path);
   }
+  if (revocation.keeps_changes && HasEndedChanges(options.directory, revocation.name)) {
+    fmt::print(stderr,
+               "vantage: warning: if the earlier revocation of {} was published, its group "
+               "additions and policy stay ended\n",
+               revocation.name);
+  }
   return CheckKeepChangesOption(options, revocation)
       .and_then(
           [&] { return CreateRevocation(options.directory, revocation, /*is_offline=*/true); })
-      .and_then(
-          [&](const Revocation& created) { return WriteRevocationFile(options.path, created); })
+      .and_then([&](const Revocation& created) {
+        if (!is_retired || created.is_retirement || created.keeps_changes) {
+          return WriteRevocationFile(options.path, created);
+        }
+        return SignAdoptionEnding(options.directory, created).and_then([&](const auto& ending) {
+          return WriteRevocationFile(options.path, created, ending);
+        });
+      })
       .map([&] {
         fmt::print(
             stderr,
@@ -379,7 +414,8 @@ Result<> RunPublish(const RevocationOptions& options, const Config& config) {
       return PublishCertificate(config, *certificate, *options.is_json);
     }
   }
-  return ReadRevocationFile(options.path).and_then([&](const Revocation& revocation) {
+  return ReadRevocationAlternatives(options.path).and_then([&](const RevocationFile& file) {
+    const Revocation& revocation = file.revocation;
     return InspectTarget(config, revocation.name,
                          revocation.keeps_changes && !options.revokes_homes)
         .and_then([&](const json::value& inspection) {
@@ -391,7 +427,11 @@ Result<> RunPublish(const RevocationOptions& options, const Config& config) {
               inspection.at("lost_revocations") == true ||
               (inspection.at("new_office") == true && IsDistributedRevocation(options.path));
           return CheckConsequences(effective_options, revocation, inspection).and_then([&] {
-            return DistributeRevocation(options, config, revocation, inspection);
+            return DistributeRevocation(options, config,
+                                        MustEndAdoptions(options, revocation, inspection)
+                                            ? file.adoption_ending.value_or(revocation)
+                                            : revocation,
+                                        inspection);
           });
         });
   });

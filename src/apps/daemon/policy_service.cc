@@ -88,7 +88,8 @@ void PolicyService::UpdateValidPolicy() {
 }
 
 PolicyService::Inputs PolicyService::GetInputs() const {
-  if (!valid_policy_ || revocations_.IsDistrusted(valid_policy_->signer)) {
+  if (!valid_policy_ ||
+      revocations_.IsDistrusted(valid_policy_->signer, valid_policy_->former_signer)) {
     return {};
   }
   return {valid_policy_, revocations_.GetGroups(daemon_.identity.certificate)};
@@ -119,7 +120,11 @@ std::vector<std::string> PolicyService::ListProblems() const {
     return {"this node's configuration has policy.enabled = false"};
   }
   std::vector<std::string> problems;
-  if (parsed_policy_ && revocations_.IsDistrusted(parsed_policy_->signer)) {
+  if (parsed_policy_ && revocations_.IsAdoptionEnded(parsed_policy_->former_signer)) {
+    problems.push_back(fmt::format(
+        R"(version {} is suspended, because its first signer is revoked; run "vantage policy apply" again)",
+        parsed_policy_->version));
+  } else if (parsed_policy_ && revocations_.IsDistrusted(parsed_policy_->signer, std::nullopt)) {
     problems.push_back(fmt::format(
         R"(version {} is suspended, because office {} is revoked; run "vantage policy apply" again)",
         parsed_policy_->version, parsed_policy_->signer.name));

@@ -139,6 +139,7 @@ bool GroupEditor::NeedsOwnSignature(const Revocation& change) const {
              members_.GetRevocations().ListEquivalentChanges(change),
              [&](const Revocation* entry) {
                return entry->intermediate == identity_.issuer.value().intermediate &&
+                      !entry->former_signer &&
                       entry->group_change->version >= directory_.GetMinChangeVersion();
              });
 }
@@ -168,7 +169,9 @@ void GroupEditor::AdoptRetiredAdditions() {
     if (!revocations.IsAdoptable(entry->intermediate) || adoption_count_ == kMaxAdoptionCount) {
       continue;
     }
-    if (const Result<Revocation> successor = SignSuccessor(*entry)) {
+    Revocation adoption = *entry;
+    adoption.former_signer = FormerSigner::FromIntermediate(entry->intermediate.value());
+    if (const Result<Revocation> successor = SignSuccessor(std::move(adoption))) {
       ++adoption_count_;
       log_.Submit(
           ChangeGroup{{*successor}, log_.GetHead().index},

@@ -6,6 +6,15 @@
 #include "enrolment/signer_check.h"
 
 namespace vantage {
+namespace {
+
+// True if the revocation of the office that `policy` was adopted from ends it, or is yet to come.
+bool DependsOnFormerSigner(const SignedPolicy& policy, const RevocationSet& revocations) {
+  return policy.former_signer && (!revocations.IsRevoked(*policy.former_signer) ||
+                                  revocations.IsAdoptionEnded(policy.former_signer));
+}
+
+}  // namespace
 
 PolicyEditor::PolicyEditor(Runtime& runtime, const Identity& identity, MemberStore& members,
                            Directory& directory)
@@ -35,7 +44,8 @@ void PolicyEditor::CommitDocument(std::string document, ClientCheck has_client, 
       callback(tl::unexpected(current.error()));
     } else if (latest != nullptr && latest->document == document &&
                latest->version >= directory_.GetMinChangeVersion() &&
-               latest->signer == identity_.issuer.value().intermediate) {
+               latest->signer == identity_.issuer.value().intermediate &&
+               !DependsOnFormerSigner(*latest, revocations_)) {
       log.Submit(ConfirmSetting{.version = latest->version},
                  [policy = *latest, finish](const Result<>& confirmed) {
                    finish(confirmed.map([&] { return policy; }));
@@ -50,13 +60,15 @@ void PolicyEditor::CommitDocument(std::string document, ClientCheck has_client, 
 
 // The policy leaves the log only once it is committed, so no node sees one that was refused.
 void PolicyEditor::CommitSuccessor(std::string document, const Callback& callback,
+                                   std::optional<FormerSigner> former_signer,
                                    MemberLog::Precondition precondition) {
   MemberLog& log = directory_.GetLog();
   const SignedPolicy* latest = log.GetRegistry().FindPolicy();
   const uint64_t version = std::max<uint64_t>(latest != nullptr ? latest->version + 1 : 1,
                                               directory_.GetMinChangeVersion());
-  const Result<SignedPolicy> policy = SignedPolicy::Sign(
-      identity_.issuer.value(), version, runtime_.GetWallTime(), std::move(document));
+  const Result<SignedPolicy> policy =
+      SignedPolicy::Sign(identity_.issuer.value(), version, runtime_.GetWallTime(),
+                         std::move(document), former_signer);
   if (!policy) {
     callback(policy);
     return;
@@ -77,10 +89,12 @@ void PolicyEditor::AdoptRetiredPolicy() {
       !CheckSigner(identity_, revocations_)) {
     return;
   }
-  if (revocations_.IsAdoptable(latest->signer)) {
+  if (revocations_.IsAdoptable(latest->signer) &&
+      !revocations_.IsAdoptionEnded(latest->former_signer)) {
     is_adopting_ = true;
     CommitSuccessor(
         latest->document, [this](const Result<SignedPolicy>&) { is_adopting_ = false; },
+        FormerSigner::FromIntermediate(latest->signer),
         [this, signer = latest->signer] { return revocations_.IsAdoptable(signer); });
   }
 }

@@ -24,6 +24,7 @@ class PolicyEditor {
 
  private:
   void CommitSuccessor(std::string document, const Callback& callback,
+                       std::optional<FormerSigner> former_signer = {},
                        MemberLog::Precondition precondition = {});
   void AdoptRetiredPolicy();
 

@@ -255,8 +255,9 @@ NameResponse Administration::Respond(const NameRequest& request) const {
           return DependsOnOffice(*addition, request.name, revocations);
         }));
     const SignedPolicy* policy = log.GetRegistry().FindPolicy();
-    response.has_dependent_policy = policy != nullptr && policy->signer.name == request.name &&
-                                    !revocations.IsDistrusted(policy->signer);
+    response.has_dependent_policy =
+        policy != nullptr && policy->signer.name == request.name &&
+        !revocations.IsDistrusted(policy->signer, policy->former_signer);
   }
   response.is_voter = request.revocation.empty()
                           ? std::ranges::count(log.GetVoters(), request.name, &Voter::name) > 0

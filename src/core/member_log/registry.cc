@@ -123,7 +123,8 @@ std::vector<const Revocation*> Registry::ListGroupAdditions(
   std::map<std::pair<std::string_view, std::string_view>, const Revocation*> latest_changes;
   for (const auto& [key, fact] : group_changes_) {
     const GroupChange& change = *fact.change.group_change;
-    if (change.is_addition && revocations.IsDistrusted(fact.change.intermediate)) {
+    if (change.is_addition &&
+        revocations.IsDistrusted(fact.change.intermediate, fact.change.former_signer)) {
       continue;
     }
     // The versions ascend, and a removal wins a tie.

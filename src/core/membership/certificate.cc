@@ -40,8 +40,7 @@ Extensions CollectExtensions(const CertificateClaims& claims) {
   }
   for (const FormerSigner& signer : claims.former_signers) {
     ByteWriter writer(extensions[kFormerSignersTag]);
-    writer.WriteU64(static_cast<uint64_t>(signer.office));
-    WriteWallTime(writer, signer.issued_at);
+    signer.Write(writer);
   }
   return extensions;
 }
@@ -55,7 +54,7 @@ void ReadClaimExtensions(ByteReader& reader, SignedFormat format, CertificateCla
   });
   TakeExtension(reader, claims.unknown_extensions, kFormerSignersTag, [&](ByteReader& value) {
     do {
-      claims.former_signers.push_back({NodeId{value.ReadU64()}, ReadWallTime(value)});
+      claims.former_signers.push_back(FormerSigner::Read(value));
     } while (value.IsValid() && !value.IsEmpty());
   });
 }
@@ -191,6 +190,15 @@ Bytes Certificate::Encode() const {
   Bytes encoded = EncodeSignedFields(*this);
   ByteWriter(encoded).WriteBytes(signature);
   return encoded;
+}
+
+FormerSigner FormerSigner::Read(ByteReader& reader) {
+  return {NodeId{reader.ReadU64()}, ReadWallTime(reader)};
+}
+
+void FormerSigner::Write(ByteWriter& writer) const {
+  writer.WriteU64(static_cast<uint64_t>(office));
+  WriteWallTime(writer, issued_at);
 }
 
 bool Certificate::DependsOnOffice(std::string_view office) const {

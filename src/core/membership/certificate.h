@@ -67,7 +67,7 @@ struct InvitationUse {
   auto operator<=>(const InvitationUse&) const = default;
 };
 
-// An office that signed an earlier certificate of a member.
+// An office that signed an earlier certificate of a member, or a change that another has adopted.
 struct FormerSigner {
   // As many as fit into a certificate's extensions.
   static constexpr size_t kMaxCount = 3;
@@ -75,6 +75,12 @@ struct FormerSigner {
   NodeId office{};
   // Of the office's intermediate.
   WallTime issued_at;
+
+  static FormerSigner FromIntermediate(const IntermediateCertificate& intermediate) {
+    return {GetNodeId(intermediate.name), intermediate.issued_at};
+  }
+  static FormerSigner Read(ByteReader& reader);
+  void Write(ByteWriter& writer) const;
 
   bool operator==(const FormerSigner&) const = default;
 };

@@ -75,5 +75,36 @@ TEST_F(GroupChangeTest, NoAlteredChangeVerifies) {
   }
 }
 
+TEST(AdoptionEndingTest, EndsOnlyTheAdoptionsFromItsIntermediatesInAnyOrder) {
+  TestAuthority authority;
+  const Issuer london = authority.CreateIntermediate("london");
+  const auto adopt = [&](const char* group, const char* office, WallTime issued_at) {
+    const Revocation signed_change =
+        Revocation::Sign(london, {.name = "home",
+                                  .group_change = {{group, 2, true}},
+                                  .former_signer = {{GetNodeId(office), issued_at}}})
+            .value();
+    return Revocation::Decode(signed_change.Encode()).value();
+  };
+  const Revocation ending =
+      Revocation::Sign(
+          authority.GetRoot(),
+          {.name = "paris", .issued_until = WallTime(30s), .ends_adoptions_since = WallTime(20s)})
+          .value();
+  std::vector<Revocation> entries = {
+      Revocation::Decode(ending.Encode()).value(), adopt("earlier", "paris", WallTime(10s)),
+      adopt("stolen", "paris", WallTime(20s)), adopt("later", "paris", WallTime(40s)),
+      adopt("other", "rome", WallTime(20s))};
+  for (int pass = 0; pass < 2; ++pass) {
+    RevocationSet revocations;
+    for (const Revocation& entry : entries) {
+      std::ignore = revocations.Insert(entry);
+    }
+    EXPECT_EQ(revocations.GetGroups({.name = "home"}),
+              (std::vector<std::string>{"earlier", "later", "other"}));
+    std::ranges::reverse(entries);
+  }
+}
+
 }  // namespace
 }  // namespace vantage

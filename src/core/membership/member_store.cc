@@ -107,10 +107,12 @@ std::set<std::string> MemberStore::ListGroupLosses(const Revocation& revocation)
   if (revocation.group_change && !revocation.group_change->is_addition) {
     members.insert(revocation.name);
   } else if (!revocation.intermediate && !revocation.is_retirement &&
-             revocations_.IsSigner(revocation.name)) {
+             (revocations_.IsSigner(revocation.name) || revocation.ends_adoptions_since)) {
     for (const auto& [fingerprint, entry] : revocations_.GetEntries()) {
-      if (entry.group_change && entry.group_change->is_addition && entry.intermediate &&
-          entry.intermediate->name == revocation.name) {
+      const bool is_adopted = revocation.ends_adoptions_since && entry.former_signer &&
+                              entry.former_signer->office == GetNodeId(revocation.name);
+      if (is_adopted || (entry.group_change && entry.group_change->is_addition &&
+                         entry.intermediate && entry.intermediate->name == revocation.name)) {
         members.insert(entry.name);
       }
     }

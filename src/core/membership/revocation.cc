@@ -12,9 +12,12 @@ constexpr std::string_view kRevocationLabel = "vantage revocation";
 // The tags of a revocation's extensions.
 constexpr uint8_t kRetirementTag = 1;
 constexpr uint8_t kKeepsChangesTag = 2;
+constexpr uint8_t kEndsAdoptionsTag = 3;
 
 // Takes the position of a SignedFormat, so no earlier release mistakes it for a revocation.
 constexpr uint8_t kGroupChangeFormat = 3;
+// As that, followed by the former signer.
+constexpr uint8_t kAdoptedChangeFormat = 4;
 
 std::string_view GetLabel(const Revocation& revocation) {
   return revocation.group_change ? "vantage group change" : kRevocationLabel;
@@ -34,8 +37,12 @@ Bytes EncodeSignedFields(const Revocation& revocation) {
   if (revocation.keeps_changes) {
     extensions[kKeepsChangesTag] = {};
   }
+  if (revocation.ends_adoptions_since) {
+    ByteWriter value(extensions[kEndsAdoptionsTag]);
+    WriteWallTime(value, *revocation.ends_adoptions_since);
+  }
   if (revocation.group_change) {
-    writer.WriteU8(kGroupChangeFormat);
+    writer.WriteU8(revocation.former_signer ? kAdoptedChangeFormat : kGroupChangeFormat);
   } else {
     WriteSignedFormat(writer, extensions);
   }
@@ -46,6 +53,9 @@ Bytes EncodeSignedFields(const Revocation& revocation) {
     writer.WriteText(change->group);
     writer.WriteU32(change->version);
     writer.WriteU8(change->is_addition ? 1 : 0);
+    if (revocation.former_signer) {
+      revocation.former_signer->Write(writer);
+    }
   } else {
     WriteExtensions(writer, extensions);
   }
@@ -72,7 +82,8 @@ Result<Revocation> Revocation::Sign(const Issuer& issuer, Revocation revocation)
 
 Result<Revocation> Revocation::Decode(ByteView encoded) {
   ByteReader reader(encoded);
-  const bool is_group_change = !encoded.empty() && encoded[0] == kGroupChangeFormat;
+  const bool is_adopted = !encoded.empty() && encoded[0] == kAdoptedChangeFormat;
+  const bool is_group_change = is_adopted || (!encoded.empty() && encoded[0] == kGroupChangeFormat);
   SignedFormat format = SignedFormat::kPlain;
   if (is_group_change) {
     reader.ReadU8();
@@ -87,8 +98,17 @@ Result<Revocation> Revocation::Decode(ByteView encoded) {
                 [&](ByteReader&) { revocation.is_retirement = true; });
   TakeExtension(reader, revocation.unknown_extensions, kKeepsChangesTag,
                 [&](ByteReader&) { revocation.keeps_changes = true; });
+  TakeExtension(reader, revocation.unknown_extensions, kEndsAdoptionsTag,
+                [&](ByteReader& value) { revocation.ends_adoptions_since = ReadWallTime(value); });
   if (is_group_change) {
     revocation.group_change = {ReadName(reader), reader.ReadU32(), reader.ReadBoundedU8(1) != 0};
+  }
+  if (is_adopted) {
+    revocation.former_signer = FormerSigner::Read(reader);
+    // No revocation may end a removal.
+    if (IsGroupRemoval(revocation)) {
+      reader.Invalidate();
+    }
   }
   revocation.signature = reader.ReadArray<kSignatureSize>();
   if (!reader.IsComplete()) {
@@ -127,6 +147,10 @@ Result<bool> RevocationSet::Insert(Revocation revocation, Source source) {
     return MakeError(ErrorCode::kDenied,
                      "the revocation of {} was signed by a revoked intermediate", revocation.name);
   }
+  if (IsAdoptionEnded(revocation.former_signer)) {
+    return MakeError(ErrorCode::kDenied,
+                     "the addition of {} was adopted from a revoked intermediate", revocation.name);
+  }
   const bool is_delegated = revocation.intermediate.has_value();
   const size_t root_count = entries_.size() - delegated_count_ - group_changes_.size();
   if (revocation.group_change && group_changes_.size() >= kMaxGroupChangeCount) {
@@ -137,7 +161,8 @@ Result<bool> RevocationSet::Insert(Revocation revocation, Source source) {
     return MakeError(ErrorCode::kOverloaded, "revocation of {} refused: max_revocation_count={}",
                      revocation.name, kMaxSize);
   }
-  const bool may_revoke_signer = !is_delegated && signers_.contains(revocation.name);
+  const bool may_revoke_signer =
+      !is_delegated && (signers_.contains(revocation.name) || revocation.ends_adoptions_since);
   IndexEntry(fingerprint, revocation);
   entries_.emplace(fingerprint, std::move(revocation));
   if (may_revoke_signer) {
@@ -201,6 +226,18 @@ const Revocation* RevocationSet::FindRevocation(const Certificate& certificate) 
                                : FindRevocation(certificate.intermediate, &LatestEntries::by_root);
 }
 
+bool RevocationSet::IsAdoptionEnded(const std::optional<FormerSigner>& former_signer) const {
+  if (!former_signer) {
+    return false;
+  }
+  const auto [begin, end] = adoption_endings_.equal_range(former_signer->office);
+  return std::any_of(begin, end, [&](const auto& item) {
+    const Revocation& entry = entries_.at(item.second);
+    return entry.ends_adoptions_since <= former_signer->issued_at &&
+           former_signer->issued_at <= entry.issued_until;
+  });
+}
+
 bool RevocationSet::HasRetiredSigner(const Certificate& certificate) const {
   return IsRetired(certificate.intermediate) ||
          std::ranges::any_of(certificate.former_signers,
@@ -258,13 +295,17 @@ void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocatio
     if (!revocation.is_retirement && !revocation.keeps_changes) {
       update_latest(&LatestEntries::discarding_changes);
     }
+    if (revocation.ends_adoptions_since) {
+      adoption_endings_.emplace(GetNodeId(revocation.name), fingerprint);
+    }
   }
 }
 
 void RevocationSet::RemoveEntriesOfRevokedSigners() {
   RevocationSet remaining;
   for (const auto& [fingerprint, revocation] : entries_) {
-    if (!IsRevoked(revocation.intermediate) || IsGroupRemoval(revocation)) {
+    if (IsGroupRemoval(revocation) ||
+        (!IsRevoked(revocation.intermediate) && !IsAdoptionEnded(revocation.former_signer))) {
       remaining.IndexEntry(fingerprint, revocation);
       remaining.entries_.emplace(fingerprint, revocation);
     }

@@ -45,6 +45,11 @@ struct Revocation {
   std::optional<GroupChange> group_change;
   // The root's statement that a retired office was not stolen. See RevocationSet::IsAdoptable().
   bool keeps_changes = false;
+  // The root's statement that this also ends what other offices have adopted, at any time, from the
+  // revoked intermediates whose `issued_at` is not earlier.
+  std::optional<WallTime> ends_adoptions_since;
+  // Set for an addition to a group that `intermediate` has adopted from a retired office.
+  std::optional<FormerSigner> former_signer;
 
   // Normalizes the fields of `revocation`, and replaces its intermediate and signature.
   static Result<Revocation> Sign(const Issuer& issuer, Revocation revocation);
@@ -67,8 +72,9 @@ struct Revocation {
 
 // Verified revocations. The content does not depend on the order of insertion, so replicas
 // converge. It only grows, except that the root's revocation of an intermediate removes the
-// revocations and the additions to groups that this intermediate signed. Its removals from groups
-// stay, so that revoking an office gives nobody access.
+// revocations and the additions to groups that this intermediate signed and, with
+// `ends_adoptions_since`, their adoptions. Its removals from groups stay, so that revoking an
+// office gives nobody access.
 class RevocationSet {
  public:
   // Bounds the root's revocations, and separately those of all intermediates.
@@ -99,6 +105,9 @@ class RevocationSet {
   bool IsRevoked(const std::optional<IntermediateCertificate>& intermediate) const {
     return FindRevocation(intermediate, &LatestEntries::by_root) != nullptr;
   }
+  bool IsRevoked(const FormerSigner& signer) const {
+    return FindRevocation(signer, &LatestEntries::by_root) != nullptr;
+  }
   bool IsRetired(const std::optional<IntermediateCertificate>& intermediate) const {
     return FindRevocation(intermediate, &LatestEntries::retirement) != nullptr;
   }
@@ -111,10 +120,14 @@ class RevocationSet {
     return IsRetired(intermediate) &&
            FindRevocation(intermediate, &LatestEntries::discarding_changes) == nullptr;
   }
-  // True if what `intermediate` has signed is revoked, and is not adopted either.
-  bool IsDistrusted(const std::optional<IntermediateCertificate>& intermediate) const {
-    return IsRevoked(intermediate) && !IsAdoptable(intermediate);
+  // True if what `intermediate` has signed is revoked, and is not adopted either, or if it has
+  // adopted that from `former_signer`, and a revocation ends this adoption.
+  bool IsDistrusted(const std::optional<IntermediateCertificate>& intermediate,
+                    const std::optional<FormerSigner>& former_signer) const {
+    return (IsRevoked(intermediate) && !IsAdoptable(intermediate)) ||
+           IsAdoptionEnded(former_signer);
   }
+  bool IsAdoptionEnded(const std::optional<FormerSigner>& former_signer) const;
   // True if the intermediate or a former signer of `certificate` is retired.
   bool HasRetiredSigner(const Certificate& certificate) const;
   // True if an intermediate of `office` has signed an entry.
@@ -162,6 +175,8 @@ class RevocationSet {
   std::set<std::string> signers_;
   // The fingerprints of the group changes, by their member.
   std::multimap<std::string, uint64_t> group_changes_;
+  // The fingerprints of the root's revocations with `ends_adoptions_since`, by their office.
+  std::multimap<NodeId, uint64_t> adoption_endings_;
   // Without the group changes.
   size_t delegated_count_ = 0;
   uint64_t digest_ = 0;

@@ -26,11 +26,14 @@ struct SignedPolicy {
   WallTime signed_at;
   std::string document;
   IntermediateCertificate signer;
+  // Set if `signer` has adopted the document from a retired office.
+  std::optional<FormerSigner> former_signer;
   Signature signature{};
 
   // Fails if `document` is too large, or `version` exceeds what the intermediate may sign.
   static Result<SignedPolicy> Sign(const Issuer& issuer, uint64_t version, WallTime now,
-                                   std::string document);
+                                   std::string document,
+                                   std::optional<FormerSigner> former_signer = {});
   // Verifies no signature.
   static Result<SignedPolicy> Decode(ByteView encoded);
   // Fails with kDenied unless the signatures lead to `ca_key`. Ignores revocation and expiry.

@@ -17,6 +17,9 @@ constexpr std::string_view kRootKeyType = "root-key";
 constexpr std::string_view kCertificateType = "certificate";
 constexpr std::string_view kRevocationType = "revocation";
 
+// Of a revocation's file that has an adoption ending too.
+constexpr int kAlternativesVersion = 2;
+
 std::filesystem::path GetRootKeyPath(const std::filesystem::path& ca_directory) {
   return ca_directory / "root.key";
 }
@@ -362,6 +365,10 @@ bool HasEndedChanges(const std::filesystem::path& ca_directory, const std::strin
          certificate->issued_at <= revocation->issued_until;
 }
 
+bool HasOfflineRevocation(const std::filesystem::path& ca_directory, const std::string& name) {
+  return IsExistingPath(GetOfflineMarkerPath(ca_directory, name));
+}
+
 bool CaContents::HasValidOffice(WallTime now) const {
   RevocationSet revoked;
   for (const Revocation& revocation : revocations) {
@@ -451,6 +458,16 @@ Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
   });
 }
 
+Result<Revocation> SignAdoptionEnding(const std::filesystem::path& ca_directory,
+                                      Revocation revocation, WallTime issued_at) {
+  revocation.ends_adoptions_since = ReadCertificateFile(ca_directory / "issued" / revocation.name)
+                                        .map(&Certificate::issued_at)
+                                        .value_or(issued_at);
+  return LoadRootIssuer(ca_directory).and_then([&](const Issuer& root) {
+    return Revocation::Sign(root, std::move(revocation));
+  });
+}
+
 bool IsDistributedRevocation(const std::filesystem::path& path) {
   std::error_code ignored;
   const std::filesystem::path directory = std::filesystem::canonical(path, ignored).parent_path();
@@ -458,8 +475,33 @@ bool IsDistributedRevocation(const std::filesystem::path& path) {
          IsMissingPath(GetOfflineMarkerPath(directory.parent_path(), path.filename().string()));
 }
 
-Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation) {
-  return WriteTaggedFile(path, kRevocationType, {revocation.Encode()}, ExistingFile::kReplace);
+Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation,
+                             const std::optional<Revocation>& adoption_ending) {
+  TaggedContent content{revocation.Encode()};
+  if (adoption_ending) {
+    content = {.version = kAlternativesVersion};
+    ByteWriter writer(content.body);
+    writer.WriteBlob(revocation.Encode());
+    writer.WriteBytes(adoption_ending->Encode());
+  }
+  return WriteTaggedFile(path, kRevocationType, content, ExistingFile::kReplace);
+}
+
+Result<RevocationFile> ReadRevocationAlternatives(const std::filesystem::path& path) {
+  return ReadVersionedFile(path, kRevocationType, kAlternativesVersion)
+      .and_then([](const TaggedContent& content) {
+        ByteReader reader(content.body);
+        const bool has_ending = content.version == kAlternativesVersion;
+        return Revocation::Decode(has_ending ? reader.ReadBlob() : ByteView(content.body))
+            .and_then([&](Revocation revocation) -> Result<RevocationFile> {
+              if (!has_ending) {
+                return RevocationFile{std::move(revocation)};
+              }
+              return Revocation::Decode(reader.PeekRemaining()).map([&](Revocation ending) {
+                return RevocationFile{std::move(revocation), std::move(ending)};
+              });
+            });
+      });
 }
 
 Result<Certificate> ReadCertificateFile(const std::filesystem::path& path) {
@@ -467,7 +509,7 @@ Result<Certificate> ReadCertificateFile(const std::filesystem::path& path) {
 }
 
 Result<Revocation> ReadRevocationFile(const std::filesystem::path& path) {
-  return ReadTaggedFile(path, kRevocationType).and_then(Revocation::Decode);
+  return ReadRevocationAlternatives(path).map([](const auto& file) { return file.revocation; });
 }
 
 }  // namespace vantage

@@ -85,6 +85,8 @@ Result<> AddIntermediate(const std::filesystem::path& ca_directory,
 
 // True if a recorded revocation without `keeps_changes` covers the latest certificate of `name`.
 bool HasEndedChanges(const std::filesystem::path& ca_directory, const std::string& name);
+// True if the recorded revocation of `name` was only written to a file, which may be unpublished.
+bool HasOfflineRevocation(const std::filesystem::path& ca_directory, const std::string& name);
 
 // Signs `revocation`, with an `issued_until` that also covers every certificate that this directory
 // issued for the name, and records it. The name need not be in the
@@ -93,11 +95,24 @@ bool HasEndedChanges(const std::filesystem::path& ca_directory, const std::strin
 Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
                                     Revocation revocation, bool is_offline = false);
 
+// Returns `revocation` with `ends_adoptions_since` for the office's latest certificate: the one in
+// this directory, or that of `issued_at` if the directory has none. Records nothing.
+Result<Revocation> SignAdoptionEnding(const std::filesystem::path& ca_directory,
+                                      Revocation revocation, WallTime issued_at = {});
+
 // True if `path` is a CA directory's record of a revocation that it gave to a daemon.
 bool IsDistributedRevocation(const std::filesystem::path& path);
 
-Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation);
+struct RevocationFile {
+  Revocation revocation;
+  // A result of SignAdoptionEnding(), because only the publisher knows whether one is needed.
+  std::optional<Revocation> adoption_ending;
+};
+
+Result<> WriteRevocationFile(const std::filesystem::path& path, const Revocation& revocation,
+                             const std::optional<Revocation>& adoption_ending = std::nullopt);
 // These verify no signature.
+Result<RevocationFile> ReadRevocationAlternatives(const std::filesystem::path& path);
 Result<Revocation> ReadRevocationFile(const std::filesystem::path& path);
 Result<Certificate> ReadCertificateFile(const std::filesystem::path& path);
 
