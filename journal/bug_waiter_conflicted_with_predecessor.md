@@ -11,6 +11,6 @@ One that it has not waited for must have started before it: the tolerance of 1 s
 The list also has the stamp and digest of each displaced file with further links, which gives the waiter a digest for those. Hashing all linked files at the observation would read a whole deduplicated tree.
 
 **Cost.** Each put keeps an unsynced list of its changes and directories, 1.7 MB for 20,000 files. Such a put on tmpfs took 0.88-0.95 s of CPU time at the office instead of 0.59-1.06 s (three alternating runs, loaded machine).
-A put that loses its stream still conflicts on a hard link, because it observes again after the change.
+A put that loses its stream still conflicts on a hard link, because it observes again after the change. A key without the change time would fix that, but would also hide a link or a rename that a user made meanwhile.
 
 **Test.** `test_transfer_predecessors.py`.

@@ -13,7 +13,6 @@ import pytest
 from cluster import wait_until
 from disks import (create_disk, create_ext4_disk, mount_directory, mount_tmpfs,
                    requires_loop_devices)
-from known_bugs import check_promise, mark_known_bug
 from shares import (CACHEABLE_AGE_S, LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer,
                     add_share, list_paths, overwrite_bytes, read_texts, requires_root,
                     write_random_file, write_texts)
@@ -65,19 +64,17 @@ def test_store_to_a_dirty_mapped_page_is_a_conflict(home, share, tmp_path, file_
                 command.assert_conflict(download.destination)
 
 
-@mark_known_bug("a commit displaces only a file that has not changed since its validation",
-                is_deterministic=False)
-def test_force_replaces_a_file_that_keeps_growing(home, download):
-    write_texts(download.source, {"log": "source"})
-    log = write_texts(download.destination, {"log": "old"}) / "log"
+@pytest.mark.parametrize("script", ["echo line; sleep 0.002", "echo line"], ids=["slow", "fast"])
+def test_force_replaces_a_file_that_keeps_growing(transfer, script):
+    write_texts(transfer.source, {"log": "source"})
+    log = write_texts(transfer.destination, {"log": "old"}) / "log"
     with log.open("ab") as file, subprocess.Popen(
-            ["sh", "-c", "while echo line; do sleep 0.002; done"], stdout=file) as writer:
+            ["sh", "-c", f"while :; do {script}; done"], stdout=file) as writer:
         try:
-            result = home.run(*download.get_arguments(), "--force", "--retry-timeout=2",
-                              expected_code=None)
+            transfer.run(options=["--force", "--retry-timeout=2"])
         finally:
             writer.kill()
-    check_promise(result.returncode == 0, result.stderr)
+    assert log.read_text() == "source"
 
 
 def test_small_file_with_the_digest_of_a_large_one_is_replaced(transfer):

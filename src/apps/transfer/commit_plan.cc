@@ -6,6 +6,7 @@
 #include "transfer/field_codec.h"
 #include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
+#include "transfer/snapshot_match.h"
 
 namespace vantage::transfer {
 namespace {
@@ -419,7 +420,10 @@ class Planner {
 
   // Validates the entries in a displaced directory too.
   Result<> AddDisplacedEntry(const Parent& parent, const std::string& name,
-                             const std::string& old_name, const Snapshot& snapshot) {
+                             const std::string& old_name, Snapshot snapshot) {
+    if (options_.precondition == Precondition::kNone && snapshot.type == FileType::kFile) {
+      snapshot.change_time = kAnyWriteTime;
+    }
     if (snapshot.type != FileType::kDirectory && !deletes_file_) {
       ASSIGN_OR_RETURN(const std::optional<Entry> successor,
                        manifest_.FindEntry(destination_.ToEntryPath(JoinPath(parent.path, name))));
@@ -532,6 +536,9 @@ class Planner {
         (status.mode & 0400) == 0 ? status.change_time : later_status.change_time;
     if (Snapshot::FromStatus(later_status, parent.traits) !=
         Snapshot::FromStatus(status, parent.traits)) {
+      if (options_.precondition == Precondition::kNone && status.type == FileType::kFile) {
+        return std::nullopt;
+      }
       return MakeBusyError(parent.directory->GetDisplayPath(name));
     }
     return *digest;

@@ -15,6 +15,9 @@ Result<bool> MatchStamp(const Directory& parent, const std::string& name, const 
       return ComputeSha256(AsBytes(target)) == expected->digest;
     });
   }
+  if (expected->change_time == kAnyWriteTime && compares_inode && expected->inode != 0) {
+    return expected->inode == status.inode;
+  }
   return expected->size == status.size && expected->modification_time == status.modification_time &&
          (!compares_inode || expected->inode == 0 || expected->inode == status.inode);
 }

@@ -11,6 +11,9 @@
 
 namespace vantage::transfer {
 
+// As the change time of an expected file, it lets MatchStamp() accept any write to that inode.
+inline constexpr FileTime kAnyWriteTime{.seconds = -1};
+
 // Reads no file. Ignores the change time, which a rename sets.
 Result<bool> MatchStamp(const Directory& parent, const std::string& name, const FileStatus& status,
                         const std::optional<Snapshot>& expected, bool compares_inode);
