@@ -84,9 +84,12 @@ The survey was not measured at scale.
 
 - **Independent origins.** London has published X and Paris Y, whose files are newer, and neither has had the other. Y may be the next build, or an old one that was copied without its times.
   Both histories leave the same bytes, times and lists at all three nodes, so no rule is both safe and live for files that are placed without the daemon. Going back is not forced: waiting would be safe, and taking Y is our choice.
+  Waiting would stop every `any:` mirror whose offices get their builds by `cp` or an unpacked archive, for as long as the office of its copy is down, to guard against an old build that is copied in later than a new one.
 - **A rollback that nobody watched** is invisible to every design only if its changes cancel out while the daemon is stopped and leave no stamp. We first claimed more, and a review refuted that: a `put` passes through the daemon,
   a moved symlink has a new time, and a daemon could scan without a subscriber. Within one origin, the scan clock now orders such a rollback. **Open:** at a new or independent origin, it passes for a late upload.
-- **Open:** a backup from release 0.3.0 has no clock, so its restore is not detected.
 - **A share that is restored without its `state_dir`** is, for its daemon, the same as a rollback that keeps the old times.
-- **Open:** any change in a restored share is a new publication of the whole share, so an office that mirrors all of it passes an old `latest` on. Scan times for each path of that mirror would fix the paths that it watches; that was not built.
-- **Open:** a record that is rolled back with its file system is not recognized as a copy. That matters only if the mirror's `path` is on another disk.
+- [Five restores](bug_restored_state_got_a_new_scan_time.md) that we had listed here were fixed at the mirror. These parts of them remain:
+  - **A mirror of a whole share** follows any change in a restored share, and so gets its old `latest`. The origin's state is the same as if its owner had changed one path and moved the other back with its old times, and
+    a copy must equal one version. Refusing every update from new storage that makes an entry older would be safe; that was not built.
+  - **After a snapshot,** a mirror whose copy came from another history, as through such an office, has only the scan times. So has one whose origin had not yet scanned the restored state.
+  - **A rolled-back record** goes unnoticed for a lone file, and where the copy has no extended attributes.

@@ -340,23 +340,18 @@ def test_reinstalled_origin_deletes_nothing_that_came_through_another_office(stu
     studio.expect_refusal("1", "new storage")
 
 
-def check_build_is_kept(studio, build):
-    wait_until(lambda: "paris lags" in get_mirror(studio.home)["problem"]
-               or (studio.copy / "a").read_text() != build, "the mirror has asked paris")
-    check_promise((studio.copy / "a").read_text() == build, "the mirror has gone back")
-
-
 @mark_known_bug("an old build with new file times passes for a new one at an independent office")
 def test_old_build_with_new_times_is_refused(studio):
     studio.cluster.start()
     studio.deliver("2")
     publish_build(studio.paris_share, "1", {"a": "1"})
     studio.fail_over()
-    check_build_is_kept(studio, "2")
+    wait_until(lambda: "paris lags" in get_mirror(studio.home)["problem"]
+               or (studio.copy / "a").read_text() != "2", "the mirror has asked paris")
+    check_promise((studio.copy / "a").read_text() == "2", "the mirror has gone back")
 
 
-@mark_known_bug("any change in a restored share publishes all of it to a mirror of the whole share")
-def test_upload_to_a_restored_share_rolls_no_other_path_back(studio):
+def upload_to_restored_share(studio):
     studio.mirror_at_paris("")
     studio.cluster.start()
     studio.fail_over()
@@ -367,11 +362,31 @@ def test_upload_to_a_restored_share_rolls_no_other_path_back(studio):
     # An update that would delete build 2 is refused for another reason.
     write_texts(studio.share, {"2/a": "2", "3/a": "3"})
     studio.london.start()
+
+
+@mark_known_bug("any change in a restored share publishes all of it to a mirror of the whole share")
+def test_upload_to_a_restored_share_rolls_no_mirror_of_that_share_back(studio):
+    upload_to_restored_share(studio)
+    wait_until(lambda: (studio.paris_share / "3").exists()
+               or "lags" in get_mirror(studio.paris)["problem"], "paris has asked london")
+    wait_until(lambda: get_mirror(studio.paris)["state"] != "updating", "the update has ended")
+    check_promise((studio.paris_share / "latest/a").read_text() == "2", "paris has gone back")
+
+
+@pytest.mark.parametrize("remedy", ["confirmation", "consent", "build"])
+def test_upload_to_a_restored_share_rolls_no_other_path_back(studio, remedy):
+    upload_to_restored_share(studio)
     studio.wait_for_build("1", studio.paris)
-    check_build_is_kept(studio, "2")
+    studio.expect_refusal("2")
+    if remedy == "confirmation":
+        update_share(studio.london, allow=["*"])
+        update_share(studio.paris, allow=["node:other"])
+        studio.expect_refusal("2", "london lags")
+    elif remedy == "consent":
+        set_mirror(studio.home, studio.copy, ANY_SOURCE, delete=True, allow_empty_source=True)
+    studio.deliver("3" if remedy == "build" else "1")
 
 
-@mark_known_bug("a record that is rolled back with its file system passes for the current one")
 def test_mirror_with_a_rolled_back_record_keeps_a_newer_copy(studio):
     studio.cluster.start()
     studio.deliver("1")
@@ -384,4 +399,18 @@ def test_mirror_with_a_rolled_back_record_keeps_a_newer_copy(studio):
     record.write_bytes(old_content[:-16] + record.read_bytes()[-16:])
     studio.fail_over()
     studio.home.start()
-    check_build_is_kept(studio, "2")
+    studio.expect_refusal("2")
+    update_share(studio.london, allow=["*"])
+    studio.deliver("1")
+
+
+def test_copy_that_is_restored_without_its_record_is_repaired(studio):
+    studio.cluster.start()
+    studio.deliver("1")
+    subprocess.run(["cp", "-a", studio.copy, f"{studio.copy}.backup"], check=True)
+    studio.deliver("2")
+    studio.home.stop()
+    shutil.rmtree(studio.copy)
+    os.rename(f"{studio.copy}.backup", studio.copy)
+    studio.home.start()
+    studio.wait_for_build("2")

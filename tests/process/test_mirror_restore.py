@@ -7,7 +7,6 @@ import time
 
 import pytest
 from cluster import wait_until
-from known_bugs import check_promise, mark_known_bug
 from shares import read_texts, write_texts
 from test_mirror_absence import reinstall_share_state
 from test_mirror_order import Studio, back_up
@@ -126,7 +125,6 @@ def test_failover_keeps_an_adopted_storage_id(studio):
     studio.wait_for_build("2")
 
 
-@mark_known_bug("the new times of a restored share count as a publication")
 def test_restore_without_times_rolls_no_mirror_back(studio):
     studio.cluster.start()
     studio.deliver("1")
@@ -137,9 +135,14 @@ def test_restore_without_times_rolls_no_mirror_back(studio):
     shutil.rmtree(studio.share)
     os.rename(f"{studio.share}.new", studio.share)
     studio.london.start()
-    wait_until(lambda: "london lags" in get_mirror(studio.home)["problem"]
-               or read_texts(studio.copy) != {"a": "2"}, "the mirror has asked london")
-    check_promise(read_texts(studio.copy) == {"a": "2"}, "the mirror has gone back")
+    studio.expect_refusal("2", "london lags")
+    # Neither a later process nor a later scan takes those times for a publication.
+    studio.london.stop()
+    studio.london.start()
+    (studio.share / "1/a").chmod(0o644)
+    time.sleep(3)
+    studio.expect_refusal("2", "london lags")
+    studio.deliver("1")
 
 
 @pytest.mark.parametrize("path", ["latest", "", "link"], ids=["copy", "parent", "symlink"])

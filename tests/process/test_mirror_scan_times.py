@@ -96,12 +96,10 @@ def test_restored_origin_without_a_history_of_the_path_rolls_no_mirror_back(stud
     studio.deliver("1")
 
 
-@mark_known_bug("a backup from release 0.3.0 has no file that shows its restore")
 def test_origin_that_is_restored_to_release_0_3_0_state_rolls_no_mirror_back(studio):
     restore_origin_that_lacks_a_history(studio, has_clock=False)
-    wait_until(lambda: "london lags" in get_mirror(studio.home)["problem"]
-               or (studio.copy / "a").read_text() != "2", "the mirror has asked london")
-    check_promise((studio.copy / "a").read_text() == "2", "the mirror has gone back")
+    studio.expect_refusal("2", "london lags")
+    studio.deliver("1")
 
 
 def roll_origin_back_to_snapshot(studio):
@@ -127,7 +125,6 @@ def test_origin_that_is_rolled_back_to_a_snapshot_rolls_no_mirror_back(studio):
     studio.deliver("3")
 
 
-@mark_known_bug("a snapshot's restore is not detected, so a publication renews the other paths")
 def test_change_after_a_snapshot_rolls_no_other_path_back(studio):
     roll_origin_back_to_snapshot(studio)
     texts = {"a": "tool"}
@@ -136,7 +133,12 @@ def test_change_after_a_snapshot_rolls_no_other_path_back(studio):
     wait_for_texts(studio.paris_share / "tools", texts)
     # Several walks of `latest` take this long.
     time.sleep(3)
-    check_promise((studio.copy / "a").read_text() == "2", "the mirror has gone back")
+    studio.expect_refusal("2", "london lags")
+    studio.london.stop()
+    studio.london.start()
+    time.sleep(3)
+    assert (studio.copy / "a").read_text() == "2"
+    studio.deliver("1")
 
 
 def test_origin_does_not_lag_behind_a_build_that_only_another_path_has_seen(studio):

@@ -6,7 +6,6 @@
 #include "base/text.h"
 #include "file_system/native_file_system.h"
 #include "io/durable_file.h"
-#include "mirror/publication_record.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/file_operations.h"
 #include "transfer/marker.h"
@@ -18,6 +17,7 @@ namespace vantage::transfer {
 namespace {
 
 constexpr size_t kMaxStorageCount = 256;
+constexpr const char* kRecordAttributeName = "vantage.publication";
 
 // True if `actual`, at `path` in `base`, has the attributes that a transfer of `expected` leaves.
 // Only setting them again tells an edit from a file system that rounds or omits them.
@@ -208,8 +208,7 @@ std::optional<Publication> LocalCopy::DescribeContent() {
 Result<> LocalCopy::RecordMatch(const SourceIdentity& identity, const Manifest& manifest) {
   ASSIGN_OR_RETURN(const DirectoryPointer base, OpenBase());
   Result<Record> inspected = InspectCopy(identity);
-  if (const Result<DirectoryPointer> root = base->OpenDirectory(GetTransferPath());
-      !inspected && root) {
+  if (const Result<DirectoryPointer> root = OpenRoot(); !inspected && root) {
     RETURN_IF_ERROR(ClearAbandonedMarkers(**root, "", excludes_));
     inspected = InspectCopy(identity);
   }
@@ -303,6 +302,25 @@ Result<> LocalCopy::RecordFill(const SourceStorage& storage, FillKind kind) cons
     }
   }
   return record == stored ? Result<>() : record.Store(mirror_, state_directory_);
+}
+
+PublicationRecord LocalCopy::LoadAttachedRecord() const {
+  return OpenRoot()
+      .and_then([](const DirectoryPointer& root) {
+        return PublicationRecord::Decode(root->ReadAttribute(kRecordAttributeName));
+      })
+      .value_or(PublicationRecord());
+}
+
+void LocalCopy::AttachRecord(const PublicationRecord& record) const {
+  if (const Result<DirectoryPointer> root = OpenRoot()) {
+    (*root)->WriteAttribute(kRecordAttributeName, record.Encode());
+  }
+}
+
+Result<DirectoryPointer> LocalCopy::OpenRoot() const {
+  return OpenBase().and_then(
+      [this](const DirectoryPointer& base) { return base->OpenDirectory(GetTransferPath()); });
 }
 
 Result<DirectoryPointer> LocalCopy::OpenBase() const {

@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "config/config.h"
+#include "mirror/publication_record.h"
 #include "mirror/source_state.h"
 #include "transfer/fill_record.h"
 #include "transfer/source.h"
@@ -53,6 +54,10 @@ class LocalCopy {
   // Call it once the copy has the files of `storage`, so that a share offers it. An ID without
   // SourceStorage::kVerifiedBit does not show that a new storage lacks no file of the copy.
   Result<> RecordFill(const SourceStorage& storage, FillKind kind) const;
+  // The record of the last update is also an attribute of the copy's root, which a rollback of
+  // `state_dir` does not reach. It is empty for a lone file, and without extended attributes.
+  PublicationRecord LoadAttachedRecord() const;
+  void AttachRecord(const PublicationRecord& record) const;
   // Needs no source. A copy that has been restored or moved whole becomes filled and unmarked
   // again. Otherwise its empty parts are marked as incomplete, for the readers that cannot see the
   // fill record: a `put`, and the shares of other daemons.
@@ -71,6 +76,7 @@ class LocalCopy {
   };
 
   Result<DirectoryPointer> OpenBase() const;
+  Result<DirectoryPointer> OpenRoot() const;
   Result<Source> OpenCopy(EmptinessMarkers markers = EmptinessMarkers::kRefuse) const;
   // True if `entries`, those of the copy, have one that a transfer of `manifest` would delete.
   Result<bool> HasDeletableEntry(const Manifest& entries, const Manifest& manifest) const;

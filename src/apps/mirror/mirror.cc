@@ -309,7 +309,7 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   superseded_count_ += !result && is_superseded ? 1 : 0;
   const Result<> status = result.and_then([&](const TransferResult& transferred) -> Result<> {
     const Result<> failures = CheckFailures(transferred.summary);
-    RETURN_IF_ERROR(failures ? tracker_.RecordCopy(next) : tracker_.RecordPartialCopy());
+    RETURN_IF_ERROR(tracker_.RecordCommit(/*has_failures=*/!failures));
     RETURN_IF_ERROR(RecordFill(storage, transferred.manifest.value().GetUnavailablePath()
                                             ? FillKind::kDeletionsPending
                                             : FillKind::kUpdated));

@@ -14,7 +14,15 @@ constexpr uint8_t kFormatVersion = 1;
 // Members choose the paths and patterns. This is four times as many as they can watch at once.
 constexpr size_t kMaxFileCount = 4096;
 
+Bytes EncodeKey(const Request& request) {
+  return EncodeFields(request.share, NormalizePath(request.path), request.exclude_patterns);
+}
+
 }  // namespace
+
+uint64_t PublicationHistory::GetId(const Request& request) {
+  return ComputeFingerprint(EncodeKey(request)) | 1;
+}
 
 std::optional<Publication> PublicationHistory::LoadLatest(const Request& request) {
   const std::lock_guard lock(mutex_);
@@ -52,8 +60,7 @@ void PublicationHistory::StoreLatest(const Request& request, const Publication& 
 }
 
 std::filesystem::path PublicationHistory::GetFilePath(const Request& request) const {
-  return directory_ / EncodeHex(ComputeSha256(EncodeFields(
-                          request.share, NormalizePath(request.path), request.exclude_patterns)));
+  return directory_ / EncodeHex(ComputeSha256(EncodeKey(request)));
 }
 
 void PublicationHistory::EvictOldestFile() const {

@@ -17,6 +17,9 @@ class PublicationHistory {
   explicit PublicationHistory(const std::filesystem::path& state_directory)
       : directory_(state_directory / "share-publications") {}
 
+  // As Publication::history_id.
+  static uint64_t GetId(const Request& request);
+
   // Returns nothing if the file of `request` is missing or damaged.
   std::optional<Publication> LoadLatest(const Request& request);
   // Stores nothing after `stop`, because another scanner may then have taken over.

@@ -50,16 +50,36 @@ bool HasComparableScanTimes(const Publication& first, const Publication& second,
          (first.scan_time_ns > limit_ns) == (second.scan_time_ns > limit_ns);
 }
 
+// A restored or reinstalled origin gives new scan times to states that nobody has published again.
+// True if `offered`, from the origin of `current`, may be such a state.
+bool MayBeRestoredState(const Publication& current, const Publication& offered,
+                        const OrderContext& context) {
+  const size_t current_count = CountAlternations(current, offered.identity.version);
+  const bool is_ancestor = current_count > 1;
+  // The history that has made `current` has lost it, as in a rollback to a snapshot.
+  if (offered.history_id != 0 && offered.history_id == current.history_id && is_ancestor &&
+      CountAlternations(offered, current.identity.version) <= current_count &&
+      offered.discovery_time_ns < current.discovery_time_ns) {
+    return true;
+  }
+  // On new storage, only the origin's own history of the path can show a change since the restore.
+  const bool is_new_storage =
+      current.storage_id != 0 && offered.storage_id != 0 &&
+      (offered.storage_id ^ current.storage_id) > SourceStorage::kVerifiedBit;
+  const bool is_first = offered.ancestors.empty();
+  const bool lacks_history = is_first || offered.history_id == 0;
+  return is_new_storage &&
+         ((is_first && is_ancestor) || (lacks_history && !context.trusts_new_storage &&
+                                        offered.change_time_ns < current.change_time_ns));
+}
+
 bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
                        const OrderContext& context) {
   const size_t current_count = CountAlternations(current, offered.identity.version);
   const size_t offered_count = CountAlternations(offered, current.identity.version);
   if (HasComparableScanTimes(current, offered, context.now_ns)) {
-    // A reinstalled origin has not rolled back by finding an old backup in its share.
-    const bool is_reinstalled =
-        offered.ancestors.empty() && current.storage_id != 0 &&
-        (offered.storage_id ^ current.storage_id) > SourceStorage::kVerifiedBit;
-    return offered.scan_time_ns >= current.scan_time_ns && !(is_reinstalled && current_count > 1);
+    return offered.scan_time_ns >= current.scan_time_ns &&
+           !MayBeRestoredState(current, offered, context);
   }
   if (context.has_named_source) {
     return !HasSameOrigin(current, offered) || offered_count > current_count || current_count == 1;

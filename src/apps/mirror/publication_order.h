@@ -12,6 +12,8 @@ struct OrderContext {
   // The origin of the copy no longer publishes the path, so waiting would never order builds with
   // fixed times.
   bool has_origin_retired = false;
+  // The mirror has `allow_empty_source`, its owner's consent to what new storage has.
+  bool trusts_new_storage = false;
   // Since 1970.
   uint64_t now_ns = 0;
 };

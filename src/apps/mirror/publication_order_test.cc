@@ -47,6 +47,36 @@ TEST(PublicationOrderTest, OneOriginIsOrderedBeyondItsListOfAncestors) {
   EXPECT_FALSE(IsTaken(later, earlier));
 }
 
+TEST(PublicationOrderTest, RenewedStateIsRefusedOnlyIfItsOwnHistoryHasLostTheCopy) {
+  Publication current = Publish("london", "12");
+  Publication renewed = Publish("london", "1");
+  Publication rollback = Publish("london", "121", /*time_ns=*/10);
+  renewed.scan_time_ns = rollback.scan_time_ns = kNowNs;
+  current.history_id = renewed.history_id = rollback.history_id = 1;
+  EXPECT_FALSE(IsTaken(current, renewed));
+  // The origin's clock has been set back.
+  EXPECT_TRUE(IsTaken(current, rollback));
+  // The mirror has returned to an earlier list of patterns.
+  renewed.history_id = 3;
+  EXPECT_TRUE(IsTaken(current, renewed));
+}
+
+TEST(PublicationOrderTest, OlderFilesOnNewStorageNeedTheHistoryOfTheOriginOrConsent) {
+  const Publication current = Publish("london", "2");
+  Publication offered = Publish("london", "31", /*time_ns=*/10);
+  offered.scan_time_ns = kNowNs;
+  EXPECT_TRUE(IsTaken(current, offered));
+  offered.storage_id = 3;
+  EXPECT_FALSE(IsTaken(current, offered));
+  EXPECT_TRUE(ComputeSuccessor(current, offered, {.trusts_new_storage = true, .now_ns = kNowNs}));
+  offered.history_id = 1;
+  EXPECT_TRUE(IsTaken(current, offered));
+  offered.ancestors.clear();
+  EXPECT_FALSE(IsTaken(current, offered));
+  offered.change_time_ns = current.change_time_ns;
+  EXPECT_TRUE(IsTaken(current, offered));
+}
+
 TEST(PublicationOrderTest, IndependentOriginsAreOrderedByTheirAncestors) {
   struct Case {
     std::string_view current;

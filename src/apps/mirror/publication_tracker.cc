@@ -30,6 +30,12 @@ Result<> PublicationTracker::Load() {
     if (content && (bound == nullptr || content->identity.version != bound->identity.version)) {
       record = {source_path_, std::move(content)};
     }
+  } else if (const PublicationRecord attached = copy_.LoadAttachedRecord();
+             bound != nullptr && attached.source_path == source_path_ && attached.publication &&
+             attached.publication->identity.version != bound->identity.version &&
+             IsStrictlyLater(*attached.publication, *bound, ReadWallClockNs())) {
+    // The stored record has been rolled back with its file system.
+    record = {source_path_, attached.publication};
   }
   return StoreRecord(record).and_then([&] { return DiscardUnappliedUpdate(); });
 }
@@ -47,6 +53,7 @@ Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
   const bool has_wrong_origin = is_forwarded_by_origin && current->scan_time_ns == 0;
   OrderContext context{.has_named_source = !mirror_.from.IsAnycast() || has_wrong_origin,
                        .has_origin_retired = is_forwarded_by_origin,
+                       .trusts_new_storage = mirror_.allows_empty_source,
                        .now_ns = ReadWallClockNs()};
   if (std::optional<Publication> successor = ComputeSuccessor(*current, offered, context)) {
     return *std::move(successor);
@@ -101,9 +108,11 @@ Result<> PublicationTracker::RecordRepetition(const Publication& next) {
              : Result<>();
 }
 
-Result<> PublicationTracker::RecordPartialCopy() {
-  RETURN_IF_ERROR(DiscardUnappliedUpdate());
-  return record_.update ? RecordCopy(record_.update->publication) : Result<>();
+Result<> PublicationTracker::RecordCommit(bool has_failures) {
+  RETURN_IF_ERROR(has_failures ? DiscardUnappliedUpdate() : Result<>());
+  return record_.update
+             ? RecordCopy(record_.update->publication).map([this] { copy_.AttachRecord(record_); })
+             : Result<>();
 }
 
 Result<> PublicationTracker::DiscardUnappliedUpdate() {

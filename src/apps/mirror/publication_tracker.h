@@ -34,8 +34,8 @@ class PublicationTracker {
   // Records `next` if the copy has its identity already.
   Result<> RecordRepetition(const Publication& next);
 
-  // Ends an update that has committed although some entries failed.
-  Result<> RecordPartialCopy();
+  // Ends an update that has committed. With `has_failures`, it may have changed nothing.
+  Result<> RecordCommit(bool has_failures);
   // Forgets an update that has not changed the copy. Otherwise an office that fails while it sends
   // the newest build would bar the second newest.
   Result<> DiscardUnappliedUpdate();

@@ -171,6 +171,11 @@ Result<> SourceScanner::RecordScan(const Source& source, const SourceSnapshot& s
                                    const ScanTimes& times, const std::stop_token& stop) {
   uint64_t write_time_ns = symlink_time_ns_;
   ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, snapshot, write_time_ns));
+  if (publication_ && MayBeRestored() && scanned.identity == publication_->identity &&
+      scanned.change_time_ns < clock_->GetRestoreTime()) {
+    // The restore may have set these times, so they do not publish the state again.
+    scanned.change_time_ns = publication_->change_time_ns;
+  }
   if (!publication_digest_ && MayBeRestored() && write_time_ns < clock_->GetRestoreTime()) {
     // A backup can have a state that its history lacks, which is no more recent than its files.
     scanned.scan_time_ns = scanned.discovery_time_ns = scanned.change_time_ns;
@@ -210,6 +215,7 @@ Result<Publication> SourceScanner::DescribeSnapshot(const Source& source,
                                                     const SourceSnapshot& snapshot,
                                                     uint64_t& write_time_ns) const {
   Publication publication{.origin_path = JoinPath(request_.share, NormalizePath(request_.path)),
+                          .history_id = PublicationHistory::GetId(request_),
                           .change_time_ns = symlink_time_ns_,
                           .storage_id = storage_id_};
   ASSIGN_OR_RETURN(publication.identity,
@@ -268,6 +274,7 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
   // The origin had this part at the same instant as the whole.
   local.origin_node = forwarded->origin_node;
   local.origin_path = JoinPath(forwarded->origin_path, inner_path);
+  local.history_id = 0;
   local.scan_time_ns = forwarded->scan_time_ns;
   local.discovery_time_ns = forwarded->discovery_time_ns;
   local.storage_id = forwarded->storage_id;

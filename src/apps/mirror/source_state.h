@@ -42,6 +42,9 @@ struct Publication {
   std::string origin_path;
   // The versions that the path had before, oldest first.
   std::vector<Version> ancestors;
+  // Names the origin's history of one path and list of patterns, which has `ancestors`. It is zero
+  // if a node that passes the publication on has made that list, or if that is unknown.
+  uint64_t history_id = 0;
   // When the origin last had this state, by the ScanClock of its share. It is zero for a
   // publication from release 0.3.0.
   uint64_t scan_time_ns = 0;

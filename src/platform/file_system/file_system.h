@@ -188,6 +188,10 @@ class Directory : public FileHandle {
   // Fails if it is known that this process cannot open entries here or, with `includes_writing`,
   // create them.
   virtual Result<> CheckAccess(bool /*includes_writing*/) const { return {}; }
+  // An extended attribute in the namespace "user.". Windows and some file systems store none. A
+  // missing one reads as empty. A write is not synced, and removes the attribute if it fails.
+  virtual Bytes ReadAttribute(const std::string& /*name*/) const { return {}; }
+  virtual void WriteAttribute(const std::string& /*name*/, ByteView /*value*/) const {}
   // Takes an advisory lock until this handle closes. Returns false if another handle has it.
   virtual Result<bool> TryLock() const = 0;
 };

@@ -428,6 +428,20 @@ class PosixDirectory final : public PosixHandle<Directory> {
                        std::string_view(acl.data(), std::max<ssize_t>(size, 0)));
   }
 
+  Bytes ReadAttribute(const std::string& name) const override {
+    Bytes value(4096);
+    value.resize(std::max<ssize_t>(
+        fgetxattr(GetDescriptor(), ("user." + name).c_str(), value.data(), value.size()), 0));
+    return value;
+  }
+
+  void WriteAttribute(const std::string& name, ByteView value) const override {
+    const std::string full_name = "user." + name;
+    if (fsetxattr(GetDescriptor(), full_name.c_str(), value.data(), value.size(), 0) != 0) {
+      fremovexattr(GetDescriptor(), full_name.c_str());
+    }
+  }
+
   Result<uint64_t> GetAvailableSize() const override {
     struct statfs status{};
     return CheckCall(fstatfs(GetDescriptor(), &status) == 0, "inspect", *this)
