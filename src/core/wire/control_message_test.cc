@@ -57,6 +57,8 @@ std::vector<DirectoryMessage> ListDirectoryMessages() {
           ReservationResponse{WallTime(2s), true},
           NameRequest{"farm"},
           NameResponse{true, true, WallTime(1s), 2, {}, false, false, UINT64_MAX},
+          RecordQuery{UINT64_MAX, true},
+          RecordConfirmations{{1, 2}, {{NodeId{3}, 4, 5}}, {NodeId{6}}},
           MemberListRequest{true},
           MemberListResponse{{{"london", true, "0.1.0", WallTime(1s), 12}}}};
 }
