@@ -251,6 +251,7 @@ size_t Node::CountAborts() const { return components_->sessions.CountAborts(); }
 
 void Node::SetMinBulkRate(Bandwidth rate) {
   components_->link_context.load.GetBulkThrottle().SetMinSendRate(rate);
+  components_->scheduler.SetMinBulkRate(rate);
 }
 
 void Node::SetConservativeUpload(bool is_conservative) {

@@ -48,13 +48,14 @@ constexpr StarvationLimit kPacedStarvationLimit{1s, kMaxBypassCount};
 constexpr std::array<Priority, kPriorityCount> kPrioritiesWithBulkCredit = {
     Priority::kUrgent, Priority::kInteractive, Priority::kBulk, Priority::kLargeMessage};
 
-int GetPacketLimit(Priority priority, const std::array<int, kPriorityCount>& packet_counts) {
+int GetPacketLimit(Priority priority, const std::array<int, kPriorityCount>& packet_counts,
+                   int min_bulk_packet_count) {
   if (!IsPaced(priority)) {
     return kMaxPriorityPacketsPerCall;
   }
-  return std::max(kMinBulkPacketsPerCall, kMaxPacketsPerCall -
-                                              packet_counts[GetIndex(Priority::kUrgent)] -
-                                              packet_counts[GetIndex(Priority::kInteractive)]);
+  return std::max(min_bulk_packet_count, kMaxPacketsPerCall -
+                                             packet_counts[GetIndex(Priority::kUrgent)] -
+                                             packet_counts[GetIndex(Priority::kInteractive)]);
 }
 
 const StarvationLimit& GetStarvationLimit(Priority priority) {
@@ -248,6 +249,10 @@ void EgressScheduler::SendPackets() {
   bulk_throttle_.SetWaitingLinkCount(waiting_link_count);
   runtime_.GetBatchGrid().SetActive(bulk_throttle_.NeedsBatchGrid());
   shaper_.SetWaitingLinkCount(waiting_link_count);
+  const Instant now = runtime_.GetNow();
+  const double min_size = min_bulk_rate_.GetBytesIn(now - std::exchange(call_time_, now));
+  min_bulk_packet_count_ = static_cast<int>(
+      std::clamp<double>(min_size / kFullPacketSize, kMinBulkPacketsPerCall, kMaxPacketsPerCall));
   PacketCounts packet_counts{};
   while (const std::optional<Priority> priority = SelectPriority(packet_counts)) {
     packet_counts[GetIndex(GetAccountingPriority(*priority))] +=
@@ -261,7 +266,7 @@ std::optional<Priority> EgressScheduler::SelectPriority(const PacketCounts& pack
       continue;
     }
     if (packet_counts[GetIndex(GetAccountingPriority(priority))] >=
-        GetPacketLimit(priority, packet_counts)) {
+        GetPacketLimit(priority, packet_counts, min_bulk_packet_count_)) {
       resume_timer_.ArmAt(runtime_.GetNow());
       has_backlog_ = true;
       continue;

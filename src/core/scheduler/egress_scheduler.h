@@ -184,6 +184,8 @@ class EgressScheduler {
 
   // See ComputeTurnLength().
   void SetTurnLength(int packet_count) { turn_length_ = packet_count; }
+  // The bound below leaves bulk this rate, however rare the calls are.
+  void SetMinBulkRate(Bandwidth rate) { min_bulk_rate_ = rate; }
   // Sends what pacing allows, up to a bound that keeps input from waiting. Arms a timer for the
   // rest.
   void SendPackets();
@@ -211,6 +213,10 @@ class EgressScheduler {
   // The bytes that bulk may send ahead of large messages, for those that have passed it.
   double bulk_credit_ = 0;
   int turn_length_ = 0;
+  Bandwidth min_bulk_rate_;
+  // What the running SendPackets() leaves to bulk at least, and when it began.
+  int min_bulk_packet_count_ = 0;
+  Instant call_time_;
   bool has_backlog_ = false;
   // Only wakes the node, which then calls SendPackets().
   Timer resume_timer_;

@@ -136,6 +136,22 @@ class EgressSchedulerTest : public testing::Test {
   std::string log;
 };
 
+TEST_F(EgressSchedulerTest, RareCallsKeepTheMinimumRateOfBulk) {
+  const TestSource replies(port, Priority::kInteractive, log, 'i', 1'000'000);
+  const TestSource pieces(other_port, Priority::kBulk, log, 'b', 1'000'000);
+  Duration time{};
+  const auto measure_bulk_mbit = [&] {
+    log.clear();
+    for (int count = 0; count < 50; ++count) {
+      Poll(time += 20ms);
+    }
+    return static_cast<double>(std::ranges::count(log, 'b')) * kFullPacketSize * 8e-6;
+  };
+  EXPECT_LT(measure_bulk_mbit(), 25);
+  scheduler.SetMinBulkRate(Bandwidth::FromMbps(64));
+  EXPECT_GE(measure_bulk_mbit(), 64);
+}
+
 // The successor has had less service, so it goes to the front of the queue.
 TEST_F(EgressSchedulerTest, SourceThatActivatesAnotherWhenPolledIsRemoved) {
   TestSource source(port, Priority::kLargeMessage, log, 'a', 1);
