@@ -1,6 +1,8 @@
 #include "swarm/tracker.h"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 namespace vantage::swarm {
 namespace {
@@ -15,6 +17,11 @@ constexpr size_t kSampleSize = 48;
 // its next announcement. They also outlast the origin.
 constexpr Duration kSpareLifetime = 2s;
 constexpr size_t kMinSpareCount = 8;
+// The sources with the fewest readers are the newest ones, so in a crowd the first pieces would
+// cross a long chain. One source of each new reader, its parent, is therefore the earliest member
+// with fewer children than this, which makes a shallow tree.
+constexpr size_t kMaxChildCount = 12;
+constexpr size_t kMaxInspectedParentCount = 32;
 
 // Factors of a source's expected rate. Those for distance leave some distant sources.
 constexpr double kSitePreference = 16;
@@ -66,6 +73,8 @@ TrackerReply Tracker::HandleAnnouncement(NodeId id, const Announcement& announce
                 .expiry_time = now + (3 * reply.interval) + kExpectedReaderTimeout};
   if (const auto entry = members_.find(id); entry != members_.end()) {
     const Member& previous = entry->second;
+    member.join_number = previous.join_number;
+    member.child_count = previous.child_count;
     if (member.missing_size > 0 && previous.missing_size >= member.missing_size) {
       member.start_time = previous.start_time;
       member.download_rate =
@@ -73,6 +82,8 @@ TrackerReply Tracker::HandleAnnouncement(NodeId id, const Announcement& announce
                                std::max<Duration>(now - previous.announcement_time, 100ms));
     }
   }
+  const bool is_new = member.join_number == 0;
+  member.join_number = is_new ? ++join_count_ : member.join_number;
   RemoveMember(id);
   for (const NodeId failed_id : announcement.failed_sources) {
     if (const auto failed = members_.find(failed_id); failed != members_.end()) {
@@ -80,14 +91,12 @@ TrackerReply Tracker::HandleAnnouncement(NodeId id, const Announcement& announce
     }
   }
   if (member.is_downloading) {
-    Sample sample;
-    for (const uint64_t key : {uint64_t{0}, member.profile.site_key, member.profile.region_key}) {
-      SampleSources(key, sample);
-    }
-    std::ranges::sort(sample, {}, &MemberEntry::first);
-    sample.erase(std::ranges::unique(sample).begin(), sample.end());
+    const Sample sample = SampleSources(member);
+    const bool needs_parent = is_new && join_count_ > kMaxOriginReaderCount &&
+                              announcement.known_sources.empty() && announcement.vacancy_count > 1;
     reply.median_missing_size = EstimateMedianMissingSize(member.start_time, sample);
-    reply.candidates = SelectCandidates(announcement, sample);
+    reply.candidates = SelectCandidates(announcement, sample,
+                                        needs_parent ? AssignParent(member.profile) : nullptr);
   }
   if (member.is_downloading || member.is_serving) {
     StoreMember(id, member);
@@ -125,7 +134,7 @@ void Tracker::StoreMember(NodeId id, const Member& member) {
 }
 
 void Tracker::IndexMember(MemberEntry& entry, bool is_addition) {
-  const auto& [id, member] = entry;
+  Member& member = entry.second;
   const auto add = [&](uint64_t& total, uint64_t value) {
     total = is_addition ? total + value : total - value;
   };
@@ -133,26 +142,71 @@ void Tracker::IndexMember(MemberEntry& entry, bool is_addition) {
   if (member.is_downloading && member.profile.reachability == Reachability::kSymmetric) {
     add(symmetric_reader_count_, 1);
   }
-  for (const uint64_t key : {uint64_t{0}, member.profile.site_key, member.profile.region_key}) {
-    if (!is_addition) {
-      sources_.erase({key, id});
-    } else if (member.is_serving) {
-      sources_.emplace(std::pair(key, id), &entry);
+  if (!member.is_serving) {
+    return;
+  }
+  if (!is_addition) {
+    parents_.erase(member.join_number);
+  } else if (member.child_count < kMaxChildCount &&
+             member.profile.reachability != Reachability::kSymmetric) {
+    parents_.emplace(member.join_number, &entry);
+  }
+  // Equal keys share one element.
+  const auto get_index = [](Member& source, uint64_t key) -> size_t& {
+    const std::array keys = source.GetKeys();
+    return source.source_indices[std::ranges::find(keys, key) - keys.begin()];
+  };
+  const std::array keys = member.GetKeys();
+  for (const uint64_t key : std::set(keys.begin(), keys.end())) {
+    std::vector<MemberEntry*>& list = sources_[key];
+    if (is_addition) {
+      get_index(member, key) = list.size();
+      list.push_back(&entry);
+      continue;
+    }
+    const size_t index = get_index(member, key);
+    list[index] = list.back();
+    get_index(list[index]->second, key) = index;
+    list.pop_back();
+    if (list.empty()) {
+      sources_.erase(key);
     }
   }
 }
 
-// IDs are hashes, so consecutive ones from a random start are a random sample.
-void Tracker::SampleSources(uint64_t key, Sample& sample) {
-  const auto first = sources_.lower_bound({key, NodeId{}});
-  const auto last = sources_.upper_bound({key, NodeId{UINT64_MAX}});
-  const auto start = sources_.lower_bound({key, NodeId{runtime_.GetRandom()()}});
-  const size_t max_size = sample.size() + kSampleSize;
-  for (const auto& [begin, end] : {std::pair(start, last), std::pair(first, start)}) {
-    for (auto entry = begin; entry != end && sample.size() < max_size; ++entry) {
-      sample.push_back(entry->second);
+// Evenly spaced elements from a random start, of each list that the reader's keys name.
+Tracker::Sample Tracker::SampleSources(const Member& reader) {
+  Sample sample;
+  sample.reserve(3 * kSampleSize);
+  for (const uint64_t key : reader.GetKeys()) {
+    const auto list = sources_.find(key);
+    const size_t size = list != sources_.end() ? list->second.size() : 0;
+    const size_t count = std::min(size, kSampleSize);
+    const size_t start = size > count ? runtime_.GetRandom()() % size : 0;
+    for (size_t step = 0; step < count; ++step) {
+      sample.push_back(list->second[(start + (step * size / count)) % size]);
     }
   }
+  ++sample_count_;
+  std::erase_if(sample, [this](MemberEntry* entry) {
+    return std::exchange(entry->second.sample_number, sample_count_) == sample_count_;
+  });
+  return sample;
+}
+
+Tracker::MemberEntry* Tracker::AssignParent(const MemberProfile& reader) {
+  auto entry = parents_.begin();
+  for (size_t count = 0; count < kMaxInspectedParentCount && entry != parents_.end();
+       ++count, ++entry) {
+    MemberEntry* parent = entry->second;
+    if (!parent->second.is_suspected && HasDirectPath(reader, parent->second.profile)) {
+      if (++parent->second.child_count == kMaxChildCount) {
+        parents_.erase(entry);
+      }
+      return parent;
+    }
+  }
+  return nullptr;
 }
 
 // Later readers must not count, or they would take the sources of those that are nearly done.
@@ -168,35 +222,46 @@ uint64_t Tracker::EstimateMedianMissingSize(Instant start_time, const Sample& sa
                                1.0));
     }
   }
-  std::ranges::sort(sizes);
-  return sizes.empty() ? 0 : static_cast<uint64_t>(sizes[sizes.size() / 2]);
+  const auto median = sizes.begin() + (std::ssize(sizes) / 2);
+  std::ranges::nth_element(sizes, median);
+  return sizes.empty() ? 0 : static_cast<uint64_t>(*median);
 }
 
 std::vector<Candidate> Tracker::SelectCandidates(const Announcement& announcement,
-                                                 const Sample& sample) {
+                                                 const Sample& sample, MemberEntry* parent) {
   struct RankedSource {
     double score = 0;
     Candidate candidate;
     Member* member = nullptr;
   };
-  std::vector<RankedSource> ranking;
-  for (MemberEntry* entry : sample) {
-    auto& [source_id, source] = *entry;
-    if (std::ranges::count(announcement.known_sources, source_id) > 0) {
-      continue;
-    }
+  const auto rank_source = [&](MemberEntry& entry) {
+    auto& [source_id, source] = entry;
     const Bandwidth rate =
         source.profile.upload_rate / static_cast<double>(source.reader_count + 1);
     const double preference = ComputePreference(announcement.profile, source);
     const double jitter = 1 + (0.2 * runtime_.GetRandom().DrawFraction());
     // A path on one LAN does not share the source's uplink.
     const bool is_rate_scaled = preference > kRegionPreference || preference < 1;
-    ranking.push_back({rate.ToMbps() * preference * jitter,
-                       {source_id, is_rate_scaled ? rate * preference : rate,
-                        !HasDirectPath(announcement.profile, source.profile)},
-                       &source});
+    return RankedSource{rate.ToMbps() * preference * jitter,
+                        {source_id, is_rate_scaled ? rate * preference : rate,
+                         !HasDirectPath(announcement.profile, source.profile)},
+                        &source};
+  };
+  std::vector<RankedSource> ranking;
+  ranking.reserve(sample.size() + 1);
+  for (MemberEntry* entry : sample) {
+    if (entry != parent && std::ranges::count(announcement.known_sources, entry->first) == 0) {
+      ranking.push_back(rank_source(*entry));
+    }
   }
-  std::ranges::stable_sort(ranking, std::greater(), &RankedSource::score);
+  std::ranges::sort(ranking, [](const RankedSource& first, const RankedSource& second) {
+    return std::tie(first.score, first.candidate.id) > std::tie(second.score, second.candidate.id);
+  });
+  if (parent != nullptr) {
+    const ptrdiff_t index =
+        std::min<ptrdiff_t>(announcement.vacancy_count - 1, std::ssize(ranking));
+    ranking.insert(ranking.begin() + index, rank_source(*parent));
+  }
   const size_t spare_count =
       std::max<size_t>(kMinSpareCount, GetActiveInterval(members_.size()) / kSpareLifetime);
   ranking.resize(

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 namespace vantage::swarm {
 namespace {
@@ -67,6 +69,46 @@ TEST_F(TrackerTest, SpareCandidatesLastUntilTheNextAnnouncement) {
     const Announcement announcement{.is_downloading = true, .vacancy_count = 1};
     EXPECT_EQ(tracker_.HandleAnnouncement({}, announcement).candidates.size(), expected_count);
   }
+}
+
+TEST_F(TrackerTest, CrowdIsWithinTwoHopsOfTheOriginsReaders) {
+  const Announcement announcement{.is_downloading = true,
+                                  .is_serving = true,
+                                  .profile = {.upload_rate = Bandwidth::FromMbps(10)},
+                                  .vacancy_count = 3};
+  std::map<NodeId, size_t> hop_counts;
+  std::map<NodeId, size_t> reader_counts;
+  while (hop_counts.size() < 6000) {
+    const NodeId id{random_()};
+    const TrackerReply reply = tracker_.HandleAnnouncement(id, announcement);
+    size_t hop_count = hop_counts.size() < Tracker::kMaxOriginReaderCount ? 0 : SIZE_MAX;
+    for (const Candidate& source : reply.candidates | std::views::take(3)) {
+      hop_count = std::min(hop_count, hop_counts.at(source.id) + 1);
+      ASSERT_LE(++reader_counts[source.id], 20);
+    }
+    ASSERT_LE(hop_count, 2);
+    hop_counts[id] = hop_count;
+  }
+}
+
+TEST_F(TrackerTest, OffersNoMemberThatHasLeft) {
+  std::vector<NodeId> ids;
+  for (uint64_t index = 0; index < 200; ++index) {
+    ids.push_back(AddHolder({.site_key = index % 3, .region_key = index % 5}));
+  }
+  const std::set kept_ids = {ids[7], ids[100], ids[199]};
+  for (const NodeId id : ids) {
+    if (!kept_ids.contains(id)) {
+      tracker_.RemoveMember(id);
+    }
+  }
+  const Announcement announcement{
+      .is_downloading = true, .profile = {.site_key = 1, .region_key = 2}, .vacancy_count = 6};
+  std::multiset<NodeId> offered_ids;
+  for (const Candidate& source : tracker_.HandleAnnouncement({}, announcement).candidates) {
+    offered_ids.insert(source.id);
+  }
+  EXPECT_TRUE(std::ranges::equal(offered_ids, kept_ids));
 }
 
 TEST_F(TrackerTest, AvoidsAFailedSourceAndForgetsSilentMembers) {
