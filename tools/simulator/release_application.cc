@@ -9,7 +9,7 @@
 namespace vantage::testbed {
 namespace {
 
-constexpr std::string_view kManifestService = "manifest";
+constexpr std::string_view kManifestService = "vantage-share";
 // As in src/apps/transfer and src/apps/peer_distribution.
 constexpr size_t kMinChunkSize = size_t{32} << 10;
 constexpr size_t kManifestSizePerChunk = 36;
@@ -99,12 +99,15 @@ class ReleaseApplication::Content final : swarm::DownloadObserver {
         sizes_(sizes),
         callback_(std::move(callback)) {}
 
+  const swarm::SwarmId& GetSwarm() const { return swarm_; }
+  size_t GetPieceCount() const { return pieces_.GetSize(); }
   MemoryStore& GetStore() { return *store_; }
 
-  swarm::MemberCounts Publish(NodeId reader) {
+  swarm::MemberCounts Publish(NodeId reader,
+                              const std::optional<swarm::SwarmId>& version_swarm = {}) {
     return owner_.host_.Publish(
         swarm_, reader, [](const Certificate&) { return true; },
-        [this] { owner_.host_.AddContent(swarm_, store_, sizes_.size()); });
+        [this] { owner_.host_.AddContent(swarm_, store_, sizes_.size()); }, version_swarm);
   }
 
   void StartDownload() {
@@ -185,6 +188,10 @@ swarm::MemberCounts ReleaseApplication::PublishBuild(NodeId reader) {
   return build_->Publish(reader);
 }
 
+size_t ReleaseApplication::CountPieces(bool is_manifest) const {
+  return (is_manifest ? manifest_ : build_)->GetPieceCount();
+}
+
 void ReleaseApplication::CorruptServedPieces() { build_->GetStore().Corrupt(); }
 
 const std::vector<swarm::PieceIndex>& ReleaseApplication::ListReadPieces() const {
@@ -207,7 +214,7 @@ void ReleaseApplication::HandleIncomingStream(const IncomingStream& stream) {
   const bool is_distributed = swarm::IsManifestDistributed(
       layout_.manifest_size, build_->Publish(stream.peer).reader_count);
   if (is_distributed) {
-    manifest_->Publish(stream.peer);
+    manifest_->Publish(stream.peer, build_->GetSwarm());
   }
   unwritten_sizes_[stream.handle] =
       is_distributed ? 100 + (kManifestSizePerChunk * layout_.manifest_piece_sizes.size())

@@ -40,6 +40,8 @@ class ReleaseApplication final : StreamListener, StreamHandler {
   // For tests.
   swarm::SwarmHost& GetHost() { return host_; }
   swarm::MemberCounts PublishBuild(NodeId reader);
+  // Those that this node has received.
+  size_t CountPieces(bool is_manifest) const;
   void CorruptServedPieces();
   // In the order in which this node has read them for others.
   const std::vector<swarm::PieceIndex>& ListReadPieces() const;

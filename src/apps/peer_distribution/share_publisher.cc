@@ -94,21 +94,23 @@ SharePublisher::PublishedPointer SharePublisher::PublishSnapshot(PublishedPointe
     published = earlier;
   }
   published_[&snapshot] = published;
-  const swarm::MemberCounts counts = PublishSwarm(published, header.version, reader, LoadVersion);
+  const swarm::MemberCounts counts =
+      PublishSwarm(published, header.version, reader, LoadVersion, std::nullopt);
   header.allows_peers = true;
   header.reader_count = counts.reader_count;
   header.holder_count = counts.holder_count;
   if (swarm::IsManifestDistributed(snapshot.manifest_size, counts.reader_count) &&
       !snapshot.manifest_chunks.empty()) {
     header.manifest_chunks = snapshot.manifest_chunks;
-    PublishSwarm(published, snapshot.manifest_digest, reader, LoadManifest);
+    PublishSwarm(published, snapshot.manifest_digest, reader, LoadManifest,
+                 swarm::ComputeSwarmId(own_id_, published->share.name, header.version));
   }
   return published;
 }
 
-swarm::MemberCounts SharePublisher::PublishSwarm(const PublishedPointer& published,
-                                                 const Sha256Digest& digest, NodeId reader,
-                                                 StoreLoader load_store) {
+swarm::MemberCounts SharePublisher::PublishSwarm(
+    const PublishedPointer& published, const Sha256Digest& digest, NodeId reader,
+    StoreLoader load_store, const std::optional<swarm::SwarmId>& version_swarm) {
   const swarm::SwarmId swarm = swarm::ComputeSwarmId(own_id_, published->share.name, digest);
   const auto is_reader_allowed = [this, name = published->share.name,
                                   path = published->share.path](const Certificate& member) {
@@ -116,11 +118,13 @@ swarm::MemberCounts SharePublisher::PublishSwarm(const PublishedPointer& publish
     return share != nullptr && share->path == path;
   };
   return host_.Publish(
-      swarm, reader, is_reader_allowed, [this, swarm, load_store, weak = std::weak_ptr(published)] {
+      swarm, reader, is_reader_allowed,
+      [this, swarm, load_store, weak = std::weak_ptr(published)] {
         if (PublishedPointer strong = weak.lock(); strong && loading_swarms_.insert(swarm).second) {
           LoadContent(swarm, std::move(strong), load_store);
         }
-      });
+      },
+      version_swarm);
 }
 
 void SharePublisher::LoadContent(const swarm::SwarmId& swarm, PublishedPointer published,

@@ -31,7 +31,8 @@ class SharePublisher {
   PublishedPointer PublishSnapshot(PublishedPointer published, NodeId reader,
                                    transfer::Header& header);
   swarm::MemberCounts PublishSwarm(const PublishedPointer& published, const Sha256Digest& digest,
-                                   NodeId reader, StoreLoader load_store);
+                                   NodeId reader, StoreLoader load_store,
+                                   const std::optional<swarm::SwarmId>& version_swarm);
   void LoadContent(const swarm::SwarmId& swarm, PublishedPointer published, StoreLoader load_store);
 
   swarm::SwarmHost& host_;

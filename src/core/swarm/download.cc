@@ -137,6 +137,16 @@ bool Download::FinishPiece(PieceIndex index, bool is_valid) {
   return true;
 }
 
+std::vector<Candidate> Download::ListPeerSources() const {
+  std::vector<Candidate> candidates;
+  for (const auto& [handle, source] : sources_) {
+    if (source->IsCounted() && !source->is_retiring) {
+      candidates.push_back({.id = source->id, .needs_relay = source->is_relayed});
+    }
+  }
+  return candidates;
+}
+
 bool Download::NeedsCandidates() const {
   return candidates_.empty() &&
          (CountPeerSources() < GetTargetSourceCount() ||
@@ -339,8 +349,7 @@ void Download::OpenSource(const Candidate& candidate) {
   auto source = std::make_unique<SourceLink>(node_.GetStreams(), std::move(registration), *handle,
                                              candidate, needed_.GetPieceCount(), runtime_.GetNow());
   source->channel.QueueFrame(FrameType::kSubscribe, Subscription{options_.swarm, *grant_}.Encode());
-  source->channel.Flush();
-  sources_.emplace(*handle, std::move(source));
+  SendRequests(*sources_.emplace(*handle, std::move(source)).first->second);
 }
 
 void Download::CloseSource(StreamHandle handle) {
@@ -468,9 +477,10 @@ void Download::SendRequests(SourceLink& source) {
   if (options_.max_rate) {
     budget_.Refill(now, *options_.max_rate, options_.max_rate->GetBytesIn(2 * kCheckInterval));
   }
-  while (source.HasAnswered() && !source.is_retiring && !source.IsSilent(now) &&
-         unverified_size_ < kMaxUnverifiedSize && budget_.GetTokens() >= 0 &&
-         !source.IsPipelineFull(now)) {
+  // The origin has every piece, so its first requests follow the subscription at once.
+  while ((source.HasAnswered() || source.is_origin) && !source.is_retiring &&
+         !source.IsSilent(now) && unverified_size_ < kMaxUnverifiedSize &&
+         budget_.GetTokens() >= 0 && !source.IsPipelineFull(now)) {
     const std::optional<PieceIndex> index = PickPiece(source);
     if (!index) {
       break;
@@ -478,7 +488,9 @@ void Download::SendRequests(SourceLink& source) {
     const PieceNeed& need = options_.needs[*index];
     picker_.GetUnassigned().Erase(*index);
     source.AddRequest({*index, need.size, now});
-    const bool is_first = source.is_origin && is_serving_ && !source.pieces.Contains(*index);
+    // So few pieces would be declined only to be requested again.
+    const bool is_first = source.is_origin && is_serving_ && !source.pieces.Contains(*index) &&
+                          needed_.GetPieceCount() > kMinSourceCount;
     source.channel.QueueFrame(is_first ? FrameType::kFirstRequest : FrameType::kRequest,
                               PieceMessage{*index, need.selection}.Encode());
     budget_.Consume(options_.max_rate ? need.size : 0);

@@ -42,6 +42,8 @@ class Download final : private StreamHandler {
     // By piece index.
     std::vector<PieceNeed> needs;
     std::optional<Bandwidth> max_rate;
+    // As in the Announcement, until the first one.
+    bool is_serving = false;
   };
 
   Download(Runtime& runtime, Node& node, Options options, DownloadObserver& observer);
@@ -55,6 +57,8 @@ class Download final : private StreamHandler {
   void HandleTrackerReply(const std::optional<TrackerReply>& reply);
   // Returns false unless the piece awaits this call. An invalid piece excludes its source.
   bool FinishPiece(PieceIndex index, bool is_valid);
+  // The peers that it uses and that are not overdue.
+  std::vector<Candidate> ListPeerSources() const;
   bool IsComplete() const { return missing_size_ == 0; }
   bool HasFailed() const { return has_failed_; }
   // True if it has too few sources, or one without any needed piece, and knows no other.
@@ -130,7 +134,7 @@ class Download final : private StreamHandler {
   Instant progress_time_ = start_time_;
   Instant check_time_ = start_time_;
   Instant replacement_time_ = start_time_;
-  bool is_serving_ = false;
+  bool is_serving_ = options_.is_serving;
   bool has_failed_ = false;
   Timer timer_{runtime_, [this] { HandleTimer(); }};
 };

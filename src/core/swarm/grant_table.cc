@@ -5,11 +5,13 @@
 
 namespace vantage::swarm {
 
-void GrantTable::AddGrant(const Certificate& reader, const Announcement& announcement,
-                          const TrackerReply& reply, Instant now) {
+void GrantTable::AddGrant(std::shared_ptr<const Certificate> reader,
+                          const Announcement& announcement, const TrackerReply& reply,
+                          Instant now) {
   std::vector<NodeId> sources = announcement.known_sources;
   std::ranges::transform(reply.candidates, std::back_inserter(sources), &Candidate::id);
-  entries_.insert_or_assign(reader.GetId(), Entry{reader, std::move(sources), now});
+  const NodeId id = reader->GetId();
+  entries_.insert_or_assign(id, Entry{std::move(reader), std::move(sources), now});
 }
 
 void GrantTable::RemoveExpiredGrants(Instant now) {
@@ -23,7 +25,7 @@ GrantTable::ReaderLists GrantTable::WithdrawGrants(
   ReaderLists lists;
   std::erase_if(entries_, [&](const auto& pair) {
     const auto& [id, entry] = pair;
-    if (is_reader_allowed(entry.reader)) {
+    if (is_reader_allowed(*entry.reader)) {
       return false;
     }
     lists[id].insert(lists[id].begin(), id);

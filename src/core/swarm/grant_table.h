@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "swarm/piece_server.h"
@@ -13,7 +14,7 @@ class GrantTable {
   using ReaderLists = std::map<NodeId, std::vector<NodeId>>;
 
   // Call with each `reply` that has a grant.
-  void AddGrant(const Certificate& reader, const Announcement& announcement,
+  void AddGrant(std::shared_ptr<const Certificate> reader, const Announcement& announcement,
                 const TrackerReply& reply, Instant now);
   void RemoveExpiredGrants(Instant now);
   // Removes the readers that fail `is_reader_allowed`. Returns them by the member that must learn
@@ -22,7 +23,7 @@ class GrantTable {
 
  private:
   struct Entry {
-    Certificate reader;
+    std::shared_ptr<const Certificate> reader;
     std::vector<NodeId> sources;
     Instant issue_time;
   };

@@ -59,6 +59,11 @@ std::vector<NodeId> ReadIds(ByteReader& reader) {
   return ids;
 }
 
+TrackerReply::OriginState ReadOriginState(ByteReader& reader) {
+  using OriginState = TrackerReply::OriginState;
+  return OriginState{reader.ReadBoundedU8(static_cast<size_t>(OriginState::kAvailable))};
+}
+
 template <typename T>
 Result<T> CheckDecoding(const ByteReader& reader, std::string_view name, T value) {
   if (!reader.IsValid()) {
@@ -150,21 +155,23 @@ Bytes Denial::Encode() const {
 
 Result<TrackerReply> TrackerReply::Decode(ByteView payload) {
   ByteReader reader(payload);
-  TrackerReply result{
-      .status = Status{reader.ReadBoundedU8(static_cast<size_t>(Status::kDenied))},
-      .origin_key = {reader.ReadArray<kPublicKeySize>()},
-      .origin_time = ReadTime(reader),
-      .interval = std::chrono::milliseconds(reader.ReadU24()),
-      .origin_state =
-          OriginState{reader.ReadBoundedU8(static_cast<size_t>(OriginState::kAvailable))},
-      .counts = {reader.ReadU32(), reader.ReadU32()},
-      .median_missing_size = reader.ReadUnsigned(5)};
+  TrackerReply result{.status = Status{reader.ReadBoundedU8(static_cast<size_t>(Status::kDenied))},
+                      .origin_key = {reader.ReadArray<kPublicKeySize>()},
+                      .origin_time = ReadTime(reader),
+                      .interval = std::chrono::milliseconds(reader.ReadU24()),
+                      .origin_state = ReadOriginState(reader),
+                      .counts = {reader.ReadU32(), reader.ReadU32()},
+                      .median_missing_size = reader.ReadUnsigned(5)};
   if (reader.ReadBoundedU8(1) != 0) {
     result.grant = ReadGrant(reader);
   }
   result.candidates.resize(reader.ReadBoundedU8(kMaxCandidateCount));
   for (Candidate& candidate : result.candidates) {
     candidate = {NodeId{reader.ReadU64()}, ReadRate(reader), reader.ReadBoundedU8(1) != 0};
+  }
+  if (reader.ReadBoundedU8(1) != 0) {
+    result.version_swarm = reader.ReadArray<sizeof(SwarmId)>();
+    result.version_origin_state = ReadOriginState(reader);
   }
   return CheckDecoding(reader, "tracker reply", std::move(result));
 }
@@ -189,6 +196,11 @@ Bytes TrackerReply::Encode() const {
     writer.WriteU64(static_cast<uint64_t>(candidate.id));
     WriteRate(candidate.expected_rate, writer);
     writer.WriteU8(candidate.needs_relay ? 1 : 0);
+  }
+  writer.WriteU8(version_swarm ? 1 : 0);
+  if (version_swarm) {
+    writer.WriteBytes(*version_swarm);
+    writer.WriteU8(static_cast<uint8_t>(version_origin_state));
   }
   return payload;
 }

@@ -130,6 +130,9 @@ struct TrackerReply {
   // These two are for a member that downloads. The best candidate is first.
   std::optional<Grant> grant;
   std::vector<Candidate> candidates;
+  // Set in the swarm of a manifest, whose grants are those of its version.
+  std::optional<SwarmId> version_swarm;
+  OriginState version_origin_state = OriginState::kNoContent;
 
   static Result<TrackerReply> Decode(ByteView payload);
   Bytes Encode() const;

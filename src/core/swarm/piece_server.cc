@@ -70,7 +70,9 @@ void PieceServer::AddOffer(const SwarmId& swarm, Offer offer) {
 }
 
 void PieceServer::RemoveOffer(const SwarmId& swarm) {
-  offers_.erase(swarm);
+  if (offers_.erase(swarm) == 0) {
+    return;
+  }
   std::erase_if(readers_, [&](const auto& entry) {
     return entry.second->subscription && entry.second->subscription->swarm == swarm;
   });
@@ -86,20 +88,24 @@ void PieceServer::AddPiece(const SwarmId& swarm, PieceIndex index) {
   if (offer == offers_.end() || !offer->second.pieces.Insert(index)) {
     return;
   }
+  // All readers wait for the first piece.
+  const Duration delay = offer->second.pieces.GetSize() == 1 ? Duration() : kHaveDelay;
   for (const auto& [handle, reader] : readers_) {
     if (reader->is_admitted && reader->subscription->swarm == swarm) {
       reader->unannounced_pieces.push_back(index);
-      reader->announcement_time =
-          std::min(reader->announcement_time, runtime_.GetNow() + kHaveDelay);
+      reader->announcement_time = std::min(reader->announcement_time, runtime_.GetNow() + delay);
       timer_.ArmLazilyNoLaterThan(reader->announcement_time);
     }
   }
 }
 
-void PieceServer::SetOriginState(const SwarmId& swarm, const VerifyingKey& key, WallTime time) {
+void PieceServer::SetOriginState(const SwarmId& swarm, const TrackerReply& reply) {
   if (const auto offer = offers_.find(swarm); offer != offers_.end()) {
-    offer->second.origin_key = key;
-    offer->second.origin_time = time;
+    offer->second.origin_key = reply.origin_key;
+    offer->second.origin_time = reply.origin_time;
+    if (reply.version_swarm) {
+      offer->second.version_swarm = reply.version_swarm;
+    }
     RecheckReaders();
   }
 }
@@ -167,7 +173,10 @@ Result<> PieceServer::HandleFrame(Reader& reader, FrameType type, ByteView paylo
       }
       reader.subscription = next;
       reader.is_grant_verified = false;
-      return {};
+      // Requests to the origin can follow at once.
+      const auto offer = offers_.find(next.swarm);
+      return offer != offers_.end() ? Authorize(reader, offer->second).map([](bool) {})
+                                    : Result<>();
     });
   }
   if (type != FrameType::kRequest && type != FrameType::kFirstRequest &&
@@ -211,8 +220,10 @@ Result<bool> PieceServer::Authorize(Reader& reader, OfferState& offer) {
   } else if (!offer.origin_key) {
     return false;
   } else {
-    reader.is_grant_verified = reader.is_grant_verified ||
-                               grant.IsSignedFor(*offer.origin_key, swarm, *reader.certificate);
+    reader.is_grant_verified =
+        reader.is_grant_verified ||
+        grant.IsSignedFor(*offer.origin_key, offer.version_swarm.value_or(swarm),
+                          *reader.certificate);
     const auto denial = offer.denial_times.find(reader.certificate->GetId());
     is_allowed = reader.is_grant_verified && limiter_.IsWilling() &&
                  (denial == offer.denial_times.end() || grant.issued_at > denial->second) &&
@@ -236,10 +247,13 @@ Result<bool> PieceServer::Authorize(Reader& reader, OfferState& offer) {
 Result<> PieceServer::Advance(Reader& reader) {
   if (reader.subscription) {
     const auto offer = offers_.find(reader.subscription->swarm);
-    if (offer == offers_.end()) {
+    if (offer == offers_.end() && std::ranges::none_of(offers_, [&](const auto& other) {
+          return other.second.version_swarm == reader.subscription->swarm;
+        })) {
       return MakeError(ErrorCode::kDenied, "the swarm is unknown");
     }
-    const Result<bool> is_authorized = Authorize(reader, offer->second);
+    const Result<bool> is_authorized =
+        offer != offers_.end() ? Authorize(reader, offer->second) : false;
     if (!is_authorized) {
       return tl::unexpected(is_authorized.error());
     }

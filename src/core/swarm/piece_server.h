@@ -39,6 +39,8 @@ class PieceServer final : private StreamListener, private StreamHandler {
     // At a peer, from the tracker's latest reply. Readers wait for the first one.
     std::optional<VerifyingKey> origin_key;
     WallTime origin_time;
+    // See TrackerReply. The readers of that swarm wait for its offer.
+    std::optional<SwarmId> version_swarm;
     // Runs when a reader has been admitted.
     std::function<void()> reader_callback;
   };
@@ -55,7 +57,7 @@ class PieceServer final : private StreamListener, private StreamHandler {
   const Offer* FindOffer(const SwarmId& swarm) const;
   // These three do nothing without an offer.
   void AddPiece(const SwarmId& swarm, PieceIndex index);
-  void SetOriginState(const SwarmId& swarm, const VerifyingKey& key, WallTime time);
+  void SetOriginState(const SwarmId& swarm, const TrackerReply& reply);
   void AddDenial(const Denial& denial);
   // Ends the streams of the readers that are no longer allowed.
   void RecheckReaders();

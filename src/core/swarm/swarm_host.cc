@@ -25,7 +25,8 @@ constexpr Duration kMaintenanceInterval = 2s;
 constexpr Duration kContentTimeout = 5s;
 constexpr Duration kPublicationTimeout = 1h;
 constexpr size_t kMaxPublicationCount = 1024;
-constexpr size_t kMaxOriginReaderCount = 48;
+// After this time, the sources of a manifest say little about its version.
+constexpr Duration kMaxManifestReplyAge = 5s;
 
 // Returns nothing if the tracker has not answered. A revoked member's call is itself denied.
 std::optional<TrackerReply> ParseReply(const Result<Bytes>& response) {
@@ -67,6 +68,9 @@ void Participant::StartServing(std::shared_ptr<PieceStore> store, size_t piece_c
   host_.server_.AddOffer(swarm_, {.store = std::move(store),
                                   .pieces = PieceSet(piece_count),
                                   .reader_callback = handle_reader});
+  if (const std::optional<TrackerReply> reply = last_reply_ ? last_reply_ : FindManifestReply()) {
+    host_.server_.SetOriginState(swarm_, *reply);
+  }
   timer_.Cancel();
   change_deadline_ = kDistantFuture;
   RequestAnnouncement(kDownloadDelay);
@@ -77,10 +81,33 @@ void Participant::AddPiece(PieceIndex index) { host_.server_.AddPiece(swarm_, in
 void Participant::StartDownload(std::vector<PieceNeed> needs, std::optional<Bandwidth> max_rate,
                                 DownloadObserver& observer) {
   download_.emplace(host_.runtime_, host_.node_,
-                    Download::Options{swarm_, origin_, std::move(needs), max_rate}, observer);
+                    Download::Options{swarm_, origin_, std::move(needs), max_rate, IsServing()},
+                    observer);
+  download_->HandleTrackerReply(is_denied_ ? std::nullopt : FindManifestReply());
   // Its grant and candidates suffice if the origin has just failed.
-  download_->HandleTrackerReply(std::exchange(last_reply_, std::nullopt));
+  if (last_reply_) {
+    download_->HandleTrackerReply(std::exchange(last_reply_, std::nullopt));
+  }
   RequestAnnouncement();
+}
+
+// The download then needs no round trip to the tracker, and starts with sources that have sessions
+// and are ahead of this node.
+std::optional<TrackerReply> Participant::FindManifestReply() const {
+  for (const auto& [swarm, other] : host_.participants_) {
+    if (other->origin_ == origin_ && !other->is_denied_ && other->manifest_reply_ &&
+        other->manifest_reply_->version_swarm == swarm_ &&
+        host_.runtime_.GetNow() - other->manifest_reply_time_ < kMaxManifestReplyAge) {
+      TrackerReply reply = *other->manifest_reply_;
+      reply.origin_state = reply.version_origin_state;
+      reply.median_missing_size = 0;
+      reply.candidates =
+          other->download_ ? other->download_->ListPeerSources() : other->last_sources_;
+      reply.version_swarm.reset();
+      return reply;
+    }
+  }
+  return std::nullopt;
 }
 
 bool Participant::FinishPiece(PieceIndex index, bool is_valid) {
@@ -88,6 +115,9 @@ bool Participant::FinishPiece(PieceIndex index, bool is_valid) {
 }
 
 void Participant::FinishReading() {
+  if (download_ && manifest_reply_) {
+    last_sources_ = download_->ListPeerSources();
+  }
   download_.reset();
   count_callback_ = nullptr;
   is_reading_ = false;
@@ -116,13 +146,17 @@ void Participant::CheckCandidates() {
   }
 }
 
+bool Participant::IsServing() const {
+  const PieceServer::Offer* offer = host_.server_.FindOffer(swarm_);
+  return offer != nullptr && host_.limiter_.IsWilling() &&
+         (is_reading_ || !offer->pieces.IsEmpty());
+}
+
 void Participant::Announce() {
   candidate_timer_.Cancel();
-  const PieceServer::Offer* offer = host_.server_.FindOffer(swarm_);
   Announcement announcement{.swarm = swarm_,
                             .is_downloading = is_reading_,
-                            .is_serving = offer != nullptr && host_.limiter_.IsWilling() &&
-                                          (is_reading_ || !offer->pieces.IsEmpty()),
+                            .is_serving = IsServing(),
                             .profile = host_.GetProfile(),
                             .reader_count = host_.server_.CountReaders(swarm_),
                             .share = is_reading_ ? share_ : std::string()};
@@ -144,7 +178,11 @@ void Participant::Announce() {
 void Participant::HandleReply(const std::optional<TrackerReply>& reply) {
   is_announcing_ = false;
   if (reply) {
-    host_.server_.SetOriginState(swarm_, reply->origin_key, reply->origin_time);
+    host_.server_.SetOriginState(swarm_, *reply);
+  }
+  if (reply && reply->version_swarm && reply->grant) {
+    manifest_reply_ = reply;
+    manifest_reply_time_ = host_.runtime_.GetNow();
   }
   if (download_) {
     download_->HandleTrackerReply(reply);
@@ -205,7 +243,7 @@ SwarmHost::SwarmHost(Runtime& runtime, Node& node, const SigningKey& key)
   rpc_.ServeDeferred(
       std::string(kTrackerService),
       [this](const IncomingStream& stream, ByteView request, const Rpc::ResponseCallback& respond) {
-        respond(HandleAnnouncement(*stream.peer_certificate, request));
+        respond(HandleAnnouncement(stream.peer_certificate, request));
       });
   rpc_.Serve(std::string(kDenialService), std::bind_front(&SwarmHost::HandleDenial, this));
 }
@@ -250,7 +288,8 @@ Result<Bytes> SwarmHost::HandleDenial(NodeId origin, ByteView request) {
 
 MemberCounts SwarmHost::Publish(const SwarmId& swarm, NodeId reader,
                                 PieceServer::ReaderCheck is_reader_allowed,
-                                std::function<void()> content_callback) {
+                                std::function<void()> content_callback,
+                                const std::optional<SwarmId>& version_swarm) {
   if (publications_.size() >= kMaxPublicationCount && !publications_.contains(swarm)) {
     const auto oldest = std::ranges::min_element(
         publications_, {}, [](const auto& entry) { return entry.second.use_time; });
@@ -261,6 +300,7 @@ MemberCounts SwarmHost::Publish(const SwarmId& swarm, NodeId reader,
       publications_.try_emplace(swarm, Publication{Tracker(runtime_)}).first->second;
   publication.is_reader_allowed = std::move(is_reader_allowed);
   publication.content_callback = std::move(content_callback);
+  publication.version_swarm = version_swarm;
   publication.use_time = runtime_.GetNow();
   publication.tracker.ExpectReader(reader);
   maintenance_timer_.ArmNoLaterThan(runtime_.GetNow() + kMaintenanceInterval);
@@ -288,8 +328,9 @@ void SwarmHost::WithdrawPublications() {
   limiter_.SetCrowdSize(0);
 }
 
-Result<Bytes> SwarmHost::HandleAnnouncement(const Certificate& member, ByteView request) {
-  const NodeId id = member.GetId();
+Result<Bytes> SwarmHost::HandleAnnouncement(const std::shared_ptr<const Certificate>& member,
+                                            ByteView request) {
+  const NodeId id = member->GetId();
   const Result<Announcement> announcement = Announcement::Decode(request);
   // A node that may have missed a revocation issues no grant.
   if (const Result<> status = announcement.and_then(
@@ -302,27 +343,43 @@ Result<Bytes> SwarmHost::HandleAnnouncement(const Certificate& member, ByteView 
   TrackerReply reply;
   if (publication == publications_.end()) {
     const bool is_denied = is_share_allowed_ && !announcement->share.empty() &&
-                           !is_share_allowed_(announcement->share, member);
+                           !is_share_allowed_(announcement->share, *member);
     reply.status = is_denied ? TrackerReply::Status::kDenied : TrackerReply::Status::kUnknownSwarm;
-  } else if (!publication->second.is_reader_allowed(member)) {
+  } else if (!publication->second.is_reader_allowed(*member)) {
     publication->second.tracker.RemoveMember(id);
     reply.status = TrackerReply::Status::kDenied;
   } else {
     reply = publication->second.tracker.HandleAnnouncement(id, *announcement);
     reply.status = TrackerReply::Status::kAccepted;
+    reply.version_swarm = publication->second.version_swarm;
     if (announcement->is_downloading) {
-      reply.grant = Grant::Issue(key_, swarm, member, runtime_.GetWallTime());
-      if ((reply.counts != MemberCounts() || announcement->missing_size > 0) &&
-          !HasContent(swarm)) {
-        publication->second.content_callback();
-      }
-      publication->second.grants.AddGrant(member, *announcement, reply, runtime_.GetNow());
-      reply.origin_state = InviteReader(swarm, publication->second, id, *announcement);
+      AdmitReader(publication->second, member, *announcement, reply);
     }
   }
   reply.origin_key = key_.GetVerifyingKey();
   reply.origin_time = runtime_.GetWallTime();
   return reply.Encode();
+}
+
+void SwarmHost::AdmitReader(Publication& publication,
+                            const std::shared_ptr<const Certificate>& reader,
+                            const Announcement& announcement, TrackerReply& reply) {
+  const SwarmId& swarm = announcement.swarm;
+  reply.grant =
+      Grant::Issue(key_, reply.version_swarm.value_or(swarm), *reader, runtime_.GetWallTime());
+  if ((reply.counts != MemberCounts() || announcement.missing_size > 0) && !HasContent(swarm)) {
+    publication.content_callback();
+  }
+  publication.grants.AddGrant(reader, announcement, reply, runtime_.GetNow());
+  reply.origin_state = InviteReader(swarm, publication, reader->GetId(), announcement);
+  // The first to have the manifest are the first that can pass the version on.
+  if (reply.version_swarm && reply.origin_state == TrackerReply::OriginState::kAvailable) {
+    if (const auto version = publications_.find(*reply.version_swarm);
+        version != publications_.end()) {
+      reply.version_origin_state =
+          InviteReader(version->first, version->second, reader->GetId(), announcement);
+    }
+  }
 }
 
 TrackerReply::OriginState SwarmHost::InviteReader(const SwarmId& swarm, Publication& publication,
@@ -335,11 +392,11 @@ TrackerReply::OriginState SwarmHost::InviteReader(const SwarmId& swarm, Publicat
   // In a large swarm, half of the origin's readers at least must pass its pieces on.
   const bool is_preferred =
       announcement.is_serving ||
-      publication.tracker.CountOtherMembers(id).reader_count < kMaxOriginReaderCount;
+      publication.tracker.CountOtherMembers(id).reader_count < Tracker::kMaxOriginReaderCount;
   if (announcement.missing_size == 0 ||
       std::ranges::count(announcement.known_sources, node_.GetRouter().GetContext().self) > 0 ||
       server_.CountReaders(swarm) + invited_readers.size() >=
-          kMaxOriginReaderCount / (is_preferred ? 1 : 2)) {
+          Tracker::kMaxOriginReaderCount / (is_preferred ? 1 : 2)) {
     return TrackerReply::OriginState::kFull;
   }
   invited_readers.insert(id);

@@ -44,7 +44,11 @@ class Participant {
  private:
   friend class SwarmHost;
 
+  // Returns what the swarm of this version's manifest has recently learned, as a reply for this
+  // one.
+  std::optional<TrackerReply> FindManifestReply() const;
   void CheckCandidates();
+  bool IsServing() const;
   void Announce();
   void HandleReply(const std::optional<TrackerReply>& reply);
   void HandleDenial(const Denial& denial);
@@ -62,6 +66,10 @@ class Participant {
   std::optional<Download> download_;
   // Until there is a download.
   std::optional<TrackerReply> last_reply_;
+  // Of a manifest: the last reply with a grant, and the sources at the download's end.
+  std::optional<TrackerReply> manifest_reply_;
+  Instant manifest_reply_time_;
+  std::vector<Candidate> last_sources_;
   bool is_reading_ = true;
   bool is_denied_ = false;
   bool is_announcing_ = false;
@@ -98,10 +106,11 @@ class SwarmHost {
 
   // Call when `reader` learns of `swarm`. Starts or continues to track its members, for as long as
   // `is_reader_allowed` holds for them, and returns the others. `content_callback` runs whenever a
-  // reader has other members and AddContent() is due.
+  // reader has other members and AddContent() is due. A manifest names its `version_swarm`.
   MemberCounts Publish(const SwarmId& swarm, NodeId reader,
                        PieceServer::ReaderCheck is_reader_allowed,
-                       std::function<void()> content_callback);
+                       std::function<void()> content_callback,
+                       const std::optional<SwarmId>& version_swarm);
   // Makes this node a source of a published swarm, until it has had no reader for a few seconds.
   void AddContent(const SwarmId& swarm, std::shared_ptr<PieceStore> store, size_t piece_count);
   void WithdrawPublications();
@@ -113,6 +122,7 @@ class SwarmHost {
     Tracker tracker;
     PieceServer::ReaderCheck is_reader_allowed;
     std::function<void()> content_callback;
+    std::optional<SwarmId> version_swarm;
     // When it last had a reader.
     Instant use_time;
     // The readers that were recently told that the origin has room for them.
@@ -120,7 +130,11 @@ class SwarmHost {
     GrantTable grants;
   };
 
-  Result<Bytes> HandleAnnouncement(const Certificate& member, ByteView request);
+  Result<Bytes> HandleAnnouncement(const std::shared_ptr<const Certificate>& member,
+                                   ByteView request);
+  // Completes `reply` for a member that downloads.
+  void AdmitReader(Publication& publication, const std::shared_ptr<const Certificate>& reader,
+                   const Announcement& announcement, TrackerReply& reply);
   void WithdrawGrants(const SwarmId& swarm, Publication& publication);
   Result<Bytes> HandleDenial(NodeId origin, ByteView request);
   TrackerReply::OriginState InviteReader(const SwarmId& swarm, Publication& publication, NodeId id,
