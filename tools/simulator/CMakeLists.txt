@@ -1,5 +1,5 @@
 vantage_add_library(simulator DEPENDS vantage_network vantage_node vantage_membership vantage_stream vantage_swarm
-                    Threads::Threads)
+                    vantage_io Threads::Threads)
 
 # A program that links this has no real cryptography.
 add_library(fast_crypto OBJECT fast_crypto/fast_crypto.cc)

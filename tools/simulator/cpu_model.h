@@ -23,6 +23,9 @@ class CpuModel {
 
   bool IsEnabled() const { return packet_cost_ > 0s; }
   void AddPacket() { ++pending_cost_; }
+  // These two are charged only on shared cores, where other processes have evicted the caches.
+  void AddWakeup() { pending_cost_ += kWakeupCost; }
+  void AddGsoBatch() { pending_cost_ += kGsoBatchCost; }
   // Runs `work` at `now`, and charges the packets and key operations that it adds.
   template <typename Work>
   void RunWork(Duration now, Work work) {
@@ -61,6 +64,9 @@ class CpuModel {
   static constexpr uint64_t kKeyOperationCost = 7;
   // In packets: passing a handshake to a thread, and creating its link or session.
   static constexpr uint64_t kBackgroundWorkCost = 4;
+  // In packets: a turn of the event loop, and the kernel's work for one message.
+  static constexpr uint64_t kWakeupCost = 12;
+  static constexpr uint64_t kGsoBatchCost = 3;
 
   Duration packet_cost_;
   uint64_t pending_cost_ = 0;  // In packets.

@@ -19,6 +19,8 @@ constexpr uint64_t kDropsPerPacket = 6;
 constexpr size_t kMaxDatagramsPerTurn = 512;
 // MeshSocket reads the clock once for each batch of DatagramReader.
 constexpr size_t kDatagramsPerBatch = 64;
+// As RequestShortTimeSlices() asks for.
+constexpr Duration kTimeSlice = 500us;
 constexpr size_t kMaxFreeBufferCount = 1024;
 
 NodeClock DrawClock(FastRandom& random, double max_drift_ppm) {
@@ -56,6 +58,10 @@ SocketAddress Simulator::Machine::GetLocalAddress() const {
 void Simulator::Machine::Start() {
   const Duration now = simulator_.now_;
   runtime_.emplace(process_random_, clock_.ToInstant(now), clock_.ToWallTime(now));
+  if (simulator_.options_.shared_core_count > 0) {
+    socket_.emplace(*runtime_);
+    runtime_->SetTimerSlack(BatchGrid::kReadPeriod);
+  }
   executor_.emplace(*runtime_,
                     simulator_.options_.is_single_core ? cpu_.GetSingleCoreTaskInterval() : 0s);
   node_ = std::make_unique<Node>(*runtime_, *this, *this, *this, identity_,
@@ -72,14 +78,19 @@ void Simulator::Machine::Kill() {
   application_.reset();
   executor_.reset();
   node_.reset();
+  socket_.reset();
   runtime_.reset();
   receive_queue_.clear();
   ClearLoadErrors();
+  ReleaseSharedCore();
   is_paused_ = false;
 }
 
 void Simulator::Machine::SetPaused(bool is_paused) {
   is_paused_ = is_paused && node_;
+  if (is_paused_) {
+    ReleaseSharedCore();
+  }
   Wake();
 }
 
@@ -147,6 +158,30 @@ void Simulator::Machine::HandleWakeup() {
   }
 }
 
+void Simulator::Machine::RequestSharedCore() {
+  if (core_state_ != CoreState::kSleeping) {
+    return;
+  }
+  core_state_ = CoreState::kQueued;
+  simulator_.shared_cores_.AcquireCore([this] {
+    core_state_ = CoreState::kRunning;
+    slice_end_time_ = simulator_.now_ + kTimeSlice;
+    cpu_.RunWork(simulator_.now_, [this] { cpu_.AddWakeup(); });
+    if (IsRunning()) {
+      RequestRun(cpu_.GetIdleTime());
+    } else {
+      ReleaseSharedCore();
+    }
+  });
+}
+
+void Simulator::Machine::ReleaseSharedCore() {
+  if (core_state_ == CoreState::kRunning) {
+    core_state_ = CoreState::kSleeping;
+    simulator_.Schedule(cpu_.GetIdleTime(), [this] { simulator_.shared_cores_.ReleaseCore(); });
+  }
+}
+
 void Simulator::Machine::ReadDatagrams() {
   const size_t count =
       std::min(receive_queue_.size(), cpu_.IsEnabled() ? kMaxDatagramsPerTurn : kSocketQueueLimit);
@@ -159,6 +194,9 @@ void Simulator::Machine::ReadDatagrams() {
         .remote = SocketAddress::FromIpv4(static_cast<uint32_t>(packet.tag >> 32),
                                           static_cast<uint16_t>(packet.tag >> 16)),
         .local = GetLocalAddress().ip};
+    if (socket_) {
+      socket_->HandleRead(packet.data);
+    }
     const uint64_t stale_count = node_->GetCounters().stale_datagrams;
     node_->HandleDatagram(clock_.ToInstant(packet.time), address, packet.data);
     if (node_->GetCounters().stale_datagrams == stale_count || stale_count % kDropsPerPacket == 0) {
@@ -170,6 +208,9 @@ void Simulator::Machine::ReadDatagrams() {
   }
   receive_queue_.erase(receive_queue_.begin(),
                        receive_queue_.begin() + static_cast<ptrdiff_t>(count));
+  if (socket_) {
+    socket_->FinishRead(/*has_backlog=*/!receive_queue_.empty());
+  }
 }
 
 void Simulator::Machine::Run() {
@@ -177,6 +218,14 @@ void Simulator::Machine::Run() {
   run_time_ = kNever;
   if (const Duration resume_time = stalls_.GetResumeTime(now); resume_time > now) {
     RequestRun(resume_time);
+    return;
+  }
+  if (socket_ && core_state_ != CoreState::kRunning) {
+    if (cpu_.GetIdleTime() > now) {
+      RequestRun(cpu_.GetIdleTime());
+    } else {
+      RequestSharedCore();
+    }
     return;
   }
   UpdateClock();
@@ -194,7 +243,12 @@ void Simulator::Machine::Run() {
   cpu_.RunWork(now, [this] { node_->Poll(); });
   // A deadline in the past still costs time, so a busy loop cannot freeze the simulation.
   const Duration deadline = std::max(clock_.ToSimulationTime(node_->GetNextDeadline()), now + 1us);
-  RequestRun(receive_queue_.empty() ? deadline + DrawWakeupLatency() : cpu_.GetIdleTime());
+  const bool is_readable = socket_ ? socket_->IsReadable() : !receive_queue_.empty();
+  RequestRun(is_readable ? cpu_.GetIdleTime() : deadline + DrawWakeupLatency());
+  // A process that does not sleep keeps its core for a time slice.
+  if (run_time_ > cpu_.GetIdleTime() || cpu_.GetIdleTime() > slice_end_time_) {
+    ReleaseSharedCore();
+  }
 }
 
 void Simulator::Machine::Receive(NetworkPacket packet) {
@@ -210,12 +264,12 @@ void Simulator::Machine::Receive(NetworkPacket packet) {
     packet.data[bit / 8] ^= 1U << (bit % 8);
   }
   receive_queue_.push_back(std::move(packet));
-  if (is_paused_) {
+  if ((socket_ && !socket_->HandleArrival(receive_queue_.back().data)) || is_paused_) {
     return;
   }
   if (simulator_.options_.wakeup_latency == 0s) {
     Run();
-  } else if (receive_queue_.size() == 1) {
+  } else if (socket_ || receive_queue_.size() == 1) {
     RequestRun(simulator_.now_ + DrawWakeupLatency());
   }
 }
@@ -243,6 +297,12 @@ void Simulator::Machine::SendDatagram(const AddressPair& address, size_t size) {
   }
   const ByteView datagram = GetBuffer().first(size);
   packet.data.assign(datagram.begin(), datagram.end());
+  if (socket_) {
+    socket_->HandleSend(datagram);
+    if (std::exchange(last_batch_id_, packet.batch_id) != packet.batch_id) {
+      cpu_.AddGsoBatch();
+    }
+  }
   if (process_time_ > simulator_.now_) {
     simulator_.Schedule(process_time_, [this, packet = std::move(packet)]() mutable {
       simulator_.Transmit(std::move(packet));

@@ -8,6 +8,7 @@
 #include "network/batch_tracker.h"
 #include "network/fast_random.h"
 #include "simulator/cpu_model.h"
+#include "simulator/moderated_socket.h"
 #include "simulator/nat.h"
 #include "simulator/node_clock.h"
 #include "simulator/simulator.h"
@@ -53,6 +54,8 @@ class Simulator::Machine final : public DatagramSink,
   void Submit(std::function<void()> work, std::function<void()> completion) override;
 
  private:
+  enum class CoreState : uint8_t { kSleeping, kQueued, kRunning };
+
   bool IsRunning() const { return node_ && !is_paused_; }
   void UpdateClock();
   // Advances the process's clock by the CPU time that its current work has taken.
@@ -63,6 +66,9 @@ class Simulator::Machine final : public DatagramSink,
   // One turn of the event loop: reads datagrams, and polls the node once that work has ended.
   void Run();
   void ReadDatagrams();
+  // Joins the run queue of the shared cores, and runs one turn when it gets a core.
+  void RequestSharedCore();
+  void ReleaseSharedCore();
 
   Simulator& simulator_;
   NodeIndex index_;
@@ -73,6 +79,9 @@ class Simulator::Machine final : public DatagramSink,
   CpuModel cpu_;
   StallModel stalls_;
   BatchTracker batches_;
+  uint32_t last_batch_id_ = 0;
+  CoreState core_state_ = CoreState::kSleeping;
+  Duration slice_end_time_{};
 
   bool is_paused_ = false;
   bool needs_reconfiguration_ = false;
@@ -85,6 +94,8 @@ class Simulator::Machine final : public DatagramSink,
   Duration wakeup_time_ = kNever;
   SeededRandom process_random_;  // Continues across restarts, so each process has new keys.
   std::optional<Runtime> runtime_;
+  // Only on shared cores.
+  std::optional<ModeratedSocket> socket_;
   std::unique_ptr<Node> node_;
   std::optional<TestExecutor> executor_;
   std::unique_ptr<Application> application_;

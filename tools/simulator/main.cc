@@ -38,6 +38,7 @@ struct Arguments {
   double stall_ms = ToMilliseconds(StallSpec().mean_duration);
   double packet_cost_us = 0;
   bool is_single_core = false;
+  size_t shared_core_count = 0;
   double start_spread_s = ToSeconds(kDefaultStartSpread);
   size_t thread_count = 1;
   bool prints_json = false;
@@ -82,6 +83,10 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(0.0, 1e4));
   app.add_flag("--single-core", arguments.is_single_core,
                "With --cpu-us: handshakes share the event loop's core");
+  app.add_option("--shared-cores", arguments.shared_core_count,
+                 "All processes share this many cores, and pay for wake-ups")
+      ->check(CLI::Range(1, 1024))
+      ->needs("--cpu-us");
   app.add_option("--start-spread", arguments.start_spread_s, "Seconds over which the homes start")
       ->check(CLI::Range(0.0, 1e5));
   app.add_flag("--json", arguments.prints_json, "Print only the metrics, as JSON");
@@ -105,7 +110,7 @@ void DefineOptions(CLI::App& app, Arguments& arguments) {
       ->allow_extra_args(false);
   app.add_option("--threads", arguments.thread_count, "Divide the sites among this many threads")
       ->check(CLI::Range(1, 256))
-      ->excludes("--budget", "--slowest", "--timeline", "--routes");
+      ->excludes("--budget", "--slowest", "--timeline", "--routes", "--shared-cores");
 }
 
 Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
@@ -118,6 +123,7 @@ Result<SimulatorOptions> MakeOptions(const Arguments& arguments) {
                          FromMilliseconds(arguments.stall_ms)},
       .packet_cost = FromMilliseconds(arguments.packet_cost_us / 1000),
       .is_single_core = arguments.is_single_core,
+      .shared_core_count = arguments.shared_core_count,
       .start_spread = FromSeconds(arguments.start_spread_s)};
   for (const std::string_view setting : arguments.settings) {
     const size_t separator = setting.find('=');

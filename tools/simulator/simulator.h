@@ -18,6 +18,7 @@
 #include "network/scenario.h"
 #include "node/node.h"
 #include "simulator/nat.h"
+#include "simulator/shared_cores.h"
 #include "simulator/stall_model.h"
 
 namespace vantage::testbed {
@@ -64,6 +65,9 @@ struct SimulatorOptions {
   Duration packet_cost{};
   // Handshake threads take their time from the event loop's core.
   bool is_single_core = false;
+  // If not zero, all processes share this many cores. Wake-ups and GSO batches then cost CPU time
+  // too, and bulk is read late, as in the daemon. Needs `packet_cost`, and excludes `shard_nodes`.
+  size_t shared_core_count = 0;
   // Processes start at random times within this interval, from -Scenario::settle. Offices start
   // within kDefaultStartSpread at most.
   Duration start_spread = kDefaultStartSpread;
@@ -193,6 +197,7 @@ class Simulator {
   FastRandom timing_error_random_{1, 0};
   StallModel network_stalls_{options_.network_stalls, {scenario_.seed, 12ULL << 56}, now_};
   std::priority_queue<Wakeup, std::vector<Wakeup>, std::greater<>> wakeups_;
+  SharedCores shared_cores_{options_.shared_core_count};
   Bytes send_buffer_ = Bytes(kMaxDatagramSize);
   std::vector<Bytes> free_buffers_;
   std::vector<NetworkPacket> exported_packets_;
