@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kWindowDuration = 30ms;
 // A node without an event for this long has no queue.
 constexpr Duration kWindowTimeout = 1s;
+// The mean delay of turns covers at least this many, each of which counts as at most this long.
+constexpr double kMinTurnCount = 4;
+constexpr Duration kMaxTurnDelay = 2 * LoadMonitor::kMinLateness;
 // Bridges the gaps between the peaks of one overload.
 constexpr Duration kLatenessHalfLife = 400ms;
 // A loop that does not run for this long was paused or suspended.
@@ -36,11 +39,15 @@ void LoadMonitor::AddEvent(Instant now, Instant due_time) {
     return;
   }
   latest_delay_ = now - due_time;
+  if (due_time > turn_start_time_) {
+    turn_start_time_ = now;
+    window_turns_.Add(std::min(turn_events_.TakeMean(), kMaxTurnDelay));
+  }
   if (now - window_start_time_ >= kWindowDuration) {
     FinishWindow(now);
   }
-  delay_sum_ += latest_delay_;
-  ++event_count_;
+  window_events_.Add(latest_delay_);
+  turn_events_.Add(latest_delay_);
 }
 
 void LoadMonitor::AddDatagram(Instant now, Instant receive_time, size_t bulk_size) {
@@ -55,16 +62,18 @@ void LoadMonitor::AddDatagram(Instant now, Instant receive_time, size_t bulk_siz
 
 void LoadMonitor::FinishWindow(Instant now) {
   const Duration elapsed = now - std::exchange(window_start_time_, now);
-  const Duration mean_delay =
-      std::exchange(delay_sum_, {}) / std::max(1, std::exchange(event_count_, 0));
+  const Duration mean_delay = window_events_.TakeMean();
   delays_ = {elapsed < kWindowTimeout + mean_delay ? mean_delay : Duration(), delays_[0],
              latest_delay_};
   const Duration min_delay = now - refusal_time_ < kLatenessHalfLife ? kMinLateness : Duration();
-  bulk_throttle_.AddDelay(now, std::max(delays_[0], 2 * min_delay));
+  // Less bulk shortens the wait of every turn, but not a stall.
+  const double turn_weight = std::min(1.0, window_turns_.count / kMinTurnCount);
+  turn_delay_ += Scale(window_turns_.TakeMean() - turn_delay_, turn_weight);
+  const Duration standing_delay = GetDelay(now) >= kMinLateness ? delays_[0] : Duration();
+  bulk_throttle_.AddDelay(now, std::max({turn_delay_, standing_delay, 2 * min_delay}));
 
   const double decay = std::exp2(-ToSeconds(elapsed) / ToSeconds(kLatenessHalfLife));
-  lateness_ = std::max({Scale(lateness_, decay),
-                        GetDelay(now) >= kMinLateness ? delays_[0] : Duration(), min_delay});
+  lateness_ = std::max({Scale(lateness_, decay), standing_delay, min_delay});
   late_until_ = lateness_ >= kMinLateness ? now + kWindowTimeout : kDistantPast;
   shared_until_ = std::max(shared_until_, late_until_ + kSharedHoldTime);
 }

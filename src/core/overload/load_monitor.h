@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
+#include <utility>
 
 #include "base/units.h"
 #include "overload/bulk_throttle.h"
@@ -48,12 +50,29 @@ class LoadMonitor {
   BulkThrottle& GetBulkThrottle() { return bulk_throttle_; }
 
  private:
+  struct DelaySum {
+    Duration sum{};
+    int count = 0;
+
+    void Add(Duration delay) {
+      sum += delay;
+      ++count;
+    }
+    // Returns zero without a sample.
+    Duration TakeMean() { return std::exchange(sum, {}) / std::max(1, std::exchange(count, 0)); }
+  };
+
   void FinishWindow(Instant now);
 
   Instant window_start_time_ = kDistantPast;
   Duration latest_delay_{};
-  Duration delay_sum_{};
-  int event_count_ = 0;
+  DelaySum window_events_;
+  // A turn consists of the events that were due when its first one was handled.
+  Instant turn_start_time_ = kDistantPast;
+  DelaySum turn_events_;
+  DelaySum window_turns_;
+  // The mean delay of recent turns. A stall delays many events, but only one turn.
+  Duration turn_delay_{};
   // The mean delays of the last window and the one before, and the first delay of the present one.
   std::array<Duration, 3> delays_{};
   // Events that were due before this time waited for a stall that has been counted.

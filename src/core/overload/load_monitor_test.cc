@@ -60,6 +60,19 @@ TEST_F(LoadMonitorTest, OccasionalStallsCostBulkNothing) {
   }
 }
 
+TEST_F(LoadMonitorTest, FrequentStallsOfTheHostSetNoLimit) {
+  monitor_.SetLinkCount(1000);
+  for (int index = 0; index < 200; ++index) {
+    // One turn handles the events of a stall of 20 ms.
+    now_ += 20ms;
+    for (Duration delay = 20ms; delay > 0ms; delay -= 1ms) {
+      monitor_.AddEvent(now_, now_ - delay);
+    }
+    RunWithDelay(30ms, 500us);
+    ASSERT_FALSE(monitor_.IsCpuLimited(now_)) << index;
+  }
+}
+
 TEST_F(LoadMonitorTest, BulkSettlesBelowTheRateOfTheCpuAndReturnsAfterwards) {
   Duration backlog{};
   Duration max_backlog{};
