@@ -49,6 +49,8 @@ constexpr Duration kMaxCountedDelay = 40ms;
 constexpr Duration kMaxPacketInterval = 1s;
 // A limit this far above the rate is not in use.
 constexpr double kMaxHeadroom = 1.5;
+// A limit ends and returns several times within a trial of a route, which takes about this long.
+constexpr Duration kSendLimitMemory = 3s;
 // However little a link delivers, it gets an equal share of the limit among the senders, or among
 // this many, so that it can start.
 constexpr size_t kMinSenderCount = 16;
@@ -81,6 +83,7 @@ void BulkThrottle::AddDelay(Instant now, Duration delay) {
   has_batching_source_ = batched_rate_.GetRate(now) >
                          std::max(rate * kMinBatchedFraction,
                                   Bandwidth::FromBytes(kFullPacketSize, kMaxPacketInterval));
+  is_send_limited_ = now < last_blocked_time_ + kSendLimitMemory;
   UpdateBatching(now, delay);
   if (limit_ || (is_batching_ && (now - batching_start_time_ > kBatchingTrialTime ||
                                   recent_delay_ > kMaxTargetDelay))) {
@@ -176,7 +179,9 @@ Instant BulkThrottle::GetReleaseTime(Instant now) {
   // A late event loop asks only once per iteration, which takes about as long as the delay.
   const Duration lateness = std::max(recent_delay_ - kMaxTargetDelay, Duration());
   send_budget_.Refill(now, rate, rate.GetBytesIn((3 * BatchGrid::kTick) + (2 * lateness)));
-  return std::max(now, send_budget_.GetReleaseTime());
+  const Instant release_time = std::max(now, send_budget_.GetReleaseTime());
+  last_blocked_time_ = release_time > now ? now : last_blocked_time_;
+  return release_time;
 }
 
 Bandwidth BulkThrottle::GetReceiveLimit(Instant now, Bandwidth link_rate,

@@ -14,6 +14,8 @@ struct CpuMetrics {
   bool is_batching = false;
   // Of the bulk in each direction.
   std::optional<Bandwidth> bulk_limit;
+  // Bulk has waited for such a limit within the last seconds.
+  bool is_send_limited = false;
 };
 
 // Batches, and if that is not enough limits, the bulk that a node sends and receives, so that its
@@ -54,7 +56,7 @@ class BulkThrottle {
   // Returns the rate to which the sender of a link that now delivers `link_rate` must keep.
   // `sender_count` links deliver bulk.
   Bandwidth GetReceiveLimit(Instant now, Bandwidth link_rate, size_t sender_count) const;
-  CpuMetrics GetMetrics() const { return {mean_delay_, is_batching_, limit_}; }
+  CpuMetrics GetMetrics() const { return {mean_delay_, is_batching_, limit_, is_send_limited_}; }
 
  private:
   // A fall of the limit, which must prove that it shortens the delay.
@@ -84,6 +86,8 @@ class BulkThrottle {
   bool has_many_links_ = false;
   bool is_batching_ = false;
   bool has_batching_source_ = false;
+  bool is_send_limited_ = false;
+  Instant last_blocked_time_ = kDistantPast;
   Instant batching_start_time_ = kDistantPast;
   Instant batching_end_time_ = kDistantPast;
   // Of each direction.

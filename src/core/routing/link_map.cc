@@ -249,6 +249,10 @@ const NodeLoad& LinkMap::GetOwnLoad() {
                                 access.send_rate, access.uplink_fair_rate),
                CreateAccessLoad(access.downlink_capacity, access.downlink_bottleneck_bandwidth,
                                 access.receive_rate, access.downlink_fair_rate)};
+  // Every route passes the CPU, as it does the uplink. More routes would only split the batches.
+  if (access.cpu.is_send_limited) {
+    own_load_.uplink = {access.send_rate, access.send_rate, access.uplink_fair_rate};
+  }
   return own_load_;
 }
 
