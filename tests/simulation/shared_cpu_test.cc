@@ -7,7 +7,7 @@
 namespace vantage::testbed {
 namespace {
 
-TEST(SharedCpuTest, DaemonsOnOneCoreRelayLittleAndKeepTheirTargets) {
+TEST(SharedCpuTest, DaemonsOnOneCoreRelayLittleAndKeepRequestsFast) {
   const Scenario scenario =
       LoadScenario(std::filesystem::path(VANTAGE_SCENARIO_DIRECTORY) / "shared_cpu.toml",
                    {.duration_s = 20})
@@ -15,8 +15,8 @@ TEST(SharedCpuTest, DaemonsOnOneCoreRelayLittleAndKeepTheirTargets) {
   WorkloadRunner runner(scenario, {.packet_cost = 7us, .shared_core_count = 1});
   const Metrics metrics = runner.Run();
   ExpectNoFailure(metrics);
-  EXPECT_LT(metrics.labels.front().floor_ratio.p99, 1.5);
-  EXPECT_GT(metrics.bulk.goodput_ratio, 0.6);
+  EXPECT_LT(metrics.labels.front().floor_ratio.p99, 1.4);
+  EXPECT_GT(metrics.bulk.goodput_ratio, 0.55);
 
   uint64_t sent_bytes = 0;
   uint64_t relayed_bytes = 0;

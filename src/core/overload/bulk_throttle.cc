@@ -60,6 +60,9 @@ constexpr Bandwidth kMinCountedRate = Bandwidth::FromBytesPerSecond(1);
 // has another cause, and the target becomes a multiple of it.
 constexpr double kMaxRemainingFraction = 0.7;
 constexpr Duration kReductionTimeout = 1s;
+// A reduction that the lowest limit has cut short proves little. Nodes that share a core would take
+// each other's bulk for another cause, and raise their targets in turn.
+constexpr Duration kSmallReductionTimeout = 15s;
 constexpr double kBaseDelayMargin = 1.6;
 // Per measurement. The verdict is tested again after about 15 s.
 constexpr double kBaseDelayDecay = 0.999;
@@ -145,7 +148,8 @@ void BulkThrottle::VerifyReduction(Instant now) {
   if (*limit_ <= std::max(reduction.start_rate / 2, GetMinLimit())) {
     reduction.low_time = std::min(reduction.low_time, now);
   }
-  if (now - kReductionTimeout < reduction.low_time) {
+  const bool is_conclusive = *limit_ <= reduction.start_rate / 2 || mean_delay_ > max_delay_;
+  if (now - (is_conclusive ? kReductionTimeout : kSmallReductionTimeout) < reduction.low_time) {
     return;
   }
   if (mean_delay_ > Scale(reduction.max_mean_delay, kMaxRemainingFraction) &&

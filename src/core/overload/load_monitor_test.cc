@@ -104,6 +104,15 @@ TEST_F(LoadMonitorTest, DelayOfAnotherCauseCostsLittleBulk) {
   EXPECT_GT(RunWithDelay(120s, 6ms) / max_rate_, 0.75);
 }
 
+TEST_F(LoadMonitorTest, SmallReductionRaisesTheTargetOnlyAfterALongTrial) {
+  monitor_.GetBulkThrottle().SetRequestRtt(96ms);
+  max_rate_ = Bandwidth::FromMbps(30);
+  RunWithDelay(2s, 3500us);
+  EXPECT_LT(RunWithDelay(10s, 3500us) / max_rate_, 0.7);
+  RunWithDelay(8s, 3500us);
+  EXPECT_GT(RunWithDelay(5s, 3500us) / max_rate_, 0.99);
+}
+
 TEST_F(LoadMonitorTest, LatenessKeepsTheMinimumSendRate) {
   monitor_.GetBulkThrottle().SetMinSendRate(Bandwidth::FromMbps(20));
   RunWithDelay(3s, 16ms);
