@@ -93,6 +93,7 @@ TEST_F(TrackerTest, CrowdIsWithinTwoHopsOfTheOriginsReaders) {
 
 TEST_F(TrackerTest, OffersNoMemberThatHasLeft) {
   std::vector<NodeId> ids;
+  ids.reserve(200);
   for (uint64_t index = 0; index < 200; ++index) {
     ids.push_back(AddHolder({.site_key = index % 3, .region_key = index % 5}));
   }
