@@ -49,6 +49,21 @@ TEST(ScaleTest, SlowPullsAndNewLinksLeaveTheOfficeFifoEmpty) {
   EXPECT_GE(metrics.bulk.lowest_share, 0.5);
 }
 
+// The bursts that follow stalls must not lower the uplink's limit, and must cover the next stalls.
+TEST(ScaleTest, OfficeFillsItsUplinkAlthoughItsHostStalls) {
+  const std::vector<Metrics> runs = RunSeeds(3, [](uint64_t seed) {
+    const Scenario scenario =
+        MakeTestScenario(FormatStudio(60, 1, 100) + FormatLookups(1) +
+                             FormatTraffic("bulk", "home-*", "office-*", "start_s = [0, 4]"),
+                         "settle_s = 4\nduration_s = 20\nwarmup_s = 8", {.seed = seed});
+    return RunLargeMesh(scenario, {.process_stalls = {.fraction = 0.15, .mean_duration = 3ms}})
+        .metrics;
+  });
+
+  EXPECT_GE(GetMedian(runs, [](const Metrics& run) { return run.bulk.goodput_ratio; }), 0.85);
+  EXPECT_LE(GetMedian(runs, [](const Metrics& run) { return run.p99_latency_ratio; }), 1.5);
+}
+
 // Each pull gets a packet per 20 ms, which is also the longest that an acknowledgment is held.
 TEST(ScaleTest, SlowPullsShareOneAcknowledgmentAmongSeveralPackets) {
   const Scenario scenario = MakeTestScenario(

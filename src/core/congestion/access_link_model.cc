@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/token_bucket.h"
+
 namespace vantage {
 namespace {
 
@@ -92,6 +94,10 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
     excess_duration_ += window.duration;
   }
   own_queue_time_ = has_own_queue_ && delay.IsConclusive() ? now : own_queue_time_;
+  const bool limits_many_links = !window.is_at_receiver && HasManyLinks(now) && GetCapacity();
+  many_links_limit_time_ =
+      limits_many_links && window.is_limit_binding ? now : many_links_limit_time_;
+  const Duration idle_time = window.duration - GetLimit().GetTransferTime(window.byte_count);
   UpdateConfirmation(now, window, delay.HasBulk());
 
   // Without a limit in force, the next queue is measured from the traffic alone.
@@ -116,7 +122,8 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
        .bandwidth = bandwidth_,
        .is_own_queue = has_own_queue_,
        .is_aggregate = true,
-       .has_many_links = HasManyLinks(now)});
+       .has_many_links = HasManyLinks(now),
+       .has_pause = limits_many_links && idle_time > std::max(kPacingTick, sample.standing_delay)});
   UpdateRampLimit(now, window.duration);
 }
 
@@ -187,13 +194,13 @@ bool AccessLinkModel::DiscardDrop(Instant now) {
   controller_ = {};
   controller_.Restart(now, Bandwidth::Unlimited());
   shallow_capacity_.reset();
-  own_queue_time_ = kDistantPast;
+  own_queue_time_ = many_links_limit_time_ = kDistantPast;
   ramp_limit_ = Bandwidth::Unlimited();
   return true;
 }
 
 void AccessLinkModel::UpdateRampLimit(Instant now, Duration duration) {
-  if (now - own_queue_time_ > kOwnQueueMemory) {
+  if (now - std::max(own_queue_time_, many_links_limit_time_) > kOwnQueueMemory) {
     ramp_limit_ = Bandwidth::Unlimited();
   } else if (GetCapacity()) {
     ramp_limit_ = std::max(GetLimit(), controller_.GetCapacity());

@@ -85,7 +85,9 @@ class AccessLinkModel {
   Instant own_queue_time_ = kDistantPast;
   Instant downlink_drop_time_ = kDistantPast;
   // The links' own rates go untested behind the limit, and after a drop in capacity they add up to
-  // many times it. So if the node has recently filled the queue, a limit ends gradually.
+  // many times it. So if the node has recently filled the queue, or the limit has held back many
+  // links, it ends gradually.
+  Instant many_links_limit_time_ = kDistantPast;
   Bandwidth ramp_limit_ = Bandwidth::Unlimited();
   Instant confirmation_time_ = kDistantPast;
   Instant many_links_until_ = kDistantPast;

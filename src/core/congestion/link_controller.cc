@@ -162,7 +162,8 @@ void LinkController::HandleFeedback(Instant now, const PacketFeedback& feedback)
     next_restart_time_ = now + GetLoopDelay() + kRestartInterval;
     controller_.FinishStartup(now);
   }
-  if (const auto sample = sampler_.AddFeedback(feedback, path_.jitter, batch_period_)) {
+  if (const auto sample =
+          sampler_.AddFeedback(feedback.SubtractBurstDelay(), path_.jitter, batch_period_)) {
     HandleSample(now, *sample);
   }
 }

@@ -30,6 +30,8 @@ struct PacketFeedback {
   // IP bytes that the link had sent before this packet.
   uint64_t preceding_bytes = 0;
   PacingMark mark;
+  // How long the packet was expected to wait in the sender's own StallBuffer.
+  Duration burst_delay{};
 
   // Removes time that the packet may have spent in the sending host, as far as it was delayed.
   void SubtractHostDelay(Duration max_host_delay) {
@@ -37,6 +39,12 @@ struct PacketFeedback {
     sample.delay -= host_delay;
     queue_delay -= host_delay;
     unfiltered_delay.delay -= std::min(unfiltered_delay.delay, max_host_delay);
+  }
+  // Returns the feedback as if the node had paced all of its packets evenly.
+  PacketFeedback SubtractBurstDelay() const {
+    PacketFeedback result = *this;
+    result.SubtractHostDelay(burst_delay);
+    return result;
   }
 };
 

@@ -377,6 +377,11 @@ void RateController::StartDrain(Instant now, const PathSample& sample) {
 }
 
 void RateController::UpdateDrain(Instant now, const PathSample& sample) {
+  // A probe's short queue confirms the capacity that the probe has passed.
+  if (conditions_.has_pause && before_drain_.is_dominant && before_drain_.state == State::kProbe &&
+      max_standing_delay_ < kStandingDelay) {
+    capacity_ = std::max(capacity_, before_drain_.capacity);
+  }
   if (sample.queue_delay < conditions_.threshold / 2) {
     FinishDrain(now);
     return;

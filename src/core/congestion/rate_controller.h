@@ -52,6 +52,9 @@ class RateController {
     bool is_aggregate = false;
     // `bandwidth` is that of another link in almost every sample.
     bool has_many_links = false;
+    // The sender paused for long enough to empty the queue, so the arrival rate is only a lower
+    // bound of the capacity.
+    bool has_pause = false;
   };
 
   static constexpr Bandwidth kInitialRate = Bandwidth::FromMbps(2);

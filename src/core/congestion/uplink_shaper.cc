@@ -1,6 +1,7 @@
 #include "congestion/uplink_shaper.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vantage {
 namespace {
@@ -32,7 +33,12 @@ void UplinkShaper::Refill(Instant now) {
   const Bandwidth limit =
       is_enabled_ ? std::min(estimator_.GetProvisionalLimit(), interactive_.GetMeasuredLimit(now))
                   : Bandwidth::Unlimited();
-  budget_.Refill(now, limit, limit.GetBytesIn(GetPacingCredit(runtime_)));
+  const Duration credit =
+      IsShapingManyLinks(now) ? stall_buffer_.GetDepth() : GetPacingCredit(runtime_);
+  const bool has_underrun =
+      budget_.Refill(now, limit, limit.GetBytesIn(credit)) > 0 && is_awaiting_budget_;
+  is_awaiting_budget_ = is_awaiting_budget_ && !has_underrun;
+  stall_buffer_.AddInterval(now - std::exchange(refill_time_, now), has_underrun);
   budget_.LimitDebt(std::max(kBurstAllowance, limit.GetBytesIn(kMaxDebtDuration)));
 
   const Bandwidth reserved_rate =
@@ -52,6 +58,7 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Priority priority) {
   if (priority == Priority::kBulk) {
     release_time = std::min(std::max(release_time, budget_.GetReleaseTime()),
                             reserved_bulk_budget_.GetReleaseTime());
+    is_awaiting_budget_ = budget_.GetReleaseTime() > now;
   }
   if (release_time <= now) {
     return now;
@@ -87,7 +94,13 @@ void UplinkShaper::HandlePacketSent(Instant now, Priority priority, size_t size)
   }
   send_rate_.Add(now, byte_count);
 
-  const int64_t index = GetBinIndex(now);
+  // While a probe exceeds the capacity, the queue that it builds must show.
+  const Bandwidth service_rate = IsShapingManyLinks(now)
+                                     ? std::max(*estimator_.GetCapacity(), estimator_.GetLimit())
+                                     : Bandwidth::Unlimited();
+  burst_delay_ = std::chrono::floor<std::chrono::microseconds>(
+      stall_buffer_.AddPacket(now, byte_count, service_rate));
+  const int64_t index = GetBinIndex(now + burst_delay_);
   if (GetBin(index).index != index) {
     EvaluateBins(now);
     GetBin(index) = {.index = index};
@@ -118,9 +131,10 @@ void UplinkShaper::HandleFeedback(Instant now, const SampledLink& link,
     interactive_.HandleFeedback(now, queued_link, feedback, feedback_age_);
   }
 
-  const int64_t index = GetBinIndex(feedback.sample.send_time);
+  const int64_t index = GetBinIndex(feedback.sample.send_time + feedback.burst_delay);
   if (Bin& bin = GetBin(index); bin.index == index && !feedback.is_lost) {
-    bin.delay.Add(link, feedback.queue_delay, feedback.unfiltered_delay);
+    const PacketFeedback paced = feedback.SubtractBurstDelay();
+    bin.delay.Add(link, paced.queue_delay, paced.unfiltered_delay);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "congestion/interactive_shaper.h"
 #include "congestion/packet_feedback.h"
 #include "congestion/queue_rate_meter.h"
+#include "congestion/stall_buffer.h"
 #include "wire/priority.h"
 
 namespace vantage {
@@ -26,6 +27,8 @@ class UplinkShaper {
   // Whether a link that has just sent a packet of `priority` may send another.
   bool CanContinueTurn(Instant now, Priority priority);
   void HandlePacketSent(Instant now, Priority priority, size_t size);
+  // Of the packet that was last sent. See PacketFeedback::burst_delay.
+  Duration GetBurstDelay() const { return burst_delay_; }
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
   // See AccessLinkModel.
@@ -53,7 +56,8 @@ class UplinkShaper {
  private:
   static constexpr Duration kBinDuration = 5ms;
 
-  // The packets sent in one interval. Feedback about them arrives at each link's own round trip.
+  // The packets that left the StallBuffer in one interval. Feedback about them arrives at each
+  // link's own round trip.
   struct Bin {
     int64_t index = -1;
     double sent_bytes = 0;
@@ -81,6 +85,11 @@ class UplinkShaper {
   bool is_enabled_;
   AccessLinkModel estimator_;
   TokenBucket budget_;
+  Instant refill_time_ = kDistantPast;
+  // Bulk waits for `budget_`, so only a late event loop can make it overflow.
+  bool is_awaiting_budget_ = false;
+  StallBuffer stall_buffer_;
+  Duration burst_delay_{};
   // Releases bulk whatever the other priorities have used.
   TokenBucket reserved_bulk_budget_;
   size_t waiting_link_count_ = 0;

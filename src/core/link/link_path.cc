@@ -73,7 +73,8 @@ void LinkPath::HandlePacketSent(Priority priority, ReportUrgency urgency, size_t
       sent_packets_,
       {now, sent_bytes_, static_cast<uint16_t>(datagram_size), static_cast<uint16_t>(ip_size),
        pacer_.HandlePacketSent(now, priority, ip_size), std::exchange(is_next_gso_, false),
-       std::exchange(is_next_policy_gso_, false), urgency >= ReportUrgency::kPrompt});
+       std::exchange(is_next_policy_gso_, false), urgency >= ReportUrgency::kPrompt,
+       static_cast<uint16_t>(context_.uplink.GetBurstDelay() / 1us)});
   if (priority == Priority::kUrgent && datagram_size >= kLargePacketSize) {
     large_urgent_end_ = GetNextSequence();
   }
@@ -285,7 +286,8 @@ void LinkPath::HandleFeedback(const SentPacket& packet, const SampledLink& link,
   PacketFeedback feedback{.sample = {packet.send_time, delay.value_or(Duration()), packet.ip_size},
                           .is_lost = !delay,
                           .preceding_bytes = packet.preceding_bytes,
-                          .mark = packet.mark};
+                          .mark = packet.mark,
+                          .burst_delay = packet.burst_delay_us * 1us};
   const bool is_queue_expected = pacer_.GetLargeMessagePacer().ExpectsQueue(packet.send_time);
   feedback.mark.is_behind_burst |= is_queue_expected;
   if (delay) {

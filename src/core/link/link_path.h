@@ -110,6 +110,8 @@ class LinkPath {
     bool is_gso = false;
     bool is_policy_gso = false;
     bool is_eliciting = true;
+    // See PacketFeedback::burst_delay. Zero in a run.
+    uint16_t burst_delay_us = 0;
   };
 
   // `delay` is empty for a lost packet.
