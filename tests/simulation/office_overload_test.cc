@@ -32,17 +32,19 @@ const LabelMetrics& GetLabel(const Metrics& metrics, std::string_view label) {
 
 // Expects that every error is a refusal. The office serves about 250 lookups a second.
 Metrics RunSlowOffice(const std::string& traffic, int duration_s, uint64_t seed = 1,
-                      const Tuning& tuning = {}) {
+                      const std::function<void(Simulator&)>& prepare = {}) {
   const Scenario scenario = MakeTestScenario(
       FormatLargeOffice() + traffic,
       fmt::format("settle_s = 30\nwarmup_s = 0\nduration_s = {}", duration_s), {.seed = seed});
-  WorkloadRunner runner(scenario, {.tuning = tuning,
-                                   .packet_cost = 200us,
+  WorkloadRunner runner(scenario, {.packet_cost = 200us,
                                    .is_single_core = true,
                                    .start_spread = 20s,
                                    .configure = [](NodeIndex /*node*/, NodeConfig& config) {
                                      config.relay_enabled = false;
                                    }});
+  if (prepare) {
+    prepare(runner.GetSimulator());
+  }
   Metrics metrics = runner.Run();
   for (const auto& [code, summary] : runner.GetErrors()) {
     EXPECT_EQ(GetErrorName(code), "overloaded") << "error_count=" << summary.count;
@@ -68,10 +70,26 @@ TEST(OfficeOverloadTest, DeferredSessionsWaitForTheirHandshakesIfTheirStreamsFit
       RunSlowOffice(FormatLookups("start", 30, 0, 8) +
                         FormatTraffic("idle", "home-*", "office",
                                       "streams = 1\nstart_s = [0, 1]\nstop_s = [8, 12]"),
-                    12, /*seed=*/1, {.defer_sessions = true});
+                    12);
   SCOPED_TRACE(FormatTextReport(metrics));
   EXPECT_EQ(GetLabel(metrics, "start").failed_count, 0);
   EXPECT_EQ(metrics.idle_failed_count, 0);
+}
+
+// The lookups take 40% of the office's core, and the stalls 20%.
+TEST(OfficeOverloadTest, StallsOfTheHostCauseNoRefusal) {
+  const auto schedule_stalls = [](Simulator& simulator) {
+    Duration time = 8s;
+    for (const Duration stall : {100ms, 350ms, 50ms, 200ms, 700ms, 150ms, 300ms, 120ms}) {
+      simulator.Schedule(time, [&] { simulator.Pause(kHomeCount); });
+      simulator.Schedule(time + stall, [&] { simulator.Resume(kHomeCount); });
+      time += 5 * stall;
+    }
+  };
+  const Metrics metrics =
+      RunSlowOffice(FormatLookups("before", 100, 0, 8) + FormatLookups("stalls", 100, 8, 20), 20,
+                    /*seed=*/1, schedule_stalls);
+  EXPECT_EQ(GetLabel(metrics, "stalls").failed_count, 0) << FormatTextReport(metrics);
 }
 
 class OfficeLoadTest : public testing::TestWithParam<int> {};

@@ -48,11 +48,9 @@ struct Tuning {
   // Off because accepted requests then take 4 to 20 times their floor; turn it on where the up to
   // 38% more that are served matter more. See journal/queue_time_admission.md.
   bool queue_time_admission = false;
-  // A node that is short of CPU time makes new sessions wait for up to 10 s instead of refusing
-  // them, which halves the failures of a cold start. Off because refusals then come late, against
-  // P5, and fewer streams complete in a deep overload; turn it on for all nodes where offices are
-  // only briefly overloaded and clients do not retry. See journal/cold_start.md.
-  bool defer_sessions = false;
+  // A node that is short of CPU time makes new sessions wait instead of refusing them, if their
+  // handshakes need at most 5 s. See journal/cold_start.md.
+  bool defer_sessions = true;
   // Makes the node shared (CpuLoad) whatever its load, so that small tests cover that behavior.
   bool large_mesh = false;
   // "default"; "direct" uses no relay; "single_path" sends bulk on the interactive route; "naive"

@@ -22,7 +22,10 @@ constexpr int kForegroundBurstCount = 8;
 
 // A link's handshake is refused behind this wait or the maximum count, and a session's behind twice
 // as much. Fewer than the minimum count cannot be the cause of a wait.
-constexpr Duration kMaxLinkWait = 200ms;
+constexpr Duration kMaxLinkWait = 100ms;
+// These replace it if a rejection would fail streams, and for an opener that has been deferred.
+constexpr Duration kMaxUndeferredLinkWait = 200ms;
+constexpr Duration kMaxReturningLinkWait = 400ms;
 constexpr size_t kMaxLinkBacklogCount = 1024;
 constexpr size_t kMinBacklogCount = 32;
 // The time per handshake is the mean of about 256.
@@ -30,6 +33,7 @@ constexpr double kServiceTimeDecay = 1 - (1.0 / 256);
 // Keeps three threads busy between two iterations of a batching event loop.
 constexpr size_t kMaxSubmittedCount = 16;
 constexpr Duration kMinServiceTime = 100us;
+constexpr Duration kMaxServiceTime = 200ms;
 constexpr double kMinDeferringOpenFraction = 0.5;
 // At most 12 MB.
 constexpr size_t kMaxDeferredPacketCount = 8192;
@@ -94,7 +98,7 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
   if (computation->request.needs_reply) {
     context_.runtime.GetRandom().Fill(computation->ephemeral_private_key);
   }
-  if (foreground_budget_.TryConsume(context_.runtime.GetNow())) {
+  if (!IsLoopFull() && foreground_budget_.TryConsume(context_.runtime.GetNow())) {
     computation->Run(members_);
     callback(Authorize(*computation));
     return;
@@ -106,14 +110,17 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
   SubmitComputations();
 }
 
-// The threads compete with the event loop for a core. With Tuning::defer_sessions, they get one
-// handshake per iteration of the loop while events wait, so handshakes use only the CPU time that
-// established sessions leave.
+bool HandshakeService::IsLoopFull() const {
+  return context_.tuning.defer_sessions && context_.load.HasManyLinks() &&
+         context_.load.GetLatestDelay() >= LoadMonitor::kMinLateness;
+}
+
+// Each finished handshake brings a session's first packets and streams. So while events wait for
+// the event loop of a large office, the threads get one handshake per iteration, and new sessions
+// use only the CPU time that established ones leave.
 void HandshakeService::SubmitComputations() {
-  const size_t max_count =
-      context_.load.GetLatestDelay() < LoadMonitor::kMinLateness ? kMaxSubmittedCount : 1;
-  while (!unsubmitted_.empty() && (!context_.tuning.defer_sessions ||
-                                   deferred_packets_.size() - unsubmitted_.size() < max_count)) {
+  const size_t max_count = IsLoopFull() ? 1 : kMaxSubmittedCount;
+  while (!unsubmitted_.empty() && deferred_packets_.size() - unsubmitted_.size() < max_count) {
     auto [computation, callback] = std::move(unsubmitted_.front());
     unsubmitted_.pop_front();
     executor_.Submit([computation, &members = members_] { computation->Run(members); },
@@ -130,18 +137,22 @@ Duration HandshakeService::PredictWait() const {
                                   : Scale(busy_time_, static_cast<double>(count) / finished_count_);
 }
 
-bool HandshakeService::AdmitHandshake(HandshakeKind kind) {
-  const int factor = kind == HandshakeKind::kLink ? 1 : 2;
-  const Instant now = context_.runtime.GetNow();
-  const bool is_admitted = (context_.tuning.defer_sessions ? context_.shedder.AdmitHandshake(now)
-                                                           : context_.shedder.AdmitRequest(now)) &&
-                           deferred_packets_.size() < factor * kMaxLinkBacklogCount &&
-                           PredictWait() <= factor * kMaxLinkWait;
+bool HandshakeService::AdmitHandshake(const RetrySchedule::Opener& opener) {
+  const int factor = std::holds_alternative<SocketAddress>(opener) ? 1 : 2;
+  context_.shedder.CountHandshake();
+  Duration max_wait = context_.tuning.defer_sessions ? kMaxLinkWait : kMaxUndeferredLinkWait;
+  if (retry_schedule_.HasOpener(context_.runtime.GetNow(), opener)) {
+    max_wait = kMaxReturningLinkWait;
+  }
+  const bool is_admitted = deferred_packets_.size() < factor * kMaxLinkBacklogCount &&
+                           PredictWait() <= factor * max_wait;
   context_.counters.handshakes_refused += is_admitted ? 0 : 1;
   return is_admitted;
 }
 
-Duration HandshakeService::ScheduleRetry(int handshake_count) {
+Duration HandshakeService::ScheduleRetry(NodeId opener,
+                                         const std::optional<SocketAddress>& hello_source,
+                                         bool is_first_copy) {
   const Instant now = context_.runtime.GetNow();
   // Below that fraction, the session's streams would only be refused later.
   if (!context_.tuning.defer_sessions ||
@@ -149,7 +160,16 @@ Duration HandshakeService::ScheduleRetry(int handshake_count) {
     return {};
   }
   const Duration service_time = std::max(Scale(busy_time_, 1 / finished_count_), kMinServiceTime);
-  return retry_schedule_.Reserve(now, handshake_count * service_time);
+  const int handshake_count = hello_source ? 2 : 1;
+  const Duration delay =
+      retry_schedule_.Reserve(now, is_first_copy ? handshake_count * service_time : Duration());
+  if (delay > Duration::zero()) {
+    retry_schedule_.AddOpener(now, opener);
+    if (hello_source) {
+      retry_schedule_.AddOpener(now, *hello_source);
+    }
+  }
+  return delay;
 }
 
 Error HandshakeService::MakeBacklogError() const {
@@ -168,7 +188,7 @@ void HandshakeService::FinishPending(Computation& computation, const AcceptCallb
   const Instant now = context_.runtime.GetNow();
   // The bound keeps a pause of the process out of the mean.
   busy_time_ = Scale(busy_time_, kServiceTimeDecay) +
-               std::min(now - std::exchange(busy_until_, now), kMaxLinkWait);
+               std::min(now - std::exchange(busy_until_, now), kMaxServiceTime);
   finished_count_ = (finished_count_ * kServiceTimeDecay) + 1;
   const auto entry = deferred_packets_.extract(computation.request.id);
   deferred_packet_count_ -= entry.mapped().size();

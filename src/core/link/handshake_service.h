@@ -54,13 +54,15 @@ class HandshakeService {
   // kOverloaded if the budget is spent, kDenied if the member's certificate is not acceptable, and
   // kInvalidArgument if the message is not authentic.
   void Accept(Request request, AcceptCallback callback);
-  // Call before Accept(). Returns false if the handshake must be refused for lack of CPU time. A
-  // session may wait longer than a link, which is wasted without it.
-  enum class HandshakeKind : uint8_t { kLink, kSession };
-  bool AdmitHandshake(HandshakeKind kind);
-  // Returns the delay after which the opener of a session that was not admitted should try again,
-  // when it will need `handshake_count` handshakes. Zero if it should refuse its streams instead.
-  Duration ScheduleRetry(int handshake_count);
+  // Call before Accept(), with the source of a link's hello or the node that opens a session.
+  // Returns false if the handshake must be refused for lack of CPU time. A session may wait longer
+  // than a link, which is wasted without it, and a deferred opener longer than a new one.
+  bool AdmitHandshake(const RetrySchedule::Opener& opener);
+  // Returns the delay after which `opener`, whose session was not admitted, should try again. Zero
+  // if it should refuse its streams instead. `hello_source` is set if it needs a link too. Only the
+  // first copy of a setup reserves time.
+  Duration ScheduleRetry(NodeId opener, const std::optional<SocketAddress>& hello_source,
+                         bool is_first_copy);
   Error MakeBacklogError() const;
   // True from Accept() until just before its callback.
   bool IsPending(const HandshakeId& id) const { return deferred_packets_.contains(id); }
@@ -83,6 +85,7 @@ class HandshakeService {
   struct Computation;
 
   Result<Acceptance> Authorize(Computation& computation);
+  bool IsLoopFull() const;
   void SubmitComputations();
   void FinishPending(Computation& computation, const AcceptCallback& callback);
   Duration PredictWait() const;

@@ -36,7 +36,7 @@ struct LinkContext {
   RateMeter own_bulk_send_rate{300ms};
   RateMeter own_bulk_receive_rate{300ms};
   LoadMonitor load;
-  LoadShedder shedder{load};
+  LoadShedder shedder{runtime, load};
   // Until then, offices that have not announced their load count as shared, because another is.
   Instant shared_office_expiry = tuning.large_mesh ? kDistantFuture : kDistantPast;
   TurnLengthSelector turn_length_selector;

@@ -78,6 +78,9 @@ void LinkTable::HandleDatagram(Instant receive_time, const AddressPair& address,
   context_.load.AddDatagram(context_.runtime.GetNow(), receive_time,
                             IsBulkPacket(datagram) ? datagram.size() : 0);
   context_.counters.bytes_received += GetIpSize(address.remote, datagram.size());
+  if (!IsBulkPacket(datagram)) {
+    context_.shedder.MeasureWait(context_.runtime.GetNow(), receive_time);
+  }
   if (!context_.shedder.AdmitDatagram(context_.runtime.GetNow(), receive_time)) {
     ++context_.counters.stale_datagrams;
     return;
@@ -185,7 +188,8 @@ void LinkTable::AnswerUnknownLink(const AddressPair& address, const LinkHeader& 
     ByteReader reader(body);
     const CircuitHeader circuit = ReadCircuitHeader(reader);
     if (reader.IsValid() && circuit.setup && circuit.setup->IsEarly()) {
-      if (const std::optional<Bytes> refusal = circuit_handler_->RefuseSession(circuit)) {
+      if (const std::optional<Bytes> refusal =
+              circuit_handler_->RefuseSession(circuit, address.remote)) {
         writer.WriteBytes(*refusal);
         SendSetupReply(address, SetupType::kSessionRefusal, reply);
       }
@@ -312,7 +316,7 @@ bool LinkTable::HandleHello(const AddressPair& address, ByteView body) {
     ++context_.counters.handshakes_refused;
     return true;
   }
-  if (!handshakes_.AdmitHandshake(HandshakeService::HandshakeKind::kLink)) {
+  if (!handshakes_.AdmitHandshake(address.remote)) {
     hello_drop_time_ = hello_refusal_time_ = context_.runtime.GetNow();
     return true;
   }

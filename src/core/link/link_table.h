@@ -24,7 +24,8 @@ class CircuitHandler {
   virtual bool HandleCircuitPacket(Neighbor& from, const IncomingPayload& payload) = 0;
   virtual void HandleCircuitNotice(Neighbor& from, const CircuitNotice& notice) = 0;
   // `header` is unauthenticated. Returns the circuit packet that refuses its session, if any.
-  virtual std::optional<Bytes> RefuseSession(const CircuitHeader& header) = 0;
+  virtual std::optional<Bytes> RefuseSession(const CircuitHeader& header,
+                                             const SocketAddress& source) = 0;
 };
 
 void SendCircuitNotice(Neighbor& neighbor, const CircuitNotice& notice);

@@ -63,7 +63,10 @@ struct TestNode final : DatagramSink, NeighborObserver, CircuitHandler {
   void HandleCircuitNotice(Neighbor& /*from*/, const CircuitNotice& notice) override {
     notices.push_back(notice.reason);
   }
-  std::optional<Bytes> RefuseSession(const CircuitHeader& /*header*/) override { return {}; }
+  std::optional<Bytes> RefuseSession(const CircuitHeader& /*header*/,
+                                     const SocketAddress& /*source*/) override {
+    return {};
+  }
 
   SocketAddress address;
   Bytes buffer = Bytes(kMaxDatagramSize);

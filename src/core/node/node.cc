@@ -142,8 +142,9 @@ class Node::Components final : public CircuitHandler {
     }
   }
 
-  std::optional<Bytes> RefuseSession(const CircuitHeader& header) override {
-    return sessions.RefuseSession(header.circuit_id, header.setup.value(), /*has_link=*/false);
+  std::optional<Bytes> RefuseSession(const CircuitHeader& header,
+                                     const SocketAddress& source) override {
+    return sessions.RefuseSession(header.circuit_id, header.setup.value(), source);
   }
 
   NodeConfig config;

@@ -33,7 +33,8 @@ void LoadMonitor::AddEvent(Instant now, Instant due_time) {
   if (now - wait_start_time > kMinStallTime) {
     // Stalls that follow each other are the long iterations of an overloaded loop.
     const bool is_isolated = wait_start_time - std::exchange(last_stall_time_, now) > kMinStallTime;
-    stall_end_time_ = is_isolated ? now : stall_end_time_;
+    // Unless it announces the queue, all peers of a node with many links race routes at once.
+    stall_end_time_ = is_isolated && !has_many_links_ ? now : stall_end_time_;
   }
   if (due_time < stall_end_time_ && now < stall_end_time_ + kMinStallTime) {
     return;

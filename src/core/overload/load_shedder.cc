@@ -6,31 +6,33 @@
 namespace vantage {
 namespace {
 
+// A longer wait shows a queue. In an overload it causes a refusal, so that admitted requests stay
+// fast.
+constexpr Duration kTargetWait = 20ms;
 // The peers of a shared node time out 100 ms after the round trip.
-constexpr Duration kMaxWait = 80ms;
-// Replaces it for kOverloadHoldTime after a refusal, so that admitted requests stay fast.
-constexpr Duration kMaxOverloadedWait = 20ms;
-constexpr Duration kOverloadHoldTime = 2s;
-// Replaces it for a queue that a stall of the host explains: one that is younger than
-// kMaxTransientDuration, while requests arrive at under kSurgeFactor times their usual rate plus
-// kSurgeMargin.
-constexpr Duration kMaxTransientWait = 300ms;
-constexpr Duration kMaxTransientDuration = 600ms;
-constexpr double kSurgeFactor = 1.5;
+constexpr Duration kLongWait = 80ms;
+// An overload begins when a queue has stood for the 3 s of P2, or when the node's own work has
+// caused this wait, just before its datagrams become stale.
+constexpr Duration kMaxQueueDuration = 3s;
+constexpr Duration kMaxWorkWait = 300ms;
+// A long wait behind that work suffices if requests arrive at this multiple of their usual rate
+// plus the margin, because each moment without refusals then queues several.
+constexpr double kSurgeFactor = 2;
 constexpr Bandwidth kSurgeMargin = Bandwidth::FromBytesPerSecond(100);
-// The same holds at this many handshakes per stream, which take as much CPU time as the streams.
+// At this many handshakes per request, new sessions explain the surge, and they give way by
+// themselves. The retransmissions after a long stall are no surge either.
 constexpr double kMinHandshakeFraction = 0.25;
+// The overload ends this long after the last refusal that no stall explains.
+constexpr Duration kOverloadHoldTime = 2s;
 
-// Openers send this many times the streams that fit, plus the margin per second, until
-// kOverloadHoldTime after the last refusal.
+// During an overload, openers send this many times the streams that fit, plus the margin per
+// second.
 constexpr double kOpenFactor = 1.3;
 constexpr double kOpenMargin = 30;
-// Above this lateness they send only the margin, since their retries follow the queue.
-constexpr Duration kMaxOpenLateness = 200ms;
 // A stream stands for at most this multiple of the streams that the open fraction explains.
 constexpr double kMaxReportFactor = 2;
 // Below this fraction each stream extends the hold time, whose end would repeat the overload.
-constexpr double kMinFinalOpenFraction = 0.3;
+constexpr double kMinFinalOpenFraction = 0.5;
 constexpr Duration kThrottleExtension = 300ms;
 
 constexpr Duration kMaxDatagramAge = 400ms;
@@ -55,87 +57,80 @@ bool LoadShedder::AdmitDatagram(Instant now, Instant receive_time) {
   return false;
 }
 
+bool LoadShedder::IsInputOverdue() const {
+  return load_.HasManyLinks() && load_.GetLatestDelay() > kLongWait;
+}
+
 Duration LoadShedder::GetAckDelay(Instant now) const {
   return load_.HasManyLinks() ? std::min(load_.GetLateness(now) / 2, kMaxAckDelay) : Duration();
 }
 
-Duration LoadShedder::GetMaxWait(Instant now) const {
-  const bool has_queue = queue_start_time_ < now;
-  // A demand far below the capacity causes no wait, so a stall of the host must not renew the hold.
-  const bool has_demand = offered_rate_.GetRate(now).ToBytesPerSecond() >= stream_capacity_ / 2;
-  if (has_demand && now - refusal_time_ < kOverloadHoldTime) {
-    // Refusals empty the queue often, and it stands again only after two windows of LoadMonitor.
-    return has_queue || GetOpenFraction(now) < 1 ? kMaxOverloadedWait : kMaxWait;
-  }
-  // Handshakes explain the queue, and it ends by itself once they have given way.
-  if (handshake_rate_.GetRate(now) > offered_rate_.GetRate(now) * kMinHandshakeFraction) {
-    return kMaxTransientWait;
-  }
-  const bool is_surge = recent_arrival_rate_.GetRate(arrival_time_) >
-                        (usual_arrival_rate_.GetRate(arrival_time_) * kSurgeFactor) + kSurgeMargin;
-  if (is_surge || now - queue_start_time_ > kMaxTransientDuration) {
-    return kMaxWait;
-  }
-  return has_queue ? kMaxTransientWait : Duration::max();
+bool LoadShedder::IsOverloaded(Instant now) const {
+  return now - overload_time_ < kOverloadHoldTime;
 }
 
-bool LoadShedder::AdmitRequest(Instant now) {
-  const Duration wait = load_.GetLatestDelay();
-  arrival_time_ = std::max(arrival_time_, now - wait);
+// Lindley's recursion, with service times that omit the stalls.
+void LoadShedder::MeasureWait(Instant now, Instant receive_time) {
+  const Instant running_now = GetRunningClock();
+  const Duration service_time = running_now - std::exchange(handling_time_, running_now);
+  const Duration arrival_gap = std::max(receive_time - arrival_time_, Duration());
+  arrival_time_ += arrival_gap;
+  const Duration wait = now - arrival_time_;
+  work_wait_ = std::max(std::min(work_wait_ + service_time - arrival_gap, wait), Duration());
+  drain_time_ = wait <= kTargetWait ? running_now : drain_time_;
+  stall_time_ = wait - work_wait_ > kMaxWorkWait ? running_now : stall_time_;
+}
+
+bool LoadShedder::CanQueueDrain() const {
+  const Bandwidth rate = recent_arrival_rate_.GetRate(arrival_time_);
+  const bool is_surge =
+      rate > (usual_arrival_rate_.GetRate(arrival_time_) * kSurgeFactor) + kSurgeMargin &&
+      handshake_rate_.GetRate(arrival_time_) < rate * kMinHandshakeFraction &&
+      stall_time_ < handling_time_ - kMaxQueueDuration;
+  return work_wait_ <= (is_surge ? kLongWait : kMaxWorkWait) &&
+         handling_time_ - std::min(drain_time_, reply_backlog_time_) <= kMaxQueueDuration;
+}
+
+bool LoadShedder::AdmitRequest(Instant now, bool has_reply_backlog) {
   recent_arrival_rate_.Add(arrival_time_, 1);
   usual_arrival_rate_.Add(arrival_time_, 1);
-  queue_start_time_ = load_.GetDelay(now) < LoadMonitor::kMinLateness ? now : queue_start_time_;
-  if (!load_.HasManyLinks() || wait <= GetMaxWait(now)) {
+  reply_backlog_time_ =
+      has_reply_backlog ? std::min(reply_backlog_time_, handling_time_) : kDistantFuture;
+  if (!load_.HasManyLinks() || (load_.GetLatestDelay() <= kTargetWait && !has_reply_backlog)) {
     return true;
   }
-  RecordRefusal(now);
-  load_.HandleRefusals(now);
-  return false;
-}
-
-bool LoadShedder::AdmitHandshake(Instant now) {
-  handshake_rate_.Add(now, 1);
-  const bool is_admitted = !load_.HasManyLinks() || load_.GetLatestDelay() <= kMaxOverloadedWait ||
-                           load_.GetDelay(now) < LoadMonitor::kMinLateness;
-  if (!is_admitted) {
-    load_.HandleRefusals(now);
+  if (!CanQueueDrain() || (IsOverloaded(now) && (work_wait_ > kTargetWait || has_reply_backlog))) {
+    overload_time_ = now;
+    stream_capacity_ = GetAdmittedStreamsPerSecond();
   }
-  return is_admitted;
-}
-
-void LoadShedder::RecordRefusal(Instant now) {
-  refusal_time_ = now;
-  stream_capacity_ = GetAdmittedStreamsPerSecond(now);
+  // A demand far below the capacity causes no queue.
+  return !IsOverloaded(now) ||
+         (overload_time_ < now &&
+          offered_rate_.GetRate(now).ToBytesPerSecond() < stream_capacity_ / 2);
 }
 
 void LoadShedder::CountStream(Instant now, double offered_count, bool is_admitted) {
   // An opener reports refusals with its next stream, which may follow the overload by seconds.
   offered_rate_.Add(now, std::min(offered_count, kMaxReportFactor / GetOpenFraction(now)));
-  admitted_rate_.Add(now, is_admitted ? 1 : 0);
-  if (!is_admitted) {
-    RecordRefusal(now);
-  }
+  admitted_rate_.Add(GetRunningClock(), is_admitted ? 1 : 0);
   if (GetOpenFraction(now) < kMinFinalOpenFraction) {
-    refusal_time_ = std::max(refusal_time_, now - kOverloadHoldTime + kThrottleExtension);
+    overload_time_ = std::max(overload_time_, now - kOverloadHoldTime + kThrottleExtension);
   }
-  // Bulk that resumed meanwhile would exceed kMaxOverloadedWait, and prolong the refusals.
-  if (now - refusal_time_ < kOverloadHoldTime) {
+  // Bulk that resumed meanwhile would exceed kTargetWait, and prolong the refusals.
+  if (IsOverloaded(now)) {
     load_.HandleRefusals(now);
   }
 }
 
 double LoadShedder::GetOpenFraction(Instant now) const {
-  if (now - refusal_time_ > kOverloadHoldTime) {
+  if (!IsOverloaded(now)) {
     return 1;
   }
   // Behind a long queue, the streams under way take all CPU time, with their retries.
-  const bool has_long_queue =
-      (load_.GetLatestDelay() > kMaxWait && load_.GetDelay(now) >= LoadMonitor::kMinLateness) ||
-      load_.GetLateness(now) > kMaxOpenLateness;
-  const double open_factor = has_long_queue ? 0 : kOpenFactor;
+  const double open_factor = work_wait_ > kLongWait ? 0 : kOpenFactor;
   // When the demand falls, the throttle lowers the admitted rate with it, which must not sustain
   // the throttle.
-  const double capacity = std::max(stream_capacity_, GetAdmittedStreamsPerSecond(now));
+  const double capacity = std::max(stream_capacity_, GetAdmittedStreamsPerSecond());
   const double open_rate = (open_factor * capacity) + kOpenMargin;
   return open_rate / std::max(open_rate, offered_rate_.GetRate(now).ToBytesPerSecond());
 }

@@ -20,8 +20,10 @@ class LoadShedderTest : public ::testing::Test {
          arrival_time_ += interval) {
       now_ = std::max(now_, arrival_time_);
       max_wait_ = std::max(max_wait_, now_ - arrival_time_);
+      runtime_.SetTime(now_, {});
       monitor_.AddEvent(now_, arrival_time_);
-      const bool is_admitted = shedder_.AdmitRequest(now_);
+      shedder_.MeasureWait(now_, arrival_time_);
+      const bool is_admitted = shedder_.AdmitRequest(now_, has_reply_backlog_);
       shedder_.CountStream(now_, 1, is_admitted);
       refusal_count += is_admitted ? 0 : 1;
       now_ += is_admitted ? 1000us : 100us;
@@ -32,8 +34,11 @@ class LoadShedderTest : public ::testing::Test {
   Instant now_ = Instant() + 1h;
   Instant arrival_time_ = now_;
   Duration max_wait_{};
+  bool has_reply_backlog_ = false;
+  SeededRandom random_{1};
+  Runtime runtime_{random_, now_, {}};
   LoadMonitor monitor_;
-  LoadShedder shedder_{monitor_};
+  LoadShedder shedder_{runtime_, monitor_};
 };
 
 TEST_F(LoadShedderTest, OverloadKeepsTheWaitShortAndThrottlesOpenersUntilItEnds) {
@@ -71,7 +76,10 @@ TEST_F(LoadShedderTest, ThrottleEndsOnceTheDemandFallsBelowTheRateThatWasServed)
 
 TEST_F(LoadShedderTest, LongStandingQueueStopsNearlyAllStreams) {
   OfferRequests(2s, 250us);
-  now_ += 200ms;
+  for (int index = 0; index < 20; ++index) {
+    now_ += 10ms;
+    runtime_.SetTime(now_, {});
+  }
   OfferRequests(10ms, 250us);
   EXPECT_LT(shedder_.GetOpenFraction(now_), 0.03);
 }
@@ -82,24 +90,73 @@ TEST_F(LoadShedderTest, QueueOfAStallCausesNoRefusal) {
   EXPECT_EQ(OfferRequests(2s, 1500us), 0);
 }
 
-TEST_F(LoadShedderTest, HandshakesGiveWayBeforeStreams) {
-  OfferRequests(5s, 2ms);
-  EXPECT_TRUE(shedder_.AdmitHandshake(now_));
-  EXPECT_EQ(OfferRequests(200ms, 800us), 0);
-  for (int index = 0; index < 300; ++index) {
-    ASSERT_FALSE(shedder_.AdmitHandshake(now_));
+TEST_F(LoadShedderTest, RepeatedStallsCauseNoRefusalIfTheDemandFits) {
+  for (int index = 0; index < 20; ++index) {
+    now_ += 350ms;
+    EXPECT_EQ(OfferRequests(800ms, 2ms), 0);
   }
-  EXPECT_EQ(OfferRequests(100ms, 500us), 0);
-  EXPECT_GT(max_wait_, 100ms);
+}
+
+TEST_F(LoadShedderTest, StallsThatLeaveTooLittleTimeAreAnOverload) {
+  int refusal_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    now_ += 55ms;
+    refusal_count += OfferRequests(100ms, 2ms);
+  }
+  EXPECT_GT(refusal_count, 0);
+}
+
+TEST_F(LoadShedderTest, StallsDoNotProlongAnOverload) {
+  ASSERT_GT(OfferRequests(2s, 250us), 0);
+  for (int index = 0; index < 10; ++index) {
+    now_ += 100ms;
+    const int refusal_count = OfferRequests(500ms, 2ms);
+    EXPECT_TRUE(index < 5 || refusal_count == 0) << "index=" << index;
+  }
+}
+
+TEST_F(LoadShedderTest, BurstThatDrainsCausesNoRefusal) {
+  OfferRequests(5s, 1300us);
+  EXPECT_EQ(OfferRequests(1100ms, 800us), 0);
+  EXPECT_EQ(OfferRequests(2s, 2ms), 0);
+  EXPECT_GT(max_wait_, 250ms);
   EXPECT_EQ(shedder_.GetOpenFraction(now_), 1);
 }
 
-TEST_F(LoadShedderTest, SingleHandshakeExcusesNoQueueOfStreams) {
+TEST_F(LoadShedderTest, OnlyManyHandshakesExcuseASurge) {
+  OfferRequests(5s, 2ms);
+  for (int index = 0; index < 500; ++index) {
+    shedder_.CountHandshake();
+  }
+  EXPECT_EQ(OfferRequests(80ms, 250us), 0);
+  OfferRequests(10s, 2ms);
+  shedder_.CountHandshake();
+  EXPECT_GT(OfferRequests(80ms, 250us), 0);
+  EXPECT_LT(max_wait_, 100ms);
+}
+
+TEST_F(LoadShedderTest, RetransmissionsAfterALongStallAreNoSurge) {
+  OfferRequests(5s, 2ms);
+  now_ += 350ms;
+  OfferRequests(800ms, 2ms);
+  EXPECT_EQ(OfferRequests(80ms, 250us), 0);
+}
+
+TEST_F(LoadShedderTest, QueueThatStandsForThreeSecondsIsAnOverload) {
   OfferRequests(5s, 2ms);
   OfferRequests(200ms, 800us);
-  EXPECT_FALSE(shedder_.AdmitHandshake(now_));
-  EXPECT_GT(OfferRequests(100ms, 500us), 0);
-  EXPECT_LT(max_wait_, 100ms);
+  EXPECT_EQ(OfferRequests(2800ms, 1ms), 0);
+  EXPECT_GT(OfferRequests(400ms, 1ms), 0);
+  EXPECT_EQ(OfferRequests(1s, 1ms), 0);
+  EXPECT_LE(max_wait_, 20ms);
+}
+
+TEST_F(LoadShedderTest, OnlyALastingBacklogOfRepliesIsAnOverload) {
+  has_reply_backlog_ = true;
+  EXPECT_EQ(OfferRequests(2900ms, 2ms), 0);
+  EXPECT_GT(OfferRequests(200ms, 2ms), 0);
+  has_reply_backlog_ = false;
+  EXPECT_EQ(OfferRequests(1s, 2ms), 0);
 }
 
 TEST_F(LoadShedderTest, OnlyLastingDropsPostponeTimeouts) {

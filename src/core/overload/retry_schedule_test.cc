@@ -17,5 +17,18 @@ TEST(RetryScheduleTest, SpacesRetriesByTheirServiceTimeUpToTheMaximumDelay) {
   EXPECT_EQ(schedule.Reserve(kNow + 1min, 2ms), RetrySchedule::kMinDelay);
 }
 
+TEST(RetryScheduleTest, RemembersADeferredOpenerUntilAfterItsRetry) {
+  RetrySchedule schedule;
+  const Duration delay = schedule.Reserve(kNow, 2ms);
+  schedule.AddOpener(kNow, NodeId{1});
+  EXPECT_TRUE(schedule.HasOpener(kNow + delay + 1s, NodeId{1}));
+  EXPECT_FALSE(schedule.HasOpener(kNow + delay + 1s, NodeId{2}));
+  EXPECT_FALSE(schedule.HasOpener(kNow + 1min, NodeId{1}));
+
+  schedule.Reserve(kNow + 1min, 2ms);
+  schedule.AddOpener(kNow + 1min, NodeId{2});
+  EXPECT_FALSE(schedule.HasOpener(kNow + 1min, NodeId{1}));
+}
+
 }  // namespace
 }  // namespace vantage

@@ -69,7 +69,8 @@ void ResponderSession::CheckOpenerIncarnation() {
 
 bool ResponderSession::IsIgnoringNewRoutes() const {
   const Instant now = runtime_.GetNow();
-  return context_.link_context.shedder.IsDroppingInput(now) && interactive_ != nullptr &&
+  const LoadShedder& shedder = context_.link_context.shedder;
+  return (shedder.IsDroppingInput(now) || shedder.IsInputOverdue()) && interactive_ != nullptr &&
          now - last_receive_time_ < kMaxOverloadSilence;
 }
 

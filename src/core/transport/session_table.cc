@@ -202,8 +202,8 @@ ResponderSession* SessionTable::FindEarlySession(Neighbor& from, const IncomingP
     return nullptr;
   }
   if (context_.handshakes.GetSetupKeys().IsRefused(SetupKeyHint{setup.key_hint}, digest) ||
-      !context_.handshakes.AdmitHandshake(HandshakeService::HandshakeKind::kSession)) {
-    if (const std::optional<Bytes> refusal = RefuseSession(id, setup, /*has_link=*/true)) {
+      !context_.handshakes.AdmitHandshake(setup.opener)) {
+    if (const std::optional<Bytes> refusal = RefuseSession(id, setup, /*hello_source=*/{})) {
       from.SendPayload(PayloadKind::kCircuit, *refusal);
     }
     return nullptr;
@@ -224,7 +224,7 @@ ResponderSession* SessionTable::FindEarlySession(Neighbor& from, const IncomingP
 }
 
 std::optional<Bytes> SessionTable::RefuseSession(CircuitId id, const CircuitSetup& setup,
-                                                 bool has_link) {
+                                                 const std::optional<SocketAddress>& hello_source) {
   const Sha256Digest digest = ComputeSha256(setup.initiation);
   if (setup.responder != context_.own_id || context_.handshakes.IsPending(digest)) {
     return std::nullopt;
@@ -234,10 +234,9 @@ std::optional<Bytes> SessionTable::RefuseSession(CircuitId id, const CircuitSetu
   if (copy_count % kCopiesPerRefusal != 1) {
     return std::nullopt;
   }
-  // The first copy has reserved the time.
-  const int handshake_count = has_link ? 1 : 2;
-  return BuildRejection(id, setup, context_.handshakes.MakeBacklogError(), {},
-                        context_.handshakes.ScheduleRetry(copy_count == 1 ? handshake_count : 0));
+  return BuildRejection(
+      id, setup, context_.handshakes.MakeBacklogError(), {},
+      context_.handshakes.ScheduleRetry(setup.opener, hello_source, copy_count == 1));
 }
 
 ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,

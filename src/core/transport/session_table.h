@@ -38,8 +38,10 @@ class SessionTable {
                     MutableByteView body);
   void HandleNotice(const Neighbor& from, const CircuitNotice& notice);
   // Refuses an early `setup` without its handshake. Returns the circuit packet that says so, unless
-  // the refusal would not be final or an earlier copy of the setup was answered.
-  std::optional<Bytes> RefuseSession(CircuitId id, const CircuitSetup& setup, bool has_link);
+  // the refusal would not be final or an earlier copy of the setup was answered. `hello_source` is
+  // the opener's address if its link was refused too.
+  std::optional<Bytes> RefuseSession(CircuitId id, const CircuitSetup& setup,
+                                     const std::optional<SocketAddress>& hello_source);
 
   // Appends the sessions of one of 256 partitions, over which they are spread evenly.
   void ListSessions(uint8_t partition, std::vector<SessionMetrics>& sessions) const;

@@ -163,7 +163,7 @@ NodeAdmission::Sample NodeAdmission::SampleCpu(const Sample& uplink) {
 bool NodeAdmission::TryPassShedder(const Arrival& arrival) {
   const bool has_backlog =
       context_.load.HasManyLinks() && backlog_bytes_ - route_backlog_bytes_ > kMaxCpuBacklogBytes;
-  const bool is_admitted = context_.shedder.AdmitRequest(GetNow()) && !has_backlog;
+  const bool is_admitted = context_.shedder.AdmitRequest(GetNow(), has_backlog);
   context_.shedder.CountStream(GetNow(), arrival.opened_count + arrival.refused_count, is_admitted);
   return is_admitted;
 }
@@ -175,7 +175,7 @@ OpenLimitFrame NodeAdmission::GetCpuLimit() const {
   }
   OpenLimitFrame limit{.bottleneck = Bottleneck::kCpu};
   limit.open_fraction = context_.shedder.GetOpenFraction(now);
-  limit.capacity = Bandwidth::FromBytesPerSecond(context_.shedder.GetAdmittedStreamsPerSecond(now) *
+  limit.capacity = Bandwidth::FromBytesPerSecond(context_.shedder.GetAdmittedStreamsPerSecond() *
                                                  kCpuStreamSize);
   return limit;
 }
