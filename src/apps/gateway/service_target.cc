@@ -157,13 +157,14 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     if (ShouldReusePorts()) {
       attempt_.reused_port = shared_->recent_ports.TakePort(GetNow());
     }
-    attempt_.will_send = IsLoopback(GetAddress()) && GetStreams().HasUnreadData(stream_);
+    const bool has_request = GetStreams().HasUnreadData(stream_);
+    attempt_.will_send = has_request && IsLoopback(GetAddress());
     if (EventLoop& loop = GetContext().loop; loop.ShouldOffload()) {
       // On loopback, connect() runs both ends of the handshake, which costs as much as ten
       // datagrams. The server gets no data before the stream is accepted.
       task_ = loop.GetOffloadPool().Submit(
-          OffloadPool::TaskKind::kConnection, [this] { attempt_.Run(); },
-          [this] { FinishAttempt(); });
+          has_request ? OffloadPool::TaskKind::kConnection : OffloadPool::TaskKind::kOther,
+          [this] { attempt_.Run(); }, [this] { FinishAttempt(); });
     } else {
       attempt_.Run();
       FinishAttempt();

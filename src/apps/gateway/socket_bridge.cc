@@ -79,7 +79,8 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     if (!may_have_input) {
       socket_.Wait(Readiness::kReadable);
     }
-    CopyData({.input = may_have_input, .output = true});
+    work_ = {.input = may_have_input, .output = true};
+    RunWork();
   }
 
  private:
@@ -93,13 +94,16 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     Duration poll_interval = kMinDrainPollInterval;
   };
 
-  struct Directions {
+  // What the bridge has yet to act on.
+  struct Work {
     bool input = false;
     bool output = false;
+    bool has_socket_failed = false;
+    bool has_datagram = false;
   };
 
   // One of these exists while another thread may use the socket. The kernel reports an error only
-  // once, so every event finishes that call before it uses the socket.
+  // once, so all events wait for that call's completion.
   struct PendingRead {
     DetachedBuffer buffer;
     OffloadedRead read;
@@ -111,24 +115,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   };
 
   void HandleStreamEvents(StreamHandle /*stream*/, StreamEvents events) override {
-    // Its completion continues the output.
-    if (pending_write_ && !events.failed && !events.writable && !events.datagram) {
-      return;
-    }
-    Directions directions = FinishPendingCall();
-    if (events.datagram) {
-      RejectDatagrams();
-      return;
-    }
-    directions.output |= events.failed || (events.readable && !is_output_blocked_);
-    directions.input |= events.writable;
-    // The peer's close then needs no call for the input, so its end of file can be offloaded.
-    if (directions.input && directions.output && input_ == DirectionState::kOpen &&
-        !GetStreams().Write(stream_, {})) {
-      input_ = DirectionState::kDestinationClosed;
-      directions.input = false;
-    }
-    CopyData(directions);
+    work_.output |= events.failed || (events.readable && !is_output_blocked_);
+    work_.input |= events.writable;
+    work_.has_datagram |= events.datagram;
+    RunWork();
   }
 
   // A UDP forward would otherwise keep this stream for as long as its source sends. Destroys this
@@ -142,21 +132,35 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   }
 
   void HandleSocketEvent(Readiness readiness) {
-    Directions directions = FinishPendingCall();
-    if (readiness == Readiness::kFailed) {
-      HandleSocketFailure();
-    }
-    directions.output |= readiness == Readiness::kWritable;
-    directions.input |= readiness == Readiness::kReadable;
-    CopyData(directions);
+    work_.output |= readiness == Readiness::kWritable;
+    work_.input |= readiness == Readiness::kReadable;
+    work_.has_socket_failed |= readiness == Readiness::kFailed;
+    RunWork();
   }
 
   // May destroy this object.
-  void CopyData(Directions directions) {
-    if (directions.output && (directions.input || !TryWriteInBackground())) {
+  void RunWork() {
+    if (pending_read_ || pending_write_) {
+      return;
+    }
+    Work work = std::exchange(work_, {});
+    if (work.has_datagram) {
+      RejectDatagrams();
+      return;
+    }
+    if (work.has_socket_failed) {
+      HandleSocketFailure();
+    }
+    // The peer's close then needs no call for the input, so its end of file can be offloaded.
+    if (work.input && work.output && input_ == DirectionState::kOpen &&
+        !GetStreams().Write(stream_, {})) {
+      input_ = DirectionState::kDestinationClosed;
+      work.input = false;
+    }
+    if (work.output && (work.input || !TryWriteInBackground())) {
       CopyOutput();
     }
-    if (directions.input) {
+    if (work.input) {
       CopyInput();
     }
     if (!pending_read_ && !pending_write_) {
@@ -164,10 +168,9 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
     }
   }
 
-  // Returns the directions that may have more data, for which no event will come.
-  Directions FinishPendingCall() {
-    return {.input = pending_read_ && FinishPendingRead(),
-            .output = pending_write_ && FinishPendingWrite()};
+  void FinishPendingCall() {
+    work_.input |= pending_read_ && FinishPendingRead();
+    work_.output |= pending_write_ && FinishPendingWrite();
   }
 
   // False in the states that Advance() must handle at once.
@@ -181,7 +184,10 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   OffloadPool::Handle OffloadCall(Call& call) {
     return GetContext().loop.GetOffloadPool().Submit(
         OffloadPool::TaskKind::kOther, [&call] { call.Run(); },
-        [this] { CopyData(FinishPendingCall()); });
+        [this] {
+          FinishPendingCall();
+          RunWork();
+        });
   }
 
   void HandleSocketFailure() {
@@ -555,6 +561,7 @@ class SocketBridge final : public GatewayConnection, private StreamHandler {
   std::unique_ptr<HttpExchangeTracker> http_exchange_;
   size_t measured_input_size_ = 0;
   Instant measurement_start_time_ = kDistantPast;
+  Work work_;
   DirectionState input_ = DirectionState::kOpen;
   DirectionState output_ = DirectionState::kOpen;
   bool is_output_blocked_ = false;

@@ -15,6 +15,9 @@ constexpr size_t kMinQueuedMessageCount = 3;
 // queue for long.
 constexpr size_t kMaxQueuedBatchesPerThread = 8;
 constexpr size_t kMinQueueCapacity = 16;
+// Ten times what a batch takes. Its few peers then see a loss, which is better than that all of the
+// node's peers wait for a core that the hypervisor has stopped.
+constexpr Duration kMinStallDuration = 4ms;
 
 }  // namespace
 
@@ -32,13 +35,26 @@ void DatagramSender::Batch::Send() {
   departure_time = ReadMonotonicClock();
 }
 
+void DatagramSender::Batch::SetStage(Stage new_stage) {
+  stage = new_stage;
+  stall_time = stage == Stage::kWriting || stage == Stage::kSending
+                   ? ReadMonotonicClock() + kMinStallDuration
+                   : kDistantFuture;
+}
+
 DatagramSender::DatagramSender(EventLoop& loop, int socket, int family)
     : loop_(loop),
       socket_(socket),
       family_(family),
       current_(std::make_unique<Batch>(socket, family)) {}
 
-DatagramSender::~DatagramSender() { ReclaimBatches(/*max_count=*/0); }
+DatagramSender::~DatagramSender() {
+  for (const std::unique_ptr<Batch>& batch : queue_) {
+    batch->task.Finish();
+  }
+  std::unique_lock lock(mutex_);
+  batch_left_.wait(lock, [this] { return active_count_ == 0; });
+}
 
 void DatagramSender::SendDatagram(const AddressPair& address, size_t size) {
   const size_t message_count = current_->datagrams.GetMessageCount();
@@ -110,25 +126,42 @@ void DatagramSender::QueueCurrentBatch() {
       OffloadPool::TaskKind::kDatagrams, [this, &batch] { WriteAndSend(batch); }, nullptr);
 }
 
-// Once the first batch is written, it has left or another thread is sending it.
 void DatagramSender::ReclaimBatches(size_t max_count) {
-  while (!queue_.empty() && (queue_.size() > max_count || queue_.front()->task.IsDone())) {
-    queue_.front()->task.Finish();
-    std::unique_lock lock(mutex_);
-    if (queue_.size() <= max_count && queue_.front()->stage != Stage::kSent) {
-      return;
+  const size_t old_free_count = free_batches_.size();
+  std::unique_lock lock(mutex_);
+  for (auto entry = queue_.begin(); entry != queue_.end();) {
+    Batch& batch = **entry;
+    if (batch.stage == Stage::kSent) {
+      batch.task.Detach();
+      free_batches_.push_back(std::move(*entry));
+      entry = queue_.erase(entry);
+    } else if (batch.destinations.none()) {
+      ++entry;
+    } else if (loop_.IsBatching() && ReadMonotonicClock() >= batch.stall_time) {
+      batch.destinations.reset();
+      SendWrittenBatches(lock);
+    } else if (queue_.size() <= max_count) {
+      break;
+    } else if (batch.stage == Stage::kUnwritten) {
+      lock.unlock();
+      batch.task.Finish();
+      lock.lock();
+    } else {
+      batch_left_.wait_for(lock, kMinStallDuration);
     }
-    batch_left_.wait(lock, [this] { return queue_.front()->stage == Stage::kSent; });
-    free_batches_.push_back(std::move(queue_.front()));
-    queue_.pop_front();
-    lock.unlock();
-    RecordDeparture(*free_batches_.back());
+  }
+  lock.unlock();
+  for (const std::unique_ptr<Batch>& batch : std::span(free_batches_).subspan(old_free_count)) {
+    RecordDeparture(*batch);
   }
 }
 
 void DatagramSender::RecordDeparture(Batch& batch) {
-  last_departure_time_ = std::max(last_departure_time_, batch.departure_time);
-  send_delays_.AddBatch(batch.first_send_time, last_departure_time_);
+  // The log needs the batches in their order.
+  if (batch.destinations.any()) {
+    last_departure_time_ = std::max(last_departure_time_, batch.departure_time);
+    send_delays_.AddBatch(batch.first_send_time, last_departure_time_);
+  }
   drop_count_ += batch.drop_count;
   batch.run_parts.clear();
   batch.destinations.reset();
@@ -138,15 +171,27 @@ void DatagramSender::RecordDeparture(Batch& batch) {
 // No thread waits for another. One that finds its batch behind an unsent one leaves it to the
 // thread that sends that one.
 void DatagramSender::WriteAndSend(Batch& batch) {
-  batch.WriteRuns();
   std::unique_lock lock(mutex_);
-  batch.stage = Stage::kWritten;
+  ++active_count_;
+  if (!batch.run_parts.empty()) {
+    batch.SetStage(Stage::kWriting);
+    lock.unlock();
+    batch.WriteRuns();
+    lock.lock();
+  }
+  batch.SetStage(Stage::kWritten);
+  SendWrittenBatches(lock);
+  --active_count_;
+  batch_left_.notify_one();
+}
+
+void DatagramSender::SendWrittenBatches(std::unique_lock<std::mutex>& lock) {
   while (Batch* sendable = FindSendableBatch()) {
-    sendable->stage = Stage::kSending;
+    sendable->SetStage(Stage::kSending);
     lock.unlock();
     sendable->Send();
     lock.lock();
-    sendable->stage = Stage::kSent;
+    sendable->SetStage(Stage::kSent);
     batch_left_.notify_one();
   }
 }

@@ -16,7 +16,8 @@ namespace vantage {
 
 // Sends the datagrams of one UDP socket in batches. While the event loop is busy, its OffloadPool
 // encrypts and sends them. Its threads work in parallel, but a batch leaves only after every
-// earlier one that shares a destination with it, so each peer gets its datagrams in order.
+// earlier one that shares a destination with it, so each peer gets its datagrams in order. Only a
+// batching loop gives up that order, for a batch whose thread has stalled.
 class DatagramSender {
  public:
   // `socket` is of `family`, and must outlive the sender.
@@ -41,7 +42,7 @@ class DatagramSender {
   uint64_t GetDropCount() const { return drop_count_; }
 
  private:
-  enum class Stage : uint8_t { kUnwritten, kWritten, kSending, kSent };
+  enum class Stage : uint8_t { kUnwritten, kWriting, kWritten, kSending, kSent };
 
   // Consecutive packets of a run, for which a batch has only reserved `output`.
   struct RunPart {
@@ -54,18 +55,22 @@ class DatagramSender {
     Batch(int socket, int family) : datagrams(socket, family) {}
     void WriteRuns() const;
     void Send();
+    void SetStage(Stage new_stage);
 
     DatagramBatch datagrams;
     // Only the event loop may destroy them.
     std::vector<RunPart> run_parts;
-    // By hash. A collision only orders batches that need no order.
+    // By hash. A collision only orders batches that need no order. Empty once later batches may
+    // overtake this one.
     std::bitset<512> destinations;
     // The Runtime's time at the first datagram.
     Instant first_send_time;
     Instant departure_time;
     size_t drop_count = 0;
-    // Guarded by `mutex_` while the batch is queued.
+    // Guarded by `mutex_` while the batch is queued, as is `destinations`.
     Stage stage = Stage::kUnwritten;
+    // While the stage is kWriting or kSending: when its thread counts as stalled.
+    Instant stall_time = kDistantFuture;
     OffloadPool::Handle task;
   };
 
@@ -75,6 +80,8 @@ class DatagramSender {
   void RecordDeparture(Batch& batch);
   // Any thread may call it.
   void WriteAndSend(Batch& batch);
+  // The same holds here. `lock` holds `mutex_`.
+  void SendWrittenBatches(std::unique_lock<std::mutex>& lock);
   // Returns the first written batch whose predecessors to the same peers have left, or null.
   Batch* FindSendableBatch() const;
 
@@ -89,6 +96,8 @@ class DatagramSender {
 
   std::mutex mutex_;
   std::condition_variable batch_left_;
+  // The calls of WriteAndSend(), which may outlast their own batch.
+  size_t active_count_ = 0;
   // Only the event loop changes it.
   std::deque<std::unique_ptr<Batch>> queue_;
 };

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <list>
 
 #include "io/mesh_socket.h"
@@ -87,6 +88,47 @@ TEST_P(DatagramSenderTest, WritesEveryPacketAndKeepsTheOrderOfEachPeer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, DatagramSenderTest, testing::Values(0, 1, 4));
+
+// Stalls the thread that writes it.
+struct StallingRun final : PacketRun {
+  StallingRun() : PacketRun(/*packet_count=*/1, kDatagramSize) {}
+
+  void WritePacket(size_t /*index*/, MutableByteView output) const override {
+    stall_start.set_value();
+    stall_end.get_future().wait();
+    WriteDatagram(kOvertakingCount, output);
+  }
+
+  // More batches than the sender queues.
+  static constexpr uint64_t kOvertakingCount = 40;
+  mutable std::promise<void> stall_start;
+  mutable std::promise<void> stall_end;
+};
+
+TEST(StalledDatagramSenderTest, BatchingLoopOvertakesTheBatchOfAStalledThread) {
+  EventLoop loop(/*min_busy_load=*/0, /*max_thread_count=*/1);
+  const Descriptor socket = MeshSocket::Bind(SocketAddress::FromIpv4(INADDR_LOOPBACK, 0)).value();
+  DatagramSender sender(loop, socket.Get(), AF_INET);
+  Peer peer(loop);
+  const auto run = std::make_shared<StallingRun>();
+  sender.SendRun({.remote = peer.socket.GetAddress()}, run);
+  sender.Flush();
+  run->stall_start.get_future().wait();
+
+  loop.SetBatchInterval(1ms, kDistantFuture);
+  while (peer.sent_count < StallingRun::kOvertakingCount) {
+    SendTurn(sender, peer, /*run_length=*/1);
+    SendTurn(sender, peer, /*run_length=*/0);
+    SendTurn(sender, peer, /*run_length=*/0);
+  }
+  EXPECT_TRUE(RunLoopUntil(loop, [&] {
+    sender.Flush();
+    return peer.received_count == peer.sent_count;
+  }));
+  run->stall_end.set_value();
+  EXPECT_TRUE(RunLoopUntil(loop, [&] { return peer.received_count > peer.sent_count; }));
+  EXPECT_EQ(peer.wrong_count, 0);
+}
 
 }  // namespace
 }  // namespace vantage

@@ -1,6 +1,7 @@
 #include "io/offload_pool.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "io/system.h"
@@ -99,19 +100,19 @@ void OffloadPool::StartTurn(Instant now, bool is_batching) {
 }
 
 void OffloadPool::CompleteConnections(Instant deadline) {
-  for (const std::shared_ptr<Task>& task : outstanding_) {
-    if (task->kind != TaskKind::kConnection || task->state == State::kDone) {
-      continue;
-    }
-    const Duration timeout = deadline - ReadMonotonicClock();
-    if (timeout <= Duration::zero()) {
-      break;
-    }
-    if (TryClaim(*task)) {
+  auto connections = outstanding_ | std::views::filter([](const std::shared_ptr<Task>& task) {
+                       return task->kind == TaskKind::kConnection;
+                     });
+  for (const std::shared_ptr<Task>& task : connections) {
+    if (ReadMonotonicClock() < deadline && TryClaim(*task)) {
       task->work();
-    } else {
+    }
+  }
+  for (const std::shared_ptr<Task>& task : connections) {
+    if (task->state == State::kRunning && ReadMonotonicClock() < deadline) {
       std::unique_lock lock(mutex_);
-      task_done_.wait_for(lock, timeout, [&] { return task->state == State::kDone; });
+      task_done_.wait_for(lock, deadline - ReadMonotonicClock(),
+                          [&] { return task->state == State::kDone; });
     }
   }
   CompleteFinishedTasks(/*only_connections=*/true);
