@@ -116,10 +116,11 @@ class Release:
         with self._lock, (self._network.get_node_directory(node) / "fetch.log").open("wb") as log:
             if self._is_stopped.is_set():
                 return
+            # Linux divides the CPU among sessions, and each daemon has its own.
             process = subprocess.Popen(
                 ["setpriv", "--pdeathsig=KILL",
                  *self._network.wrap_command(node, self._commands[node])],
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
             self._processes[node] = process
         status = process.wait()
         if not self._is_stopped.is_set():
