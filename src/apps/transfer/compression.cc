@@ -82,13 +82,13 @@ bool IsSampleCompressible(ByteView block) {
 
 }  // namespace
 
-std::optional<Bytes> CompressBlock(ByteView block) {
+std::optional<Bytes> CompressBlock(ByteView block, int max_level) {
   static LevelController controller;
   if (block.size() < kMinBlockSize || !IsSampleCompressible(block)) {
     return std::nullopt;
   }
   const Clock::time_point start_time = Clock::now();
-  std::optional<Bytes> frame = Compress(block, controller.GetLevel());
+  std::optional<Bytes> frame = Compress(block, std::min(controller.GetLevel(), max_level));
   controller.AddBusyTime(start_time);
   return frame;
 }

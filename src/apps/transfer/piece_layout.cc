@@ -11,6 +11,9 @@ namespace {
 // The origin sends a smaller version in about the time that finding peers takes.
 constexpr uint64_t kMinDistributedSize = uint64_t{4} << 20;
 constexpr size_t kMaxPieceChunkCount = 8 * swarm::kMaxSelectionSize;
+// Each member compresses all that it serves. Level 8 would save 1% more of the bytes, and add more
+// CPU time than sending them takes. See journal/cpu_of_a_home.md.
+constexpr int kMaxPieceLevel = 6;
 
 // The last byte of a payload.
 enum class PieceEncoding : uint8_t { kRaw = 0, kCompressed = 1 };
@@ -72,7 +75,7 @@ Bytes PieceLayout::ReadPiece(swarm::PieceIndex index, ByteView selection,
       return {};
     }
   }
-  if (std::optional<Bytes> compressed = CompressBlock(writer.GetWritten())) {
+  if (std::optional<Bytes> compressed = CompressBlock(writer.GetWritten(), kMaxPieceLevel)) {
     compressed->push_back(static_cast<uint8_t>(PieceEncoding::kCompressed));
     return std::move(*compressed);
   }
