@@ -59,6 +59,9 @@ class Holding final : private swarm::DownloadObserver {
   void KeepRecord();
 
  private:
+  // While the command lags, each backlog would otherwise fault in new memory.
+  static constexpr size_t kRetainedOutputSize = size_t{16} << 20;
+
   void HandleReadiness(Readiness readiness);
   Result<> ReadInput();
   Result<> HandleFrame(transfer::PeerFrame type, ByteView payload);
@@ -77,7 +80,7 @@ class Holding final : private swarm::DownloadObserver {
   const Context& context_;
   std::optional<WatchedDescriptor> socket_;
   swarm::FrameParser parser_{transfer::kMaxPeerFrameSize};
-  ByteQueue output_;
+  ByteQueue output_{kRetainedOutputSize};
   // The one that came with the last read.
   Descriptor passed_descriptor_;
 

@@ -3,7 +3,9 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <unordered_map>
 
+#include "base/address_hash.h"
 #include "base/datagram_sink.h"
 #include "base/timer.h"
 
@@ -80,7 +82,7 @@ class PortFallback final : public DatagramSink {
   std::map<SocketId, Socket> sockets_;
   // In one of `sockets_`.
   bool has_unflushed_output_ = false;
-  std::map<SocketAddress, Peer> peers_;
+  std::unordered_map<SocketAddress, Peer, AddressHash> peers_;
   Timer cleanup_timer_;
 };
 

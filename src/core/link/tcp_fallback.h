@@ -5,8 +5,10 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
+#include "base/address_hash.h"
 #include "base/datagram_sink.h"
 #include "base/timer.h"
 #include "base/tunnel_sockets.h"
@@ -131,7 +133,7 @@ class TcpFallback final : public DatagramSink, public TunnelHandler {
   PortLookup list_ports_;
   // A policer limits the sum of the home's traffic, which failovers move between peers.
   ThrottleDetector throttle_{runtime_.GetNow()};
-  std::map<SocketAddress, Peer> peers_;
+  std::unordered_map<SocketAddress, Peer, AddressHash> peers_;
   // The peer of each dialled tunnel.
   std::map<TunnelId, SocketAddress> owners_;
   Timer cleanup_timer_{runtime_, [this] { RemoveIdlePeers(); }};

@@ -168,7 +168,10 @@ void MeshSocket::DeliverMessage(const ReceivedMessage& message) {
 void MeshSocket::ScheduleRead(std::optional<Instant> read_time) {
   socket_.Wait(Readiness::kReadable);
   read_timer_.ArmAt(read_time.value_or(kDistantFuture));
-  const Instant early_time = RoundUpToTick(loop_.GetRuntime().GetNow() + 1ns);
+  // More frequent reads would split the bursts, whose first packets cost the most.
+  const Runtime& runtime = loop_.GetRuntime();
+  const Instant early_time =
+      runtime.GetBatchGrid().RoundUpToTick(RoundUpToTick(runtime.GetNow() + 1ns));
   early_read_timer_.ArmLazilyAt(read_time > early_time ? early_time : kDistantFuture);
   if (read_time) {
     bulk_socket_.CancelWaits();
