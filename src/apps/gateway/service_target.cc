@@ -15,6 +15,8 @@ namespace vantage {
 namespace {
 
 constexpr size_t kMaxPendingCount = 1024;
+// Beyond this the loop connects too, so that a burst of streams does not reach kMaxPendingCount.
+constexpr size_t kMaxOffloadedCount = 512;
 // Per address. Covers two retransmissions of the SYN.
 constexpr Duration kConnectTimeout = 5s;
 // An abandoned attempt of this age counts as silence (RFC 8305, section 5).
@@ -159,7 +161,8 @@ class ServiceTarget::PendingConnection final : public GatewayConnection, private
     }
     const bool has_request = GetStreams().HasUnreadData(stream_);
     attempt_.will_send = has_request && IsLoopback(GetAddress());
-    if (EventLoop& loop = GetContext().loop; loop.ShouldOffload()) {
+    if (EventLoop& loop = GetContext().loop;
+        shared_->pending_count <= kMaxOffloadedCount && loop.ShouldOffload()) {
       // On loopback, connect() runs both ends of the handshake, which costs as much as ten
       // datagrams. The server gets no data before the stream is accepted.
       task_ = loop.GetOffloadPool().Submit(

@@ -9,8 +9,10 @@
 namespace vantage {
 namespace {
 
-// Over 10 ms of work for one thread.
-constexpr size_t kMaxOutstandingCount = 256;
+// A few milliseconds of work for one thread.
+constexpr size_t kMaxQueuedCount = 64;
+// Finished tasks count too, until the next turn.
+constexpr size_t kMaxOutstandingCount = 4096;
 // A batching loop wakes a thread before its turn ends for this many tasks.
 constexpr size_t kMaxUnannouncedCount = 8;
 // Reading a thread's CPU time is a system call.
@@ -57,7 +59,8 @@ bool OffloadPool::HasRoom() {
     }
     threads_.push_back(std::move(thread));
   }
-  return !threads_.empty() && outstanding_.size() < kMaxOutstandingCount;
+  return !threads_.empty() && queued_count_ < kMaxQueuedCount &&
+         outstanding_.size() < kMaxOutstandingCount;
 }
 
 // A wake-up takes as long as building several packets, so the threads wake each other.
@@ -71,8 +74,9 @@ OffloadPool::Handle OffloadPool::Submit(TaskKind kind, std::function<void()> wor
   task.has_completion = completion != nullptr;
   task.completion = std::move(completion);
   std::unique_lock lock(mutex_);
-  const bool are_threads_idle = running_count_ == 0 && SelectQueue() == nullptr;
+  const bool are_threads_idle = running_count_ == 0 && queued_count_ == 0;
   queues_[static_cast<size_t>(kind)].push_back(task);
+  ++queued_count_;
   lock.unlock();
   unannounced_count_ += are_threads_idle || unannounced_count_ > 0 ? 1 : 0;
   if (!is_batching_ || kind == TaskKind::kDatagrams || unannounced_count_ >= kMaxUnannouncedCount) {
@@ -128,6 +132,7 @@ bool OffloadPool::TryClaim(Task& task) {
     return false;
   }
   queues_[static_cast<size_t>(task.kind)].erase(TaskQueue::s_iterator_to(task));
+  --queued_count_;
   task.state = State::kDone;
   return true;
 }
@@ -155,26 +160,23 @@ void OffloadPool::CompleteFinishedTasks(bool only_connections) {
   finished_.clear();
 }
 
-OffloadPool::TaskQueue* OffloadPool::SelectQueue() {
-  const auto queue = std::ranges::find_if_not(queues_, &TaskQueue::empty);
-  return queue == queues_.end() ? nullptr : &*queue;
-}
-
 void OffloadPool::RunTasks() {
   RequestShortTimeSlices();
   Instant measurement_time = ReadMonotonicClock();
   Duration cpu_time = ReadThreadCpuTime();
   std::unique_lock lock(mutex_);
   while (true) {
-    task_queued_.wait(lock, [this] { return is_stopping_ || SelectQueue() != nullptr; });
+    task_queued_.wait(lock, [this] { return is_stopping_ || queued_count_ > 0; });
     if (is_stopping_) {
       return;
     }
-    Task& task = SelectQueue()->front();
-    SelectQueue()->pop_front();
+    TaskQueue& queue = *std::ranges::find_if_not(queues_, &TaskQueue::empty);
+    Task& task = queue.front();
+    queue.pop_front();
+    --queued_count_;
     task.state = State::kRunning;
     ++running_count_;
-    const bool has_backlog = SelectQueue() != nullptr;
+    const bool has_backlog = queued_count_ > 0;
     lock.unlock();
     if (has_backlog) {
       task_queued_.notify_one();

@@ -69,7 +69,7 @@ class OffloadPool {
   // Finishes the work of detached tasks, without their completions. No handle may remain.
   ~OffloadPool();
 
-  // False if no thread can run, or so many tasks are outstanding that the loop should help.
+  // False if no thread can run, or so many tasks are queued that the loop should help.
   bool HasRoom();
   size_t GetThreadCount() const { return threads_.size(); }
   bool IsEmpty() const { return outstanding_.empty(); }
@@ -109,8 +109,6 @@ class OffloadPool {
   void WaitUntilDone(const Task& task);
   // Of the finished tasks, or only of those of kind kConnection.
   void CompleteFinishedTasks(bool only_connections);
-  // Returns the most urgent queue that has a task, or null.
-  TaskQueue* SelectQueue();
   void RunTasks();
 
   size_t max_thread_count_;
@@ -129,6 +127,7 @@ class OffloadPool {
   std::condition_variable task_done_;
   // By TaskKind.
   std::array<TaskQueue, 3> queues_;
+  std::atomic<size_t> queued_count_ = 0;
   size_t running_count_ = 0;
   bool is_stopping_ = false;
   // They start when they are first needed.

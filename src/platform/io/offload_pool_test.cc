@@ -29,11 +29,19 @@ TEST(OffloadPoolTest, WorkRunsOnceAndItsCompletionOnTheLoop) {
                 [&] { completed_count += run_count; })
             .Detach();
       }
-      EXPECT_LE(submitted_count - completed_count, 256);
       return completed_count >= run_counts.size();
     }));
     EXPECT_EQ(run_counts, std::vector(run_counts.size(), 1));
   }
+}
+
+TEST(OffloadPoolTest, FinishedTasksLeaveRoomDuringALongTurn) {
+  OffloadPool pool(/*max_thread_count=*/1, [] {});
+  size_t task_count = 0;
+  for (; pool.HasRoom() && task_count < 10'000; ++task_count) {
+    pool.Submit(kOther, [] {}, nullptr).Finish();
+  }
+  EXPECT_EQ(task_count, 4096);
 }
 
 // Its only thread is inside a task until ResumeThread().
@@ -81,6 +89,14 @@ TEST_F(StalledOffloadPoolTest, LoopTakesBackWorkThatHasWaited) {
 
   pool.StartTurn(ReadMonotonicClock() + OffloadPool::kMaxQueueTime, /*is_batching=*/true);
   EXPECT_EQ(log, "aA");
+}
+
+TEST_F(StalledOffloadPoolTest, QueueIsBounded) {
+  size_t task_count = 0;
+  for (; pool.HasRoom(); ++task_count) {
+    pool.Submit(kOther, [] {}, nullptr).Detach();
+  }
+  EXPECT_EQ(task_count, 64);
 }
 
 TEST_F(StalledOffloadPoolTest, LoopCompletesOnlyConnectionsBeforeItSleeps) {
