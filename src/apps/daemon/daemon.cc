@@ -191,7 +191,12 @@ class Daemon {
           enrolment_.emplace(GetView(), identity_, sockets_.GetSink(), *local_api_);
           groups_.emplace(GetView(), *local_api_);
           membership_logger_.emplace(GetView());
-          peer_service_.emplace(loop_, *node_, identity_, config_);
+          peer_service_.emplace(loop_, *node_, identity_, config_, [this] {
+            const size_t max_count = gateway_->GetMaxSocketCount();
+            return max_count - std::min(max_count, gateway_->GetSocketCount());
+          });
+          gateway_->SetServedFileCounter(
+              [this] { return peer_service_ ? peer_service_->CountDescriptors() : 0; });
           if (const Result<> status = peer_service_->Listen(); !status) {
             spdlog::warn("downloads cannot use peers: {}", status.error().message);
           }

@@ -40,6 +40,10 @@ class Gateway {
   // Resets all connections, and closes the UDP forwards.
   void ResetConnections();
 
+  // See GatewayContext::count_served_files.
+  void SetServedFileCounter(std::function<size_t()> counter) {
+    context_.count_served_files = std::move(counter);
+  }
   size_t GetSocketCount() const { return context_.socket_count; }
   size_t GetMaxSocketCount() const { return context_.GetSocketLimit(); }
   const FailureLog& GetFailures() const { return context_.failures; }

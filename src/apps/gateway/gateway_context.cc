@@ -1,6 +1,13 @@
 #include "gateway/gateway_context.h"
 
+#include <algorithm>
+
 namespace vantage {
+
+size_t GatewayContext::GetSocketLimit() const {
+  const size_t limit = max_socket_count - resolver_descriptor_count;
+  return limit - std::min(limit, count_served_files ? count_served_files() : 0);
+}
 
 Result<> GatewayContext::CheckSocketLimit() const {
   if (socket_count < GetSocketLimit()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 
 #include "base/error.h"
 #include "gateway/failure_log.h"
@@ -18,7 +19,7 @@ class HostDirectory;
 struct GatewayContext {
   // Fails with kOverloaded if one more socket would exceed GetSocketLimit().
   Result<> CheckSocketLimit() const;
-  size_t GetSocketLimit() const { return max_socket_count - resolver_descriptor_count; }
+  size_t GetSocketLimit() const;
 
   EventLoop& loop;
   StreamHost& streams;
@@ -34,6 +35,8 @@ struct GatewayContext {
   size_t socket_count = 0;
   // Of the listeners on the names' ports. At most half of `max_socket_count`.
   size_t resolver_descriptor_count = 0;
+  // Returns the descriptors that the files of served builds take from `max_socket_count`.
+  std::function<size_t()> count_served_files;
   // Reads of sockets that the loop has offloaded.
   size_t pending_read_count = 0;
   // They outlive the forward or service that created them, so a reload does not end them.

@@ -21,12 +21,13 @@ constexpr Duration kMaintenanceIntervalPerFile = 100us;
 }  // namespace
 
 PeerService::PeerService(EventLoop& loop, Node& node, const Identity& identity,
-                         const Config& config)
+                         const Config& config, std::function<size_t()> count_free_descriptors)
     : loop_(loop),
       config_(config),
       own_id_(identity.certificate.GetId()),
       max_descriptor_count_(
           CanPassDescriptors() ? std::min(RaiseDescriptorLimit() / 2, kMaxDescriptorCount) : 0),
+      count_free_descriptors_(std::move(count_free_descriptors)),
       host_(loop.GetRuntime(), node, identity.signing_key),
       context_{loop,
                host_,
@@ -85,6 +86,14 @@ void PeerService::Stop() {
 boost::json::object PeerService::GetStatus() const {
   return {{"served_bytes", host_.GetServedSize()},
           {"version_count", std::ranges::count_if(holdings_, &Holding::IsServingVersion)}};
+}
+
+size_t PeerService::CountDescriptors() const {
+  size_t count = 0;
+  for (const Holding& holding : holdings_) {
+    count += holding.CountDescriptors();
+  }
+  return count;
 }
 
 Result<> PeerService::Listen() {
@@ -152,7 +161,7 @@ size_t PeerService::EvictHoldings(uint64_t file_count) {
   }
   const size_t free_count =
       max_descriptor_count_ - std::min(max_descriptor_count_, descriptor_count);
-  return std::min(needed_count, free_count);
+  return std::min({needed_count, free_count, count_free_descriptors_()});
 }
 
 void PeerService::RunMaintenance() {

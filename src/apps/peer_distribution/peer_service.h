@@ -16,7 +16,9 @@ namespace vantage {
 class PeerService {
  public:
   // The references must outlive the service. `config` is read whenever a reader is checked.
-  PeerService(EventLoop& loop, Node& node, const Identity& identity, const Config& config);
+  // Served files share their descriptors with connections, and leave `count_free_descriptors()`.
+  PeerService(EventLoop& loop, Node& node, const Identity& identity, const Config& config,
+              std::function<size_t()> count_free_descriptors);
   PeerService(const PeerService&) = delete;
   PeerService& operator=(const PeerService&) = delete;
   ~PeerService() { Stop(); }
@@ -27,6 +29,8 @@ class PeerService {
   void Reconfigure(const NodeConfig& node_config);
   // Leaves every swarm. The readers continue with other sources.
   void Stop();
+  // Those that served files have, or that running commands may pass.
+  size_t CountDescriptors() const;
   boost::json::object GetStatus() const;
   // The result may run on any other thread, also after the service's end.
   transfer::SnapshotPublisher GetPublisher() { return publisher_.GetCallback(); }
@@ -44,6 +48,7 @@ class PeerService {
   const Config& config_;
   const NodeId own_id_;
   const size_t max_descriptor_count_;
+  const std::function<size_t()> count_free_descriptors_;
   swarm::SwarmHost host_;
   const Holding::Context context_;
   SharePublisher publisher_;
