@@ -113,8 +113,6 @@ def test_lone_reader_uses_only_the_origins_stream(cluster, office, home, build):
     wait_until(lambda: get_version_count(home) == 1, "the daemon holds the version")
 
 
-@mark_known_bug("a second plan does not copy from files that are already staged",
-                is_deterministic=False)
 def test_readers_serve_each_other_while_they_download(cluster, office, home, reader, build):
     readers = [home, reader, cluster.add_node("paris", "office", ["--group", "artists"])]
     cluster.start()
@@ -130,7 +128,7 @@ def test_readers_serve_each_other_while_they_download(cluster, office, home, rea
     assert office.read_log().count("result=peers") == 1
     wait_until(lambda: office.read_log().count("result=ok") == 2, "the origin logs the others")
     assert get_served_bytes(readers[2]) > 0
-    check_promise(first_size <= 1.01 * BUILD_SIZE, f"{first_size=}")
+    assert first_size <= 1.01 * BUILD_SIZE
 
 
 @pytest.mark.parametrize("reaches_swarm", [True, False])

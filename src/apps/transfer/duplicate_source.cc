@@ -14,18 +14,26 @@ constexpr size_t kMaxRequestCount = 250'000;
 
 }  // namespace
 
-Result<> DuplicateSource::FetchChunks(ChunkRequest& request) {
+Result<uint64_t> DuplicateSource::AddChunks(const LocatedSegment& located) {
   uint64_t duplicate_mask = 0;
   const auto add_chunk = [&](size_t index, uint64_t offset, const Chunk& chunk) {
     if (chunk.size >= kMinChunkSizeToCopy &&
         database_.RunStatement("INSERT OR IGNORE INTO chunks VALUES(?, ?, ?)",
-                               ByteReader(chunk.digest).ReadU64(), request.located.path,
-                               offset) == 0) {
-      duplicate_mask |= request.chunk_mask & (uint64_t{1} << index);
+                               ByteReader(chunk.digest).ReadU64(), located.path, offset) == 0) {
+      duplicate_mask |= uint64_t{1} << index;
     }
     return database_.GetStatus();
   };
-  RETURN_IF_ERROR(VisitChunks(request.located, UINT64_MAX, add_chunk));
+  return VisitChunks(located, UINT64_MAX, add_chunk).map([&] { return duplicate_mask; });
+}
+
+Result<> DuplicateSource::AddStagedSegment(const LocatedSegment& located) {
+  return AddChunks(located).map([](uint64_t) {});
+}
+
+Result<> DuplicateSource::FetchChunks(ChunkRequest& request) {
+  ASSIGN_OR_RETURN(uint64_t duplicate_mask, AddChunks(request.located));
+  duplicate_mask &= request.chunk_mask;
   if (duplicate_mask != 0 && requests_.size() < kMaxRequestCount) {
     request.chunk_mask &= ~duplicate_mask;
     requests_.push_back({request.file, request.located, duplicate_mask});

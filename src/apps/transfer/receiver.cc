@@ -1,7 +1,6 @@
 #include "transfer/receiver.h"
 
 #include "base/text.h"
-#include "transfer/duplicate_source.h"
 #include "transfer/early_data.h"
 #include "transfer/file_operations.h"
 #include "transfer/manifest_reader.h"
@@ -298,6 +297,8 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
   if (!old_files_) {
     old_files_.emplace(options_.transaction, transaction_->GetTargetPath(), hasher_);
   }
+  missing_files_.RunStatement("DELETE FROM previous_files");
+  missing_files_.RunStatement("INSERT INTO previous_files SELECT path FROM files");
   missing_files_.RunStatement("DELETE FROM files");
   missing_byte_count_ = 0;
   updated_byte_count_ = 0;
@@ -318,6 +319,20 @@ Result<Summary> Receiver::PlanFiles(MessageStream& messages) {
   return plan;
 }
 
+Result<> Receiver::AddStagedFiles(DuplicateSource& duplicates) {
+  for (Database::Cursor row =
+           missing_files_.RunQuery("SELECT path FROM previous_files EXCEPT SELECT path FROM files");
+       row.ReadRow();) {
+    ASSIGN_OR_RETURN(const std::optional<Entry> entry,
+                     snapshot_.manifest.FindEntry(row.GetText(0)));
+    if (entry && entry->type == EntryType::kFile && transaction_->ReadStagedFile(entry->path)) {
+      RETURN_IF_ERROR(snapshot_.segments.VisitSegments(
+          *entry, std::bind_front(&DuplicateSource::AddStagedSegment, &duplicates)));
+    }
+  }
+  return missing_files_.GetStatus();
+}
+
 Result<> Receiver::FetchFiles(MessageStream& messages) {
   const uint64_t byte_count = snapshot_.header.byte_count;
   options_.progress.finished_byte_count = byte_count - std::min(byte_count, missing_byte_count_);
@@ -325,6 +340,7 @@ Result<> Receiver::FetchFiles(MessageStream& messages) {
                                       options_.progress, GetDisplayPath()};
   const bool is_pushed = missing_byte_count_ != 0 && std::exchange(has_pushed_chunks_, false);
   DuplicateSource duplicates(*transaction_);
+  RETURN_IF_ERROR(AddStagedFiles(duplicates));
   ChunkSource* remote = nullptr;
   const auto fetch_new_chunks = [&](ChunkRequest& request) {
     return old_files_->FetchChunks(request)

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "transfer/duplicate_source.h"
 #include "transfer/message_stream.h"
 #include "transfer/old_file_source.h"
 #include "transfer/peer_session.h"
@@ -61,6 +62,8 @@ class Receiver {
   // Fails if the stream has failed and is still needed.
   Result<> CheckStream(MessageStream& messages) const;
   Result<Summary> ReceiveFiles(MessageStream& messages);
+  // Adds the files that were completed between the last two plans.
+  Result<> AddStagedFiles(DuplicateSource& duplicates);
   Result<> FetchFiles(MessageStream& messages);
 
   Options options_;
@@ -76,7 +79,9 @@ class Receiver {
   // Set while the transaction compares the destination.
   MessageStream* planning_messages_ = nullptr;
   // The files that the last plan had to stage, and their total size.
-  Database missing_files_ = Database::CreateTemporary("CREATE TABLE files(path, entry)");
+  // `previous_files` has the paths that the previous plan lacked.
+  Database missing_files_ = Database::CreateTemporary(
+      "CREATE TABLE files(path, entry); CREATE TABLE previous_files(path)");
   uint64_t missing_byte_count_ = 0;
   // The part of it in files that have an older version. Counted only with `peers_`.
   uint64_t updated_byte_count_ = 0;
