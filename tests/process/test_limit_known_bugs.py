@@ -1,6 +1,8 @@
 """Descriptors, memory and work that no limit counts yet."""
 
 import contextlib
+import json
+import os
 import signal
 import time
 
@@ -17,7 +19,6 @@ from tracing import attach_tracer, requires_strace
 WINDOW_SIZE = 128 << 10
 
 
-@mark_known_bug("served files take the descriptors of commands", is_deterministic=False)
 def test_daemon_that_serves_a_build_answers_at_its_connection_limit(office, home, add_tunnel,
                                                                     tmp_path):
     write_texts(add_share(office, tmp_path / "share") / "game",
@@ -33,8 +34,49 @@ def test_daemon_that_serves_a_build_answers_at_its_connection_limit(office, home
                 connection = stack.enter_context(connect(forward))
                 connection.sendall(b"x")
                 connection.recv(1)
-        result = home.run("status", expected_code=None)
-    check_promise(result.returncode == 0, result.stderr)
+        home.run("status")
+
+
+def test_served_files_leave_the_descriptors_of_open_connections(office, home, add_tunnel, tmp_path):
+    write_texts(add_share(office, tmp_path / "share") / "game",
+                {str(index): f"{index:20000}" for index in range(300)})
+    forward = add_tunnel(echo)
+    office.start()
+    home.start(["prlimit", "--nofile=512"])
+    with contextlib.ExitStack() as stack:
+        for _ in range(300):
+            connection = stack.enter_context(connect(forward))
+            connection.sendall(b"x")
+            assert connection.recv(1) == b"x"
+        home.run("get", "london:builds/game", tmp_path / "copy")
+        wait_until_serving(home)
+        assert len(os.listdir(f"/proc/{home.process.pid}/fd")) < 450
+
+
+def test_no_download_is_aborted_while_thousands_are_paused(cluster, office, home, tmp_path):
+    """Each is sent a manifest that exceeds the buffers between the share and its reader."""
+    write_texts(add_share(office, tmp_path / "share", peer_distribution=False) / "game",
+                {os.urandom(100).hex(): "" for _ in range(8000)})
+    readers = [cluster.add_node(f"reader-{index}", "home", ["--group", "artists"])
+               for index in range(64)]
+    cluster.start()
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(vantage.Client(home.socket_path)).listen(
+            "vantage-share", ["*"])
+        with start_commands(home, [["get", f"{home.name}:builds/game", tmp_path / "copy"]]):
+            request = listener.accept(TIMEOUT).read(timeout=TIMEOUT)
+        clients = [stack.enter_context(vantage.Client(reader.socket_path)) for reader in readers]
+        streams = [client.connect("vantage-share.london", request)
+                   for client in clients for _ in range(64)]
+        assert all(stream.read(1, timeout=TIMEOUT) for stream in streams)
+        sent_sizes = [0]
+
+        def has_stopped_sending():
+            time.sleep(1)
+            sent_sizes.append(office.get_status()["counters"]["bytes_sent"])
+            return sent_sizes[-1] - sent_sizes[-2] < 1_000_000 and sent_sizes[-1] > 400_000_000
+        wait_until(has_stopped_sending, "every buffer is full", timeout=4 * TIMEOUT)
+        assert json.loads(office.run("transfers", "--json").stdout)["running_count"] == len(streams)
 
 
 @mark_known_bug("transfers are admitted beyond the descriptor limit", is_deterministic=False)

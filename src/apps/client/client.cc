@@ -230,6 +230,11 @@ uint64_t Stream::GetWriteOffset() const {
   return channel_->write_offset;
 }
 
+size_t Stream::GetWriteCredit() const {
+  const Lock lock = connection_->AcquireLock();
+  return channel_->write_credit;
+}
+
 const Peer& Stream::GetPeer() const { return channel_->peer; }
 
 std::optional<Error> Stream::GetError() const {

@@ -77,6 +77,8 @@ class Stream {
   // The numbers of bytes read and written so far. Early data counts as written.
   uint64_t GetReadOffset() const;
   uint64_t GetWriteOffset() const;
+  // What Write() can queue without waiting.
+  size_t GetWriteCredit() const;
   // Empty for a stream from Connect().
   const Peer& GetPeer() const;
   // Returns why reading, or else writing, has failed. Distinguishes a stream that failed with

@@ -25,6 +25,8 @@ inline constexpr size_t kMaxRequestPayloadSize = size_t{129} << 10;
 inline constexpr size_t kMaxResponsePayloadSize = (size_t{1} << 24) - 1;
 // The initial credit of each direction of a stream, and the most that can be outstanding.
 inline constexpr size_t kWindowSize = size_t{128} << 10;
+// The daemon returns the credit of written data once it has consumed this much.
+inline constexpr size_t kMinWriteCreditSize = kWindowSize / 8;
 
 // Names a call, a listener or a stream. A client chooses increasing odd IDs, and the daemon even
 // ones for incoming streams.
@@ -88,15 +90,18 @@ class FrameDecoder {
 // Batches the credit that a receiver returns for consumed bytes.
 class CreditBatcher {
  public:
+  CreditBatcher() = default;
+  explicit CreditBatcher(size_t min_size) : min_size_(min_size) {}
+
   // Returns the credit to send now, which may be zero.
   uint64_t AddConsumedBytes(size_t size, bool may_return = true) {
     unreturned_size_ += size;
-    return !may_return || unreturned_size_ < kWindowSize / 4 ? 0
-                                                             : std::exchange(unreturned_size_, 0);
+    return !may_return || unreturned_size_ < min_size_ ? 0 : std::exchange(unreturned_size_, 0);
   }
   size_t GetUnreturnedSize() const { return unreturned_size_; }
 
  private:
+  size_t min_size_ = kWindowSize / 4;
   size_t unreturned_size_ = 0;
 };
 

@@ -68,7 +68,7 @@ class LocalStream final : private StreamHandler {
   const StreamHandle handle_;
 
   ByteQueue pending_;
-  local_protocol::CreditBatcher write_credit_;
+  local_protocol::CreditBatcher write_credit_{local_protocol::kMinWriteCreditSize};
   bool has_received_end_ = false;
   bool is_closing_ = false;
   std::string_view reset_reason_ = "the peer's application exited without closing the stream";

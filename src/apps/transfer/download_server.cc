@@ -16,6 +16,9 @@ constexpr Duration kWorkReportInterval = 500ms;
 // While readers keep arriving, a pause of this many times its duration follows each such walk.
 constexpr int kWalkPauseFactor = 4;
 constexpr Duration kMaxWalkPause = 500ms;
+// The readers share it, down to the smallest window. Even 8,192 that stop one after another then
+// leave under 200 MiB in the daemon, which aborts the streams of all local clients at 256.
+constexpr size_t kTotalWindowSize = size_t{32} << 20;
 
 }  // namespace
 
@@ -69,6 +72,7 @@ void DownloadServer::AddDownloads(std::vector<AcceptedDownload> downloads) {
     readers_.insert(added);
     state.waiting_readers.push_back(added);
   }
+  reader_count_ = readers_.size();
   reservation.reset();
   if (std::exchange(state.is_scanning, true)) {
     return;
@@ -210,6 +214,7 @@ void DownloadServer::Advance(const std::shared_ptr<Reader>& reader) {
   const int wake_count = reader->wake_count;
   MessageStream& messages = reader->download->messages;
   const std::optional<Error> stream_error = messages.GetStream().GetError();
+  messages.SetWindowSize(kTotalWindowSize / reader_count_);
   Sender::State state = Sender::State::kWaitingForStream;
   if (!reader->error) {
     const ActivityObserver observer([&] { messages.ReportWork(); });
@@ -232,6 +237,7 @@ void DownloadServer::Advance(const std::shared_ptr<Reader>& reader) {
   reader->CloseFiles();
   const std::lock_guard lock(mutex_);
   readers_.erase(reader);
+  reader_count_ = readers_.size();
 }
 
 bool DownloadServer::Sweep() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -80,6 +81,8 @@ class DownloadServer {
   std::mutex mutex_;
   std::map<std::string, SourceState> sources_;
   std::set<std::shared_ptr<Reader>> readers_;
+  // The size of `readers_`, without the lock.
+  std::atomic<size_t> reader_count_ = 0;
   std::map<PoolKey, ThreadPool> pools_;
 };
 

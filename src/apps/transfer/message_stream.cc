@@ -1,5 +1,6 @@
 #include "transfer/message_stream.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/text.h"
@@ -114,6 +115,12 @@ bool MessageStream::TryFlush(bool is_complete) {
   return false;
 }
 
+void MessageStream::SetWindowSize(size_t size) {
+  using local_protocol::kWindowSize;
+  reserved_credit_ =
+      kWindowSize - std::clamp(size, local_protocol::kMinWriteCreditSize, kWindowSize);
+}
+
 Result<std::optional<Message>> MessageStream::TryReceive() {
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<Message> message, TakeMessage());
@@ -165,6 +172,13 @@ void MessageStream::EndBatch() {
 bool MessageStream::WriteBurst(ByteView bytes, client::Timeout timeout) {
   if (rate_limiter_) {
     bytes = bytes.first(std::min(bytes.size(), rate_limiter_->GetMaxBurstSize()));
+  }
+  if (reserved_credit_ != 0 && timeout == 0s && !bytes.empty()) {
+    const size_t credit = stream_.GetWriteCredit();
+    if (credit <= reserved_credit_) {
+      return false;
+    }
+    bytes = bytes.first(std::min(bytes.size(), credit - reserved_credit_));
   }
   const uint64_t start_offset = stream_.GetWriteOffset();
   const bool is_written = stream_.Write(bytes, timeout).has_value();

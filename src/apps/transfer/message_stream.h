@@ -43,6 +43,8 @@ class MessageStream {
   void QueueBatch(ByteView batch);
   // Returns true if the stream has taken all full batches, and with `is_complete` all messages.
   bool TryFlush(bool is_complete);
+  // Makes TryFlush() leave at most about `size` bytes waiting in the daemon.
+  void SetWindowSize(size_t size);
   Result<std::optional<Message>> TryReceive();
   // Sends kWorking if nothing was sent for a second. Keeps a payload valid.
   void ReportWork();
@@ -92,6 +94,8 @@ class MessageStream {
   std::function<Bytes()> encode_need_;
   Duration need_interval_{};
   std::optional<RateLimiter> rate_limiter_;
+  // The part of the local window that a write without a timeout leaves unused.
+  size_t reserved_credit_ = 0;
   MessageDecoder decoder_;
   MessageEncoder encoder_;
   // Ended batches, of which the stream has taken `written_size_` bytes.
