@@ -42,6 +42,8 @@ constexpr double kMaxIncrease = 0.05;
 constexpr double kMaxDecrease = 0.12;
 // A delay that rises by 1% of this lowers the limit by 1% at once, which damps its oscillation.
 constexpr Duration kDampingTime = 50ms;
+// The wait of a turn is usual up to this multiple of the recent or the target delay.
+constexpr int kUsualDelayRatio = 2;
 // Bulk may always have this much waiting for the CPU, which takes a fraction of a millisecond.
 constexpr double kMinQueuedBytes = 8000;
 constexpr Duration kMaxCountedDelay = 40ms;
@@ -175,14 +177,24 @@ Bandwidth BulkThrottle::GetLinkRate() const {
                 : Bandwidth::Unlimited();
 }
 
+Duration BulkThrottle::GetSendCredit() const {
+  // The limit reacts in 0.1 s, and a queue on a shared core comes and goes sooner. A turn that has
+  // met one must not lengthen it by catching up.
+  const Duration usual_delay = kUsualDelayRatio * std::max(recent_delay_, GetTargetDelay());
+  if (turn_delay_ > usual_delay && !has_many_links_) {
+    return Scale(BatchGrid::kTick, ToSeconds(usual_delay) / ToSeconds(turn_delay_));
+  }
+  // A late event loop asks only once per iteration, which takes about as long as the delay.
+  const Duration lateness = std::max(recent_delay_ - kMaxTargetDelay, Duration());
+  return (3 * BatchGrid::kTick) + (2 * lateness);
+}
+
 Instant BulkThrottle::GetReleaseTime(Instant now) {
   if (!limit_) {
     return now;
   }
   const Bandwidth rate = GetLinkRate() * waiting_link_count_;
-  // A late event loop asks only once per iteration, which takes about as long as the delay.
-  const Duration lateness = std::max(recent_delay_ - kMaxTargetDelay, Duration());
-  send_budget_.Refill(now, rate, rate.GetBytesIn((3 * BatchGrid::kTick) + (2 * lateness)));
+  send_budget_.Refill(now, rate, rate.GetBytesIn(GetSendCredit()));
   const Instant release_time = std::max(now, send_budget_.GetReleaseTime());
   last_blocked_time_ = release_time > now ? now : last_blocked_time_;
   return release_time;

@@ -51,6 +51,8 @@ class BulkThrottle {
   void SetWaitingLinkCount(size_t count) {
     waiting_link_count_ = std::max(1.0, static_cast<double>(count));
   }
+  // How long the present turn of the event loop has waited.
+  void SetTurnDelay(Duration delay) { turn_delay_ = delay; }
   // Each waiting link's share of the limit.
   Bandwidth GetLinkRate() const;
   // Returns the rate to which the sender of a link that now delivers `link_rate` must keep.
@@ -69,6 +71,8 @@ class BulkThrottle {
 
   Duration GetTargetDelay() const;
   Bandwidth GetMinLimit() const;
+  // The time of the limit that one turn may send.
+  Duration GetSendCredit() const;
   void UpdateBatching(Instant now, Duration delay);
   void UpdateLimit(Bandwidth rate);
   void VerifyReduction(Instant now);
@@ -95,6 +99,7 @@ class BulkThrottle {
   Bandwidth min_send_rate_;
   std::optional<Reduction> reduction_;
   double waiting_link_count_ = 1;
+  Duration turn_delay_{};
   TokenBucket send_budget_;
   RateMeter send_rate_{200ms};
   RateMeter receive_rate_{200ms};

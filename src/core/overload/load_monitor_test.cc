@@ -113,6 +113,24 @@ TEST_F(LoadMonitorTest, SmallReductionRaisesTheTargetOnlyAfterALongTrial) {
   EXPECT_GT(RunWithDelay(5s, 3500us) / max_rate_, 0.99);
 }
 
+TEST_F(LoadMonitorTest, TurnAfterAnUnusualWaitSendsLessInsteadOfCatchingUp) {
+  RunWithDelay(1s, 4ms);
+  BulkThrottle& throttle = monitor_.GetBulkThrottle();
+  const auto run_turn = [&](Duration delay) {
+    now_ += BatchGrid::kTick + delay;
+    throttle.SetTurnDelay(delay);
+    int packet_count = 0;
+    for (; throttle.GetReleaseTime(now_) <= now_ && packet_count < 1000; ++packet_count) {
+      throttle.HandleBulkSent(now_, 1500);
+    }
+    return packet_count;
+  };
+  run_turn(0ms);
+  const int punctual_count = run_turn(0ms);
+  EXPECT_GT(run_turn(4ms), punctual_count * 3 / 2);
+  EXPECT_LT(run_turn(20ms), punctual_count / 2);
+}
+
 TEST_F(LoadMonitorTest, LatenessKeepsTheMinimumSendRate) {
   monitor_.GetBulkThrottle().SetMinSendRate(Bandwidth::FromMbps(20));
   RunWithDelay(3s, 16ms);

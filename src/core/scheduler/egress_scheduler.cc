@@ -247,6 +247,7 @@ void EgressScheduler::SendPackets() {
   const size_t waiting_link_count = ready_ports_[GetIndex(Priority::kLargeMessage)].GetSize() +
                                     ready_ports_[GetIndex(Priority::kBulk)].GetSize();
   bulk_throttle_.SetWaitingLinkCount(waiting_link_count);
+  bulk_throttle_.SetTurnDelay(runtime_.GetTurnDelay());
   runtime_.GetBatchGrid().SetActive(bulk_throttle_.NeedsBatchGrid());
   shaper_.SetWaitingLinkCount(waiting_link_count);
   const Instant now = runtime_.GetNow();
