@@ -25,7 +25,10 @@ constexpr int kForegroundBurstCount = 8;
 constexpr Duration kMaxLinkWait = 100ms;
 // These replace it if a rejection would fail streams, and for an opener that has been deferred.
 constexpr Duration kMaxUndeferredLinkWait = 200ms;
-constexpr Duration kMaxReturningLinkWait = 400ms;
+constexpr Duration kMaxReturningLinkWait = 300ms;
+// The opener hears nothing meanwhile, and a link and its session together must not take the time
+// after which its streams fail as unreachable.
+constexpr Duration kMaxQueueTime = 2 * kMaxReturningLinkWait;
 constexpr size_t kMaxLinkBacklogCount = 1024;
 constexpr size_t kMinBacklogCount = 32;
 // The time per handshake is the mean of about 256.
@@ -61,6 +64,7 @@ struct HandshakeService::Computation {
 
   Request request;
   DhKeyPair static_key;
+  Instant start_time;
   Secret ephemeral_private_key{};
 
   Result<NoiseResponder> noise = tl::unexpected(Error());
@@ -94,7 +98,8 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
     callback(tl::unexpected(MakeBacklogError()));
     return;
   }
-  const auto computation = std::make_shared<Computation>(std::move(request), *key);
+  const auto computation =
+      std::make_shared<Computation>(std::move(request), *key, context_.runtime.GetNow());
   if (computation->request.needs_reply) {
     context_.runtime.GetRandom().Fill(computation->ephemeral_private_key);
   }
@@ -125,9 +130,23 @@ void HandshakeService::SubmitComputations() {
     unsubmitted_.pop_front();
     executor_.Submit([computation, &members = members_] { computation->Run(members); },
                      [this, computation, callback = std::move(callback)] {
-                       FinishPending(*computation, callback);
+                       RecordServiceTime();
+                       FinishPending(*computation, Authorize(*computation), callback);
+                       ExpireComputations();
                        SubmitComputations();
                      });
+  }
+}
+
+void HandshakeService::ExpireComputations() {
+  while (!unsubmitted_.empty() &&
+         context_.runtime.GetNow() - unsubmitted_.front().first->start_time > kMaxQueueTime) {
+    const auto [computation, callback] = std::move(unsubmitted_.front());
+    unsubmitted_.pop_front();
+    EraseSecret(computation->ephemeral_private_key);
+    ++context_.counters.handshakes_refused;
+    FinishPending(*computation, MakeError(ErrorCode::kTimeout, "the handshake has expired"),
+                  callback);
   }
 }
 
@@ -184,15 +203,20 @@ void HandshakeService::DeferPacket(const HandshakeId& id, std::function<void()> 
   }
 }
 
-void HandshakeService::FinishPending(Computation& computation, const AcceptCallback& callback) {
+void HandshakeService::RecordServiceTime() {
   const Instant now = context_.runtime.GetNow();
   // The bound keeps a pause of the process out of the mean.
   busy_time_ = Scale(busy_time_, kServiceTimeDecay) +
                std::min(now - std::exchange(busy_until_, now), kMaxServiceTime);
   finished_count_ = (finished_count_ * kServiceTimeDecay) + 1;
+}
+
+void HandshakeService::FinishPending(const Computation& computation,
+                                     const Result<Acceptance>& acceptance,
+                                     const AcceptCallback& callback) {
   const auto entry = deferred_packets_.extract(computation.request.id);
   deferred_packet_count_ -= entry.mapped().size();
-  callback(Authorize(computation));
+  callback(acceptance);
   for (const std::function<void()>& handle_packet : entry.mapped()) {
     handle_packet();
   }

@@ -51,7 +51,8 @@ class HandshakeService {
 
   // Authenticates message 1 and the member that sent it, and calls `callback`, now or later.
   // `request.id` must not be pending. Fails with kPeerRestarted if `hint` names no usable key,
-  // kOverloaded if the budget is spent, kDenied if the member's certificate is not acceptable, and
+  // kOverloaded if the budget is spent, kTimeout if it has waited too long for a thread,
+  // kDenied if the member's certificate is not acceptable, and
   // kInvalidArgument if the message is not authentic.
   void Accept(Request request, AcceptCallback callback);
   // Call before Accept(), with the source of a link's hello or the node that opens a session.
@@ -87,7 +88,10 @@ class HandshakeService {
   Result<Acceptance> Authorize(Computation& computation);
   bool IsLoopFull() const;
   void SubmitComputations();
-  void FinishPending(Computation& computation, const AcceptCallback& callback);
+  void ExpireComputations();
+  void RecordServiceTime();
+  void FinishPending(const Computation& computation, const Result<Acceptance>& acceptance,
+                     const AcceptCallback& callback);
   Duration PredictWait() const;
   bool TryConsume(double cost);
   Bandwidth GetRateLimit() const;

@@ -61,6 +61,19 @@ TEST_F(HandshakeServiceTest, KeyThatRetiresDuringAHandshakeIsRefused) {
   EXPECT_EQ(outcomes, std::vector<std::string>{"peer_restarted"});
 }
 
+TEST_F(HandshakeServiceTest, HandshakeThatWaitsTooLongForAThreadExpires) {
+  StartPendingHandshake();
+  for (int index = 0; index < 20; ++index) {
+    StartHandshake();
+  }
+  runtime.SetTime(runtime.GetNow() + 1s, {});
+  RunFor(10ms);
+
+  EXPECT_EQ(std::ranges::count(outcomes, "accepted"), 16);
+  EXPECT_EQ(std::ranges::count(outcomes, "timeout"), 5);
+  EXPECT_FALSE(server.handshakes.IsPending(last_id));
+}
+
 TEST_F(HandshakeServiceTest, AcceptsThousandsOfAuthenticHandshakesPerSecond) {
   constexpr size_t kCount = 2000;
   for (size_t index = 0; index < kCount; ++index) {

@@ -335,6 +335,10 @@ bool LinkTable::AcceptLink(const AddressPair& address, LinkId id, size_t hello_s
                            const Result<HandshakeService::Acceptance>& acceptance) {
   if (!acceptance) {
     const ErrorCode code = acceptance.error().code;
+    if (code == ErrorCode::kTimeout) {
+      hello_drop_time_ = hello_refusal_time_ = context_.runtime.GetNow();
+      return true;
+    }
     hello_drop_time_ =
         code == ErrorCode::kOverloaded ? context_.runtime.GetNow() : hello_drop_time_;
     if (code == ErrorCode::kPeerRestarted &&

@@ -337,7 +337,7 @@ void AdmissionController::DetectOverload(Instant now, const Arrival& arrival, co
   const bool is_standing = now - long_incast_start_time_ > kMaxLongIncastDuration;
   const bool is_short = busy_time < parameters.min_busy_time || wait < parameters.min_wait ||
                         (queued_bytes < kOverloadQueueBytes && !is_standing);
-  if (is_short && !arrival.is_overflowing) {
+  if ((is_short && !arrival.is_overflowing) || (arrival.follows_stall && wait < kMaxWait)) {
     return;
   }
   const bool has_outlasted_burst = is_standing || arrival.is_sustained || arrival.is_overflowing ||

@@ -59,6 +59,8 @@ class AdmissionController {
     bool is_sustained = false;
     // Their openers keep refusing streams by themselves, so even a short queue is an overload.
     bool is_overflowing = false;
+    // A stall of the host has delayed the last streams, which therefore seem to arrive faster.
+    bool follows_stall = false;
   };
 
   // See Tuning::queue_time_admission for `uses_queue_time`.

@@ -25,7 +25,7 @@ class AdmissionControllerTest : public ::testing::Test {
     if (backlog_bytes_ > 0) {
       sample.service_rate = Bandwidth::FromBytes(bytes_per_millisecond_, 1ms);
     }
-    controller_.AddArrival(now_, {}, sample);
+    controller_.AddArrival(now_, {.follows_stall = follows_stall_}, sample);
     const bool is_admitted = controller_.TryAdmit(now_, sample);
     if (is_admitted) {
       ++admitted_count_;
@@ -63,6 +63,7 @@ class AdmissionControllerTest : public ::testing::Test {
   // An open stream sends this much about ten times a second, unless its queue is full.
   double frame_bytes_ = 0;
   bool is_queue_hidden_ = false;
+  bool follows_stall_ = false;
   double admitted_count_ = 0;
   double backlog_bytes_ = 0;
   double carried_bytes_ = 0;
@@ -76,6 +77,12 @@ TEST_F(AdmissionControllerTest, OnlyExcessIsRefused) {
   CountRefusals(2s, 4ms);
   EXPECT_NEAR(CountRefusals(4s, 4ms), 525, 25);
   EXPECT_LT(max_backlog_bytes_, 2 * kReplySize);
+}
+
+TEST_F(AdmissionControllerTest, BacklogAfterAStallIsRefusedOnlyBeyondTwoSeconds) {
+  follows_stall_ = true;
+  EXPECT_EQ(CountRefusals(1900ms, 4ms), 0);
+  EXPECT_GT(CountRefusals(300ms, 4ms), 0);
 }
 
 TEST_F(AdmissionControllerTest, BacklogStaysShortBehindSlowApplication) {

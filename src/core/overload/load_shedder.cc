@@ -20,7 +20,7 @@ constexpr Duration kMaxWorkWait = 300ms;
 constexpr double kSurgeFactor = 2;
 constexpr Bandwidth kSurgeMargin = Bandwidth::FromBytesPerSecond(100);
 // At this many handshakes per request, new sessions explain the surge, and they give way by
-// themselves. The retransmissions after a long stall are no surge either.
+// themselves. The retransmissions after a stall are no surge either.
 constexpr double kMinHandshakeFraction = 0.25;
 // The overload ends this long after the last refusal that no stall explains.
 constexpr Duration kOverloadHoldTime = 2s;
@@ -78,15 +78,18 @@ void LoadShedder::MeasureWait(Instant now, Instant receive_time) {
   const Duration wait = now - arrival_time_;
   work_wait_ = std::max(std::min(work_wait_ + service_time - arrival_gap, wait), Duration());
   drain_time_ = wait <= kTargetWait ? running_now : drain_time_;
-  stall_time_ = wait - work_wait_ > kMaxWorkWait ? running_now : stall_time_;
+  stall_time_ = wait - work_wait_ > kLongWait ? running_now : stall_time_;
+}
+
+bool LoadShedder::FollowsStall() const {
+  return load_.HasManyLinks() && stall_time_ > handling_time_ - kMaxQueueDuration;
 }
 
 bool LoadShedder::CanQueueDrain() const {
   const Bandwidth rate = recent_arrival_rate_.GetRate(arrival_time_);
   const bool is_surge =
       rate > (usual_arrival_rate_.GetRate(arrival_time_) * kSurgeFactor) + kSurgeMargin &&
-      handshake_rate_.GetRate(arrival_time_) < rate * kMinHandshakeFraction &&
-      stall_time_ < handling_time_ - kMaxQueueDuration;
+      handshake_rate_.GetRate(arrival_time_) < rate * kMinHandshakeFraction && !FollowsStall();
   return work_wait_ <= (is_surge ? kLongWait : kMaxWorkWait) &&
          handling_time_ - std::min(drain_time_, reply_backlog_time_) <= kMaxQueueDuration;
 }

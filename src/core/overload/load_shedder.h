@@ -39,6 +39,8 @@ class LoadShedder {
   // Returns false for a datagram whose sender has timed out. Dropping it costs far less than
   // handling it, which bounds the wait.
   bool AdmitDatagram(Instant now, Instant receive_time);
+  // True for as long as the backlog of a stall of the host may need to drain.
+  bool FollowsStall() const;
   // True if the datagram that is being handled has waited for longer than its sender's timeout.
   bool IsInputOverdue() const;
   // True once drops have outlasted the backlog that began them. A missing answer then says nothing

@@ -22,6 +22,8 @@ constexpr Duration kEarlyRetrySpacing = 20ms;
 constexpr Duration kClosedRetryTimeout = 60s;
 // From the application's open to the last attempt. As long as a stream may stall by default.
 constexpr Duration kMaxDeferralTime = 10s;
+// Replaces it for a stream to a queued service, which also outlasts a refusal without a retry time.
+constexpr Duration kMaxQueuedDeferralTime = 60s;
 constexpr size_t kMaxWaitingCount = 16'384;
 // A move costs a round trip. A refusal by this end of the session costs none.
 constexpr int kMaxMoveCount = 3;
@@ -98,7 +100,7 @@ Result<Stream*> StreamDispatcher::OpenStream(NodeId destination, const std::stri
   if (!stream && stream.error().code == ErrorCode::kOverloaded) {
     DispatchState deferred =
         state.value_or(DispatchState{.request = {destination, waiting_.GetNow()}});
-    if (TryDefer(deferred)) {
+    if (TryDefer(deferred, IsQueuedService(service))) {
       state = std::move(deferred);
       stream = nullptr;
     }
@@ -195,7 +197,7 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
                             ? entry->second
                             : DispatchState{.request = {peer, stream.wait_start_time}};
   const bool lacks_session = stream.id == 0 && error.code == ErrorCode::kOverloaded;
-  if (CheckWaitingCount() && ((lacks_session && TryDefer(state)) ||
+  if (CheckWaitingCount() && ((lacks_session && TryDefer(state, IsQueuedService(stream.service))) ||
                               (is_refusal && TryScheduleRetry(stream, error, state)))) {
     states_[stream.handle] = std::move(state);
     RequeueStream(stream, waiting_.GetNow());
@@ -248,14 +250,18 @@ bool StreamDispatcher::TryScheduleRetry(const Stream& stream, const Error& error
   return true;
 }
 
-bool StreamDispatcher::TryDefer(DispatchState& state) const {
+bool StreamDispatcher::TryDefer(DispatchState& state, bool is_queued) const {
   const DispatchRequest& request = state.request;
   Instant retry_time = policy_.GetSessionRetryTime(request.destination).value_or(kDistantFuture);
   for (const Refusal& refusal : request.refusals) {
     retry_time =
         std::min(retry_time, policy_.GetSessionRetryTime(refusal.peer).value_or(retry_time));
   }
-  if (retry_time > request.open_time + kMaxDeferralTime) {
+  // Its session refuses it locally until the peer may be tried again. SERVICE.any moves instead.
+  if (is_queued && !policy_.NeedsSelection(request.destination) && retry_time == kDistantFuture) {
+    retry_time = waiting_.GetNow() + kRetryInterval;
+  }
+  if (retry_time > request.open_time + (is_queued ? kMaxQueuedDeferralTime : kMaxDeferralTime)) {
     return false;
   }
   state = {.request = {request.destination, request.open_time},
@@ -327,7 +333,7 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
   } else if (*opened == nullptr && stream.is_released) {
     refusal = state.first_refusal;
   }
-  if ((lacks_session && TryDefer(state)) ||
+  if ((lacks_session && TryDefer(state, !opened && IsQueuedService(stream.service))) ||
       (refusal && TryScheduleRetry(stream, *refusal, state))) {
     return false;
   }

@@ -62,7 +62,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   // effect of a restart.
   bool TryScheduleRetry(const Stream& stream, const Error& error, DispatchState& state);
   // The same if the stream's destination, or a peer that has refused it, has deferred its session.
-  bool TryDefer(DispatchState& state) const;
+  // `is_queued`: the stream is to a queued service, and was refused for lack of a session.
+  bool TryDefer(DispatchState& state, bool is_queued) const;
   void RequeueStream(Stream& stream, Instant open_time);
   void DispatchWaitingStreams();
   // Returns false if the stream was refused and waits for a retry.

@@ -7,9 +7,12 @@ namespace {
 
 // Holds all streams during a restart. Afterwards, the offices of service "full" are overloaded.
 struct RestartPolicy final : DestinationPolicy {
-  bool NeedsSelection(NodeId /*destination*/) const override { return true; }
+  bool NeedsSelection(NodeId /*destination*/) const override { return needs_selection; }
   Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                            const std::string& service) override {
+    if (!needs_selection && !request.refusals.empty()) {
+      return MakeError(ErrorCode::kConnectionRefused, "the only peer has refused the stream");
+    }
     // After a refusal, only an office that is down is left.
     if (is_restarting || !request.refusals.empty()) {
       return std::nullopt;
@@ -37,6 +40,7 @@ struct RestartPolicy final : DestinationPolicy {
                          Duration /*wait_time*/) override {}
   void HandleDatagramReset(NodeId /*peer*/, const std::string& /*service*/) override {}
 
+  bool needs_selection = true;
   bool is_restarting = true;
 };
 
@@ -92,6 +96,23 @@ TEST(StreamDispatcherTest, OfficeThatIsDownDoesNotEndTheRetriesOfAClosedMessage)
   pair.RunFor(1s);
   ASSERT_EQ(pair.server.applications.size(), 1);
   EXPECT_EQ(pair.GetAccepted().read, 100);
+}
+
+TEST(StreamDispatcherTest, OnlyAStreamToAQueuedServiceOutlastsARefusedSession) {
+  TestStreamPair pair;
+  RestartPolicy policy;
+  policy.needs_selection = false;
+  policy.is_restarting = false;
+  StreamHost host(pair.runtime, {}, [](NodeId) -> Result<StreamMultiplexer*> {
+    return MakeError(ErrorCode::kOverloaded, "session refused");
+  });
+  StreamDispatcher dispatcher(host, policy);
+  EXPECT_FALSE(host.Open(NodeId{2}, "test", {}));
+  const StreamHandle handle = host.Open(NodeId{2}, "vantage-share", {}).value();
+  pair.RunFor(59s);
+  EXPECT_FALSE(host.GetError(handle));
+  pair.RunFor(2s);
+  EXPECT_TRUE(host.GetError(handle));
 }
 
 }  // namespace

@@ -255,6 +255,12 @@ bool SessionTable::AcceptSession(Neighbor& from, CircuitId id, const CircuitSetu
                                  const Result<HandshakeService::Acceptance>& acceptance) {
   SetupKeyRing& setup_keys = context_.handshakes.GetSetupKeys();
   const SetupKeyHint hint{setup.key_hint};
+  if (!acceptance && acceptance.error().code == ErrorCode::kTimeout) {
+    if (const std::optional<Bytes> refusal = RefuseSession(id, setup, /*hello_source=*/{})) {
+      from.SendPayload(PayloadKind::kCircuit, *refusal);
+    }
+    return false;
+  }
   if (!acceptance) {
     // A spent handshake budget is not answered: a later copy of this setup may be accepted.
     if (const Error& error = acceptance.error();

@@ -187,9 +187,12 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
   context_.load.GetBulkThrottle().SetRequestRtt(mean_rtt_);
   const auto add_arrival = [&](AdmissionController& controller, const Sample& sample,
                                Duration age) {
-    controller.AddArrival(
-        now, {is_own_stream ? Duration() : age, arrival.opened_count, arrival.refused_count},
-        sample);
+    controller.AddArrival(now,
+                          {.age = is_own_stream ? Duration() : age,
+                           .opened_count = arrival.opened_count,
+                           .refused_count = arrival.refused_count,
+                           .follows_stall = context_.shedder.FollowsStall()},
+                          sample);
     return sample;
   };
   const Sample uplink = add_arrival(uplink_, SampleUplink(), {});
