@@ -32,11 +32,13 @@ const LabelMetrics& GetLabel(const Metrics& metrics, std::string_view label) {
 
 // Expects that every error is a refusal. The office serves about 250 lookups a second.
 Metrics RunSlowOffice(const std::string& traffic, int duration_s, uint64_t seed = 1,
+                      const Tuning& tuning = {},
                       const std::function<void(Simulator&)>& prepare = {}) {
   const Scenario scenario = MakeTestScenario(
       FormatLargeOffice() + traffic,
       fmt::format("settle_s = 30\nwarmup_s = 0\nduration_s = {}", duration_s), {.seed = seed});
-  WorkloadRunner runner(scenario, {.packet_cost = 200us,
+  WorkloadRunner runner(scenario, {.tuning = tuning,
+                                   .packet_cost = 200us,
                                    .is_single_core = true,
                                    .start_spread = 20s,
                                    .configure = [](NodeIndex /*node*/, NodeConfig& config) {
@@ -60,6 +62,7 @@ TEST(OfficeOverloadTest, SimultaneousSessionsAreServedOrRefused) {
                     20);
   SCOPED_TRACE(FormatTextReport(metrics));
   EXPECT_GT(GetLabel(metrics, "start").refused_count, 0);
+  EXPECT_LT(GetLabel(metrics, "start").refusal_excess_ms.max, 2800);
   EXPECT_EQ(GetLabel(metrics, "after").failed_count, 0);
   EXPECT_LT(GetLabel(metrics, "after").floor_ratio.p99, 1.5);
 }
@@ -70,7 +73,7 @@ TEST(OfficeOverloadTest, DeferredSessionsWaitForTheirHandshakesIfTheirStreamsFit
       RunSlowOffice(FormatLookups("start", 30, 0, 8) +
                         FormatTraffic("idle", "home-*", "office",
                                       "streams = 1\nstart_s = [0, 1]\nstop_s = [8, 12]"),
-                    12);
+                    12, /*seed=*/1, {.long_deferral = true});
   SCOPED_TRACE(FormatTextReport(metrics));
   EXPECT_EQ(GetLabel(metrics, "start").failed_count, 0);
   EXPECT_EQ(metrics.idle_failed_count, 0);
@@ -88,7 +91,7 @@ TEST(OfficeOverloadTest, StallsOfTheHostCauseNoRefusal) {
   };
   const Metrics metrics =
       RunSlowOffice(FormatLookups("before", 100, 0, 8) + FormatLookups("stalls", 100, 8, 20), 20,
-                    /*seed=*/1, schedule_stalls);
+                    /*seed=*/1, {}, schedule_stalls);
   EXPECT_EQ(GetLabel(metrics, "stalls").failed_count, 0) << FormatTextReport(metrics);
 }
 

@@ -21,6 +21,7 @@ Result<> Tuning::Set(std::string_view name, std::string_view value) {
       {"standby_copy", &standby_copy},
       {"queue_time_admission", &queue_time_admission},
       {"defer_sessions", &defer_sessions},
+      {"long_deferral", &long_deferral},
       {"large_mesh", &large_mesh},
       {"own_probes", &remedies.own_probes},
       {"random_choice", &remedies.random_choice},

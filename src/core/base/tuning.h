@@ -49,8 +49,12 @@ struct Tuning {
   // 38% more that are served matter more. See journal/queue_time_admission.md.
   bool queue_time_admission = false;
   // A node that is short of CPU time makes new sessions wait instead of refusing them, if their
-  // handshakes need at most 5 s. See journal/cold_start.md.
+  // handshakes fit into the 3 s of P2. See journal/cold_start.md.
   bool defer_sessions = true;
+  // Extends that wait to 10 s, which saves the 5% of streams that a cold start fails at an office
+  // with no CPU time to spare. Off because refusals then come that late, against P5; turn it on for
+  // all nodes where clients do not retry. See journal/cold_start.md.
+  bool long_deferral = false;
   // Makes the node shared (CpuLoad) whatever its load, so that small tests cover that behavior.
   bool large_mesh = false;
   // "default"; "direct" uses no relay; "single_path" sends bulk on the interactive route; "naive"

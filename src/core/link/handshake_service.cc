@@ -37,6 +37,10 @@ constexpr double kServiceTimeDecay = 1 - (1.0 / 256);
 constexpr size_t kMaxSubmittedCount = 16;
 constexpr Duration kMinServiceTime = 100us;
 constexpr Duration kMaxServiceTime = 200ms;
+// The measured time includes that of the rejections, which have mostly ended when the retries come.
+constexpr double kReservedFraction = 0.5;
+// Within the time for which a stream waits for a retry.
+constexpr Duration kMaxRetryDelay = 2s;
 constexpr double kMinDeferringOpenFraction = 0.5;
 // At most 12 MB.
 constexpr size_t kMaxDeferredPacketCount = 8192;
@@ -180,8 +184,10 @@ Duration HandshakeService::ScheduleRetry(NodeId opener,
   }
   const Duration service_time = std::max(Scale(busy_time_, 1 / finished_count_), kMinServiceTime);
   const int handshake_count = hello_source ? 2 : 1;
-  const Duration delay =
-      retry_schedule_.Reserve(now, is_first_copy ? handshake_count * service_time : Duration());
+  const Duration reserved_time = Scale(service_time, handshake_count * kReservedFraction);
+  const Duration delay = retry_schedule_.Reserve(
+      now, is_first_copy ? reserved_time : Duration(),
+      context_.tuning.long_deferral ? RetrySchedule::kMaxDelay : kMaxRetryDelay);
   if (delay > Duration::zero()) {
     retry_schedule_.AddOpener(now, opener);
     if (hello_source) {

@@ -168,7 +168,7 @@ class Node::Components final : public CircuitHandler {
                                  router.GetServiceCatalog(),
                                  [this](NodeId office) { return EstimateOffice(office); },
                                  [this](NodeId office) { return GetSilence(office); }};
-  StreamDispatcher dispatcher{streams, office_selector};
+  StreamDispatcher dispatcher{streams, office_selector, config.tuning.long_deferral};
 };
 
 Node::Node(Runtime& runtime, DatagramSink& sink, StateStore& state_store,

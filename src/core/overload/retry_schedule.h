@@ -25,10 +25,10 @@ class RetrySchedule {
   using Opener = std::variant<NodeId, SocketAddress>;
 
   // Reserves `service_time` after all earlier reservations, and returns the delay until it begins.
-  // Returns zero, and reserves nothing, if that would exceed kMaxDelay.
-  Duration Reserve(Instant now, Duration service_time) {
+  // Returns zero, and reserves nothing, if that would exceed `max_delay`.
+  Duration Reserve(Instant now, Duration service_time, Duration max_delay = kMaxDelay) {
     const Duration delay = std::max(end_time_, now + kMinDelay) - now;
-    if (delay > kMaxDelay) {
+    if (delay > max_delay) {
       return {};
     }
     end_time_ = now + delay + service_time;

@@ -20,8 +20,11 @@ constexpr Duration kEarlyRetrySpacing = 20ms;
 // For a closed stream whose peer restarts slowly, or is overloaded by the streams that have waited
 // for it. No application awaits its error, so P2 does not apply.
 constexpr Duration kClosedRetryTimeout = 60s;
-// From the application's open to the last attempt. As long as a stream may stall by default.
-constexpr Duration kMaxDeferralTime = 10s;
+// From the application's open to the last attempt, whose round trip and wait for its handshake must
+// fit into the 3 s of P2 too.
+constexpr Duration kMaxDeferralTime = 2200ms;
+// Replaces it with Tuning::long_deferral. As long as a stream may stall by default.
+constexpr Duration kMaxLongDeferralTime = 10s;
 // Replaces it for a stream to a queued service, which also outlasts a refusal without a retry time.
 constexpr Duration kMaxQueuedDeferralTime = 60s;
 constexpr size_t kMaxWaitingCount = 16'384;
@@ -73,10 +76,11 @@ void StreamDispatcher::DispatchState::RecordRefusal(NodeId peer, const Error& er
   }
 }
 
-StreamDispatcher::StreamDispatcher(StreamHost& host, DestinationPolicy& policy)
+StreamDispatcher::StreamDispatcher(StreamHost& host, DestinationPolicy& policy, bool long_deferral)
     : host_(host),
       table_(*host.table_),
       policy_(policy),
+      max_deferral_time_(long_deferral ? kMaxLongDeferralTime : kMaxDeferralTime),
       waiting_(host, *this, StreamMultiplexer::Role::kOpener, NodeId{}, nullptr),
       timer_(table_.GetRuntime(), [this] { DispatchWaitingStreams(); }) {
   table_.SetDispatcher(this);
@@ -261,7 +265,7 @@ bool StreamDispatcher::TryDefer(DispatchState& state, bool is_queued) const {
   if (is_queued && !policy_.NeedsSelection(request.destination) && retry_time == kDistantFuture) {
     retry_time = waiting_.GetNow() + kRetryInterval;
   }
-  if (retry_time > request.open_time + (is_queued ? kMaxQueuedDeferralTime : kMaxDeferralTime)) {
+  if (retry_time > request.open_time + (is_queued ? kMaxQueuedDeferralTime : max_deferral_time_)) {
     return false;
   }
   state = {.request = {request.destination, request.open_time},

@@ -15,7 +15,7 @@ namespace vantage {
 class StreamDispatcher final : private StreamMultiplexer::Delegate {
  public:
   // Serves `host` until destroyed. Destroy it before the host's other multiplexers.
-  StreamDispatcher(StreamHost& host, DestinationPolicy& policy);
+  StreamDispatcher(StreamHost& host, DestinationPolicy& policy, bool long_deferral = false);
   StreamDispatcher(const StreamDispatcher&) = delete;
   StreamDispatcher& operator=(const StreamDispatcher&) = delete;
   ~StreamDispatcher() override;
@@ -72,6 +72,7 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   StreamHost& host_;
   StreamTable& table_;
   DestinationPolicy& policy_;
+  Duration max_deferral_time_;
   std::map<StreamHandle, DispatchState> states_;
   // The latest that a stream which awaits a listener has been given.
   Instant listener_retry_time_ = kDistantPast;
