@@ -79,7 +79,6 @@ def test_no_download_is_aborted_while_thousands_are_paused(cluster, office, home
         assert json.loads(office.run("transfers", "--json").stdout)["running_count"] == len(streams)
 
 
-@mark_known_bug("transfers are admitted beyond the descriptor limit", is_deterministic=False)
 def test_puts_wait_at_the_descriptor_limit(office, home, tmp_path):
     share = add_share(office, tmp_path / "share")
     for root in [tmp_path, *(share / str(index) for index in range(60))]:
@@ -92,8 +91,7 @@ def test_puts_wait_at_the_descriptor_limit(office, home, tmp_path):
                                for index in range(60)]) as processes:
         deadline = time.monotonic() + 30
         for process in processes:
-            check_promise(wait_for_success(process, deadline - time.monotonic()),
-                          f"a put has exit_code={process.returncode}")
+            assert wait_for_success(process, deadline - time.monotonic()), process.returncode
 
 
 def check_put_cost(office, home, system_call):

@@ -21,6 +21,8 @@ static_assert(IsQueuedService(kServiceName));
 constexpr size_t kMaxTransferCount = 8192;
 // Of each share. A running download has none.
 constexpr size_t kMaxThreadCount = 1024;
+// An upload of a shallow tree uses about half of these.
+constexpr size_t kUploadDescriptorCount = 12;
 constexpr size_t kMaxPeerTransferCount = 64;
 // Per share. These count towards no other limit, so that a stalled share does not block the others.
 constexpr size_t kMaxAbandonedTransferCount = 64;
@@ -86,6 +88,7 @@ ShareServer::ShareServer(const Config& config, std::shared_ptr<TransferLog> log,
                          SnapshotPublisher publisher)
     : log_(std::move(log)),
       publisher_(std::move(publisher)),
+      max_upload_count_(std::max<size_t>(RaiseDescriptorLimit() / kUploadDescriptorCount, 1)),
       cache_(config.state_directory),
       accept_thread_(config.socket_path, kServiceName, "shares") {
   Reconfigure(config);
@@ -321,17 +324,24 @@ void ShareServer::ReleaseWorker(Worker& worker) {
 Result<> ShareServer::CheckThreadLimits(const AuthorizedRequest& authorized) const {
   const Request& request = authorized.request;
   size_t thread_count = 0;
+  size_t upload_count = 0;
   size_t abandoned_count = 0;
   for (const Worker* other : threaded_workers_) {
     if (other->request->share_path == authorized.share_path) {
       const bool is_abandoned = other->IsAbandoned();
       abandoned_count += is_abandoned ? 1 : 0;
       thread_count += !is_abandoned && other->has_own_thread ? 1 : 0;
+      upload_count += other->request->request.operation == Operation::kPut ? 1 : 0;
     }
   }
   if (thread_count >= kMaxThreadCount) {
     return MakeError(ErrorCode::kOverloaded, "too many transfers in share {}: max_threads={}",
                      QuoteText(request.share), kMaxThreadCount);
+  }
+  if (request.operation == Operation::kPut && upload_count >= max_upload_count_) {
+    return MakeError(ErrorCode::kOverloaded,
+                     "too many uploads in share {}: max_uploads={} (from RLIMIT_NOFILE)",
+                     QuoteText(request.share), max_upload_count_);
   }
   if (abandoned_count >= kMaxAbandonedTransferCount) {
     return MakeError(ErrorCode::kOverloaded,

@@ -130,6 +130,8 @@ class ShareServer {
 
   const std::shared_ptr<TransferLog> log_;
   const SnapshotPublisher publisher_;
+  // Of each share.
+  const size_t max_upload_count_;
   TransferCache cache_;
   DownloadBatcher download_batcher_;
   // The next three members belong to `accept_thread_`. These workers have no request yet.
