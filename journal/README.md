@@ -108,6 +108,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [A version is the root of a Merkle manifest](transfer_manifest.md)
 - [The speed of transfers from one source](transfer_speed.md)
 - [Builds travel between their readers](peer_distribution.md)
+- [6,000 readers at one origin](crowd_at_an_origin.md)
 - [A transfer is one version of a tree](transfer_versions.md)
 - [Mirrors, `any:`, `--reuse` and rate limits](mirrors.md)
 - [The order of a mirror's builds](mirror_order.md)
