@@ -303,6 +303,9 @@ void Simulator::Machine::SendDatagram(const AddressPair& address, size_t size) {
       cpu_.AddGsoBatch();
     }
   }
+  for (PacketObserver* observer : simulator_.observers_) {
+    observer->HandleWritten(packet);
+  }
   if (process_time_ > simulator_.now_) {
     simulator_.Schedule(process_time_, [this, packet = std::move(packet)]() mutable {
       simulator_.Transmit(std::move(packet));

@@ -107,7 +107,7 @@ void PacketTracer::CountBytes(const NetworkPacket& packet, PacketView view, Byte
   counts.at(static_cast<size_t>(view.category)) += remaining;
 }
 
-void PacketTracer::HandleSent(const NetworkPacket& packet) {
+void PacketTracer::HandleWritten(const NetworkPacket& packet) {
   if (simulator_.GetNow() >= rotation_time_) {
     std::swap(tables_[0], tables_[1]);
     tables_[0].clear();
@@ -122,6 +122,9 @@ void PacketTracer::HandleSent(const NetworkPacket& packet) {
   }
   pending_.messages.clear();
   pending_.payload_bytes = {};
+}
+
+void PacketTracer::HandleSent(const NetworkPacket& packet) {
   if (IsCounting()) {
     CountBytes(packet, Inspect(packet), byte_counts_[packet.source].sent);
   }

@@ -54,11 +54,12 @@ class PacketTracer final : public PacketObserver {
   // way, so on one the tracer does nothing.
   PacketTracer(Simulator& simulator, size_t request_count, bool counts_bytes);
 
-  // The data goes into the next packet that is sent.
+  // The data goes into the next packet that is written.
   void AddStreamData(const Exchange& exchange, bool is_request, size_t size,
                      bool is_retransmission);
   void RecordWrite(const Exchange& exchange, bool is_request);
 
+  void HandleWritten(const NetworkPacket& packet) override;
   void HandleSent(const NetworkPacket& packet) override;
   void HandleDropped(const NetworkPacket& packet, DropReason reason) override;
   void HandleDelivered(const NetworkPacket& packet) override;

@@ -41,6 +41,8 @@ struct ProcessContext {
 class PacketObserver {
  public:
   virtual ~PacketObserver() = default;
+  // A node has written the packet. With a CPU model, it may write others before this one is sent.
+  virtual void HandleWritten(const NetworkPacket& /*packet*/) {}
   virtual void HandleSent(const NetworkPacket& /*packet*/) {}
   virtual void HandleDropped(const NetworkPacket& /*packet*/, DropReason /*reason*/) {}
   // The packet reached its destination's machine, whether or not a process runs there.

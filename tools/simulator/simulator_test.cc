@@ -123,6 +123,18 @@ TEST(WorkloadRunnerTest, TracerAttributesLossesAndBytesAcrossARelay) {
   EXPECT_NEAR(get_payload_size(relay.sent) - get_payload_size(office.delivered), 10'200, 100);
 }
 
+TEST(WorkloadRunnerTest, TracerAttributesPacketsThatTheCpuModelDelays) {
+  const Scenario scenario = MakeTestScenario(FormatPair() + FormatTraffic("bulk", "home", "office"),
+                                             "settle_s = 4\nduration_s = 6\nwarmup_s = 2");
+  WorkloadRunner runner(scenario, {.packet_cost = 17us}, /*counts_bytes=*/true);
+  runner.Run();
+
+  const ByteCounts& sent = runner.GetTracer().GetByteCounts().at(1).sent;
+  const uint64_t payload_size = sent[static_cast<size_t>(ByteCategory::kBulkPayload)];
+  EXPECT_LT(sent[static_cast<size_t>(ByteCategory::kHeader)], payload_size / 10);
+  EXPECT_LT(sent[static_cast<size_t>(ByteCategory::kCircuitControl)], payload_size / 100);
+}
+
 TEST(WorkloadRunnerTest, PacketCostBoundsThePacketRateOfAProcess) {
   const Scenario scenario = MakeTestScenario(FormatPair() + FormatTraffic("bulk", "home", "office"),
                                              "settle_s = 4\nduration_s = 6\nwarmup_s = 2");
