@@ -13,8 +13,8 @@ namespace {
 constexpr size_t kMaxQueuedCount = 64;
 // Finished tasks count too, until the next turn.
 constexpr size_t kMaxOutstandingCount = 4096;
-// A batching loop wakes a thread before its turn ends for this many tasks.
-constexpr size_t kMaxUnannouncedCount = 8;
+// While the loop batches, this many tasks are worth a wake-up of their own.
+constexpr size_t kMinBacklogCount = 8;
 // Reading a thread's CPU time is a system call.
 constexpr Duration kCpuTimeInterval = 5ms;
 
@@ -79,7 +79,7 @@ OffloadPool::Handle OffloadPool::Submit(TaskKind kind, std::function<void()> wor
   ++queued_count_;
   lock.unlock();
   unannounced_count_ += are_threads_idle || unannounced_count_ > 0 ? 1 : 0;
-  if (!is_batching_ || kind == TaskKind::kDatagrams || unannounced_count_ >= kMaxUnannouncedCount) {
+  if (!is_batching_ || kind == TaskKind::kDatagrams || unannounced_count_ >= kMinBacklogCount) {
     WakeThread();
   }
   return Handle(outstanding_.back());
@@ -160,6 +160,12 @@ void OffloadPool::CompleteFinishedTasks(bool only_connections) {
   finished_.clear();
 }
 
+// One thread finishes the few small calls of a batching loop's turn before another would be awake.
+bool OffloadPool::HasBacklog() const {
+  return queued_count_ >= (is_batching_ ? kMinBacklogCount : 1) ||
+         !queues_[static_cast<size_t>(TaskKind::kDatagrams)].empty();
+}
+
 void OffloadPool::RunTasks() {
   RequestShortTimeSlices();
   Instant measurement_time = ReadMonotonicClock();
@@ -176,7 +182,7 @@ void OffloadPool::RunTasks() {
     --queued_count_;
     task.state = State::kRunning;
     ++running_count_;
-    const bool has_backlog = queued_count_ > 0;
+    const bool has_backlog = HasBacklog();
     lock.unlock();
     if (has_backlog) {
       task_queued_.notify_one();

@@ -109,6 +109,8 @@ class OffloadPool {
   void WaitUntilDone(const Task& task);
   // Of the finished tasks, or only of those of kind kConnection.
   void CompleteFinishedTasks(bool only_connections);
+  // True if a further thread should wake. Needs `mutex_`.
+  bool HasBacklog() const;
   void RunTasks();
 
   size_t max_thread_count_;
@@ -116,7 +118,7 @@ class OffloadPool {
   // Until their completions have run.
   std::vector<std::shared_ptr<Task>> outstanding_;
   std::vector<std::shared_ptr<Task>> finished_;
-  bool is_batching_ = false;
+  std::atomic<bool> is_batching_ = false;
   // Of the tasks that were submitted to idle threads without a wake-up.
   size_t unannounced_count_ = 0;
   std::atomic<bool> needs_wakeup_ = true;
