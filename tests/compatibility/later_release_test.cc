@@ -120,12 +120,14 @@ class PacketRewriter {
       Bytes fields = CopyBytes(reader.ReadBlob());
       ByteWriter(fields).WriteBytes(kUnknownField);
       writer.WriteBlob(fields);
-    } else if (kind == kCircuit || kind == kCircuitBulk) {
+    } else if ((kind == kCircuit || kind == kCircuitBulk) && !payload.empty()) {
       RewriteCircuitPacket(payload, writer);
     } else {
       writer.WriteBytes(payload);
     }
-    return addition_ == Addition::kHeaderExtension && kind == kCircuitBulk ? kCircuit : kind;
+    return addition_ == Addition::kHeaderExtension && kind == kCircuitBulk && !payload.empty()
+               ? kCircuit
+               : kind;
   }
 
   void RewriteCircuitPacket(ByteView packet, ByteWriter& writer) {

@@ -40,6 +40,16 @@ constexpr Duration kJitterProbeInterval = 16ms;
 
 constexpr size_t kMinBulkPayloadSize = CircuitHeader::kMaxMinimalSize + kPacketTagSize;
 
+// A probe of the jitter cannot carry its urgency, which would make it a compact packet.
+ReportUrgency SelectUrgency(const LinkHeader& header, size_t payload_size, bool is_immediate) {
+  if (is_immediate) {
+    return ReportUrgency::kImmediate;
+  }
+  const bool is_jitter_probe =
+      header.payload_kind == PayloadKind::kCircuitBulk && payload_size == 0;
+  return is_jitter_probe ? ReportUrgency::kLazy : header.urgency;
+}
+
 LinkMac DeriveMac(const Secret& secret, bool is_initiator_sending) {
   return LinkMac(DeriveSecret(secret, is_initiator_sending ? "link initiator" : "link responder"));
 }
@@ -348,7 +358,7 @@ std::optional<IncomingPayload> Link::HandleDatagram(Instant receive_time,
       (std::exchange(was_last_packet_interactive_, is_interactive) || is_interactive) &&
       sequence > expected_sequence && queue_delay < kLongQueueDelay && context_.tuning.hop_repair &&
       !path_.IsTcp() && !header.load.is_shared && !context_.load.GetLoad(receive_time).is_shared;
-  ScheduleReport(has_delay_jumped || needs_repair ? ReportUrgency::kImmediate : header.urgency);
+  ScheduleReport(SelectUrgency(header, *payload_size, has_delay_jumped || needs_repair));
   if (header.has_report) {
     HandleReport(report);
   }
@@ -517,9 +527,10 @@ void Link::HandleCalibrationTimer() {
   }
   if (jitter_probe_count_ < GetLimits().jitter_probe_count) {
     ++jitter_probe_count_;
-    SendControlPacket(ReportUrgency::kLazy);
-    calibration_timer_.ArmAfter(
-        context_.runtime.GetRandom().DrawInterval(kJitterProbeInterval, 0.4));
+    // This kind lets the peer read it late, with its bulk.
+    SendControlPacket(ReportUrgency::kNone, PayloadKind::kCircuitBulk);
+    calibration_timer_.ArmLazilyAt(
+        now + context_.runtime.GetRandom().DrawInterval(kJitterProbeInterval, 0.4));
     return;
   }
   MtuDiscovery& mtu = path_.GetMtu();

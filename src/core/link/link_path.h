@@ -95,6 +95,9 @@ class LinkPath {
   HopMetrics GetOutboundMetrics(double bulk_weight) const;
   // Fills the measured fields.
   LinkMetrics GetMetrics(double bulk_weight) const;
+  LinkSummary GetSummary() const {
+    return {GetBaseRtt(), inbound_queue_delay_, GetBottleneckBandwidth(Direction::kInbound)};
+  }
   Bandwidth GetBottleneckBandwidth(Direction direction) const;
   // Prefetches the allocations that a received packet will need.
   void PrefetchState() const;

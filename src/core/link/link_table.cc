@@ -242,7 +242,8 @@ bool LinkTable::HandlePayload(Neighbor& neighbor, IncomingPayload payload) {
     }
     case PayloadKind::kCircuit:
     case PayloadKind::kCircuitBulk:
-      return circuit_handler_->HandleCircuitPacket(neighbor, payload);
+      // Without a payload it is a probe of the jitter.
+      return payload.bytes.empty() || circuit_handler_->HandleCircuitPacket(neighbor, payload);
     default:  // No payload, padding, or a kind of a later release.
       return true;
   }
@@ -582,6 +583,14 @@ std::optional<LinkMetrics> LinkTable::GetLinkMetrics(NodeId peer) const {
   metrics.is_peer_silent = link.IsPeerSilent();
   metrics.last_receive_time = link.GetLastReceiveTime();
   return metrics;
+}
+
+std::optional<LinkSummary> LinkTable::FindLinkSummary(NodeId peer) const {
+  const auto neighbor = neighbors_.find(peer);
+  if (neighbor == neighbors_.end() || !neighbor->second->IsUp()) {
+    return std::nullopt;
+  }
+  return neighbor->second->GetActiveLink()->GetPath().GetSummary();
 }
 
 std::vector<NodeId> LinkTable::ListNeighbors() const {

@@ -61,6 +61,7 @@ class LinkTable final : public Neighbors {
   void SetKeepalive(NodeId peer, std::optional<Duration> interval) override;
   void SendMessage(NodeId peer, ByteView message) override;
   std::optional<LinkMetrics> GetLinkMetrics(NodeId peer) const override;
+  std::optional<LinkSummary> FindLinkSummary(NodeId peer) const override;
   std::vector<NodeId> ListNeighbors() const override;
   AccessMetrics GetAccessMetrics() const override;
   void HandlePathFault() override;

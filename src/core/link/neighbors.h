@@ -50,6 +50,13 @@ struct LinkMetrics {
   bool receives_batches = false;
 };
 
+// The fields of LinkMetrics that rank routes, which take a tenth of the time to read.
+struct LinkSummary {
+  Duration base_rtt{};
+  Duration inbound_queue_delay{};
+  Bandwidth inbound_bottleneck_bandwidth;
+};
+
 // This node's own access link. A capacity is unknown until several links have filled it together.
 struct AccessMetrics {
   std::optional<Bandwidth> uplink_capacity;
@@ -119,6 +126,8 @@ class Neighbors {
   virtual void SendMessage(NodeId peer, ByteView message) = 0;
 
   virtual std::optional<LinkMetrics> GetLinkMetrics(NodeId peer) const = 0;
+  // Empty unless the link is up.
+  virtual std::optional<LinkSummary> FindLinkSummary(NodeId peer) const = 0;
   // Peers with a link that is up, in an unspecified order.
   virtual std::vector<NodeId> ListNeighbors() const = 0;
   virtual AccessMetrics GetAccessMetrics() const = 0;

@@ -52,9 +52,8 @@ Duration RouteCostModel::GetUnloadedRtt(const Route& route, Duration rtt) const 
 }
 
 std::optional<Duration> RouteCostModel::FindDirectRtt() const {
-  const std::optional<LinkMetrics> link = context_.control.FindLink(peer_);
-  return link && link->outbound.base_rtt > Duration::zero() ? std::optional(link->outbound.base_rtt)
-                                                            : std::nullopt;
+  const std::optional<LinkSummary> link = context_.control.neighbors.FindLinkSummary(peer_);
+  return link && link->base_rtt > Duration::zero() ? std::optional(link->base_rtt) : std::nullopt;
 }
 
 Duration RouteCostModel::ComputePathCost(const Route& route, Duration rtt, double loss) const {
@@ -128,8 +127,9 @@ NodeId RouteCostModel::FindFirstRemoteNode(const Route& route) const {
 // Only a rate well below that of both access links is the path's own.
 Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
   const NodeId remote = FindFirstRemoteNode(route);
-  const Bandwidth rate =
-      context_.control.FindLink(remote).value_or(LinkMetrics()).inbound_bottleneck_bandwidth;
+  const Bandwidth rate = context_.control.neighbors.FindLinkSummary(remote)
+                             .value_or(LinkSummary())
+                             .inbound_bottleneck_bandwidth;
   if (rate <= Bandwidth() || rate >= kMaxNarrowRate) {
     return {};
   }
@@ -142,7 +142,8 @@ Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
 
 // A faster link's queue may be that of an access link whose rate has just dropped.
 Duration RouteCostModel::ComputeQueueCost(const Route& route) const {
-  const std::optional<LinkMetrics> link = context_.control.FindLink(FindFirstRemoteNode(route));
+  const std::optional<LinkSummary> link =
+      context_.control.neighbors.FindLinkSummary(FindFirstRemoteNode(route));
   if (!link || link->inbound_bottleneck_bandwidth <= Bandwidth()) {
     return {};
   }
