@@ -35,11 +35,6 @@ class ReplaceableStreams {
     std::multimap<NodeId, Entry>::iterator entry_;
   };
 
-  class Application {
-   public:
-    explicit Application(ReplaceableStreams& /*streams*/) {}
-  };
-
   std::vector<Entry> ListEntries(NodeId peer) const {
     std::vector<Entry> entries;
     for (auto [entry, end] = entries_.equal_range(peer); entry != end; ++entry) {

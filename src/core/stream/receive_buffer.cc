@@ -10,6 +10,7 @@ namespace {
 constexpr double kWindowGain = 8;
 constexpr double kSlowReaderGain = 2;
 constexpr uint64_t kMaxWindow = uint64_t{96} << 20;
+constexpr uint64_t kMinEagerWindow = uint64_t{2} << 20;
 // The sender keeps credit for one whole interactive message between updates.
 constexpr uint64_t kMinCreditIncrease = kInitialStreamWindow / 2;
 // Each update costs a packet and its acknowledgment. Between two, six round trips of credit remain.
@@ -122,8 +123,10 @@ CreditUpdate ReceiveBuffer::UpdateCredit(Instant now, Duration rtt) {
                kSlowReaderGain * recent_reads_.GetValue(now, interval));
   const uint64_t max_window =
       std::min(kMaxWindow, kInitialStreamWindow + chunks_.GetAccount().GetGrowthAllowance());
-  const auto window = static_cast<uint64_t>(std::clamp(
-      target_window, static_cast<double>(kInitialStreamWindow), static_cast<double>(max_window)));
+  const uint64_t min_window =
+      std::min(has_eager_reader_ ? kMinEagerWindow : kInitialStreamWindow, max_window);
+  const auto window = static_cast<uint64_t>(
+      std::clamp(target_window, static_cast<double>(min_window), static_cast<double>(max_window)));
   if (consumed_ + window <
       credit_limit_ + std::max(kMinCreditIncrease, window / kUpdatesPerWindow)) {
     return CreditUpdate::kNone;

@@ -45,6 +45,8 @@ class ReceiveBuffer {
   // Releases the data and ignores all later frames.
   void Discard();
 
+  // See StreamOptions::reads_eagerly.
+  void SetEagerReader(bool has_eager_reader) { has_eager_reader_ = has_eager_reader; }
   // Raises the credit limit if the increase is worth a frame.
   CreditUpdate UpdateCredit(Instant now, Duration rtt);
 
@@ -80,7 +82,8 @@ class ReceiveBuffer {
   uint64_t contiguous_ = 0;
   uint64_t final_size_ = kUnknownSize;
   uint64_t credit_limit_ = kInitialStreamWindow;
-  bool is_discarded_ = false;
+  bool is_discarded_ : 1 = false;
+  bool has_eager_reader_ : 1 = false;
 };
 
 }  // namespace vantage

@@ -137,6 +137,7 @@ Result<StreamHandle> StreamHost::Open(NodeId destination, std::string_view servi
       .map([&](Stream* stream) {
         stream->handler = options.handler;
         stream->is_http_exchange = options.is_http_exchange;
+        stream->receive.SetEagerReader(options.reads_eagerly);
         stream->classifier.SetPinnedClass(options.stream_class);
         table_->Update(*stream);
         return stream->handle;

@@ -81,6 +81,9 @@ struct StreamOptions {
   StreamClass stream_class = StreamClass::kAuto;
   // For Open(): tells the acceptor that the stream carries one HTTP/1.1 request and its response.
   bool is_http_exchange = false;
+  // For Open(): the application consumes all data as it arrives, and bounds it by its own requests.
+  // The stream then has a large window, which needs few updates.
+  bool reads_eagerly = false;
 };
 
 struct ReadableData {

@@ -43,7 +43,6 @@ Download::Download(Runtime& runtime, Node& node, Options options, DownloadObserv
       node_(node),
       options_(std::move(options)),
       observer_(observer),
-      application_(node.GetRouter().GetReplaceableStreams()),
       picker_(options_.needs.size(), runtime.GetRandom()),
       needed_(options_.needs.size()),
       origin_lacks_(options_.needs.size()) {
@@ -342,7 +341,8 @@ void Download::OpenSource(const Candidate& candidate) {
                                 node_.GetRouter().GetReplaceableStreams(), candidate.id,
                                 ReplaceableStreams::Entry{kPieceService, options_.origin});
   const Result<StreamHandle> handle = node_.GetStreams().Open(
-      candidate.id, kPieceService, {.handler = this, .stream_class = StreamClass::kBulk});
+      candidate.id, kPieceService,
+      {.handler = this, .stream_class = StreamClass::kBulk, .reads_eagerly = true});
   if (!handle) {
     return;
   }

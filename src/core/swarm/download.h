@@ -104,7 +104,6 @@ class Download final : private StreamHandler {
   Node& node_;
   Options options_;
   DownloadObserver& observer_;
-  ReplaceableStreams::Application application_;
   PiecePicker picker_;
   // The pieces that have not arrived, and those of them that the origin cannot supply.
   PieceSet needed_;
