@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <tuple>
+#include <utility>
+
 #include "benchmark_test_support.h"
 #include "routing_test_support.h"
 #include "wire/link_packet.h"
@@ -76,16 +79,25 @@ class ControlPacketCounter final : public PacketObserver {
     const LinkHeader header = ReadLinkHeader(reader);
     data_count += IsBulkData(packet.data) ? 1 : 0;
     waking_count += IsBulkPacket(packet.data) ? 0 : 1;
+    ack_count += IsBulkPacket(packet.data) && !IsBulkData(packet.data) ? 1 : 0;
+    if (IsBulkData(packet.data)) {
+      const std::tuple turn(simulator_.GetNow(), packet.source, packet.destination);
+      turn_count += std::exchange(last_turn_, turn) != turn ? 1 : 0;
+    }
     link_probe_count += header.urgency == ReportUrgency::kImmediate ? 1 : 0;
   }
 
   int data_count = 0;
   // Those that the receiver must read at once.
   int waking_count = 0;
+  int ack_count = 0;
+  // Of consecutive bulk data on one link.
+  int turn_count = 0;
   int link_probe_count = 0;
 
  private:
   Simulator& simulator_;
+  std::tuple<Duration, NodeIndex, NodeIndex> last_turn_;
 };
 
 Scenario MakePull(double rate_mbit) {
@@ -101,6 +113,22 @@ TEST(PacketCountTest, CreditAndAcknowledgmentsOfAPullRarelyWakeAnEndpoint) {
   ControlPacketCounter counter(runner.GetSimulator());
   ExpectNoFailure(runner.Run());
   EXPECT_LT(counter.waking_count, counter.data_count / 20);
+}
+
+TEST(PacketCountTest, SourcesOfASwarmSendTurnsAndDrawFewAnswers) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("office", 40, 100) +
+          FormatNode("home", 20, 100, "buffer_ms = 300\nnat = 'port-restricted'\ncount = 12") +
+          "[release]\norigin = 'office'\nsize_mb = 16\n"
+          "[[release.fetch]]\nlabel = 'first'\nfrom = 'home-*'\nstart_s = 1\n" +
+          FormatPath("*", "*", 60, "loss_percent = 1"),
+      "settle_s = 10\nduration_s = 30\nwarmup_s = 1");
+  WorkloadRunner runner(scenario);
+  ControlPacketCounter counter(runner.GetSimulator());
+  EXPECT_LT(runner.Run().release.fetches.at(0).bound_ratio, 1.6);
+  EXPECT_LT(counter.turn_count, counter.data_count / 2);
+  EXPECT_LT(counter.ack_count, counter.data_count / 6.5);
+  EXPECT_LT(counter.waking_count, counter.data_count / 10);
 }
 
 // Most of its packets ask for a late report, which must not count as overdue.

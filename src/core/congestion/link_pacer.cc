@@ -100,12 +100,14 @@ int LinkPacer::GetTrainLength() const {
 double LinkPacer::GetTurnCredit() const {
   const PathProperties& path = controller_.GetPath();
   const bool uses_grid = runtime_.GetBatchGrid().IsActive();
-  if (!(is_uplink_shared_ || uses_grid) || path.buffer_depth || !path.bandwidth.mean) {
+  if (!(is_uplink_shared_ || uses_grid || tick_.IsLong()) || path.buffer_depth ||
+      !path.bandwidth.mean) {
     return 0;
   }
-  if (uses_grid) {
-    const Duration max_queue =
-        std::clamp(Scale(path.base_rtt, kTurnRttFraction), kMaxTurnQueue, kMaxBatchQueue);
+  if (uses_grid || tick_.IsLong()) {
+    const Duration max_queue = !uses_grid ? tick_.GetPeriod()
+                                          : std::clamp(Scale(path.base_rtt, kTurnRttFraction),
+                                                       kMaxTurnQueue, kMaxBatchQueue);
     return std::min(
         (kMaxBatchLength - 1) * kFullPacketSize,
         std::min(*path.bandwidth.mean, controller_.GetBucketRate()).GetBytesIn(max_queue));
@@ -140,7 +142,7 @@ bool LinkPacer::HasSavedLongTurn(Instant now) const {
 // take as much CPU time as several packets.
 int LinkPacer::GetBurstLength() const {
   double credit = GetLongTurnCredit();
-  if (has_many_peers_ || is_batching_) {
+  if (has_many_peers_ || is_batching_ || tick_.IsLong()) {
     credit = std::max(credit,
                       std::min(GetTurnCredit(), controller_.GetRate().GetBytesIn(kMaxBurstPeriod)));
   } else if (credit == 0) {
@@ -203,7 +205,7 @@ Duration LinkPacer::GetBatchDelay() const {
 
 void LinkPacer::Refill(Instant now) {
   const Bandwidth rate = controller_.GetRate();
-  Duration credit = GetPacingCredit(runtime_) + GetBatchDelay();
+  Duration credit = tick_.GetCredit(runtime_) + GetBatchDelay();
   if (const std::optional<Duration> depth = controller_.GetPath().buffer_depth) {
     credit = std::min(credit, std::max(*depth / 3, 2 * kShallowBatchDuration));
   }
@@ -354,7 +356,8 @@ Instant LinkPacer::GetPacedReleaseTime(Instant now, Priority priority) {
     // A shallow buffer has no room for a batch.
     return std::max(budget_time, budget_time <= now ? now : now + kShallowBatchDuration);
   }
-  return RoundUpToTick(budget_time + (priority == Priority::kBulk ? GetBatchDelay() : 0ms));
+  return priority == Priority::kBulk ? tick_.RoundUp(runtime_, budget_time + GetBatchDelay())
+                                     : RoundUpToTick(budget_time);
 }
 
 Instant LinkPacer::GetLargeMessageReleaseTime(Instant now) {

@@ -7,6 +7,7 @@
 #include "base/token_bucket.h"
 #include "congestion/large_message_pacer.h"
 #include "congestion/link_controller.h"
+#include "congestion/send_tick.h"
 #include "wire/link_packet.h"
 #include "wire/priority.h"
 
@@ -37,6 +38,8 @@ class LinkPacer {
   void SetManyPeers(bool has_many_peers) { has_many_peers_ = has_many_peers; }
   // The same on a fast uplink: see ComputeTurnLength().
   void SetTurnLength(int packet_count) { turn_length_ = packet_count; }
+  // The same if the tick is long: one link then takes a whole tick of the uplink.
+  void SetTick(const SendTick& tick) { tick_ = tick; }
   // The same while the node is short of CPU time. Call before each report is handled.
   void SetBatching(bool is_batching);
 
@@ -139,6 +142,7 @@ class LinkPacer {
   bool has_many_peers_ = false;
   bool is_batching_ = false;
   int turn_length_ = 0;
+  SendTick tick_;
 
   // Bulk regularly leaves as a train, which shows the bottleneck bandwidth.
   Instant next_train_time_ = kDistantPast;

@@ -33,8 +33,8 @@ void UplinkShaper::Refill(Instant now) {
   const Bandwidth limit =
       is_enabled_ ? std::min(estimator_.GetProvisionalLimit(), interactive_.GetMeasuredLimit(now))
                   : Bandwidth::Unlimited();
-  const Duration credit =
-      IsShapingManyLinks(now) ? stall_buffer_.GetDepth() : GetPacingCredit(runtime_);
+  const Duration credit = IsShapingManyLinks(now) && !tick_.IsLong() ? stall_buffer_.GetDepth()
+                                                                     : tick_.GetCredit(runtime_);
   const bool has_underrun =
       budget_.Refill(now, limit, limit.GetBytesIn(credit)) > 0 && is_awaiting_budget_;
   is_awaiting_budget_ = is_awaiting_budget_ && !has_underrun;
@@ -46,7 +46,7 @@ void UplinkShaper::Refill(Instant now) {
                                       kReservedPacketInterval),
                  limit * kMinBulkFraction, limit * kMaxBulkFraction);
   reserved_bulk_budget_.Refill(now, reserved_rate,
-                               reserved_rate.GetBytesIn(GetPacingCredit(runtime_)));
+                               reserved_rate.GetBytesIn(tick_.GetCredit(runtime_)));
 }
 
 Instant UplinkShaper::GetReleaseTime(Instant now, Priority priority) {
@@ -65,7 +65,7 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Priority priority) {
   }
   last_blocked_time_ = now;
   if (priority == Priority::kBulk) {
-    return RoundUpToTick(release_time);
+    return tick_.RoundUp(runtime_, release_time);
   }
   interactive_.HandleBlocked(release_time);
   return release_time;
@@ -77,9 +77,12 @@ bool UplinkShaper::CanContinueTurn(Instant now, Priority priority) {
       budget_.GetTokens() > -kFullPacketSize) {
     return true;
   }
+  // Other wake-ups spend the credit between two long ticks, so it rarely covers a whole turn.
+  const Duration max_debt = tick_.IsLong() ? tick_.GetPeriod() : kMaxTurnDebt;
   return GetReleaseTime(now, priority) <= now ||
-         (priority == Priority::kBulk && IsShapingManyLinks(now) && !estimator_.IsBusy() &&
-          std::max(budget_.GetReleaseTime(), interactive_.GetReleaseTime()) <= now + kMaxTurnDebt);
+         (priority == Priority::kBulk && (tick_.IsLong() || IsShapingManyLinks(now)) &&
+          !estimator_.IsBusy() &&
+          std::max(budget_.GetReleaseTime(), interactive_.GetReleaseTime()) <= now + max_debt);
 }
 
 void UplinkShaper::HandlePacketSent(Instant now, Priority priority, size_t size) {

@@ -8,6 +8,7 @@
 #include "congestion/interactive_shaper.h"
 #include "congestion/packet_feedback.h"
 #include "congestion/queue_rate_meter.h"
+#include "congestion/send_tick.h"
 #include "congestion/stall_buffer.h"
 #include "wire/priority.h"
 
@@ -31,6 +32,9 @@ class UplinkShaper {
   Duration GetBurstDelay() const { return burst_delay_; }
   void HandleFeedback(Instant now, const SampledLink& link, const PacketFeedback& feedback);
 
+  // See SendTick. Zero selects kPacingTick.
+  void SetRequestRtt(Duration rtt) { tick_ = SendTick(start_time_, rtt); }
+  const SendTick& GetTick() const { return tick_; }
   // See AccessLinkModel.
   void SetConservative(bool is_conservative) { estimator_.SetConservative(is_conservative); }
   void DiscardDrop(Instant now) { estimator_.DiscardDrop(now); }
@@ -83,6 +87,8 @@ class UplinkShaper {
 
   const Runtime& runtime_;
   bool is_enabled_;
+  Instant start_time_ = runtime_.GetNow();
+  SendTick tick_;
   AccessLinkModel estimator_;
   TokenBucket budget_;
   Instant refill_time_ = kDistantPast;

@@ -53,6 +53,7 @@ bool LinkPath::TryUseGso(Priority priority) {
     return false;
   }
   const bool is_unconditional = context_.load.GetLoad(now).is_shared || pacer_.HasLongTurns() ||
+                                context_.uplink.GetTick().IsLong() ||
                                 context_.runtime.GetBatchGrid().IsActive() ||
                                 pacer_.GetController().GetRate() > kMinUnconditionalGsoRate;
   is_next_policy_gso_ = !is_unconditional && priority == Priority::kBulk && !HasBatchLoss() &&
@@ -158,6 +159,7 @@ std::optional<uint64_t> LinkPath::HandleReport(const DelayReport& report, double
   pacer_.SetInteractiveLimit(report.interactive_limit);
   pacer_.SetManyPeers(context_.load.GetLoad(now).is_shared);
   pacer_.SetTurnLength(context_.turn_length);
+  pacer_.SetTick(context_.uplink.GetTick());
   pacer_.SetUplinkShared(context_.uplink.IsShapingManyLinks(now));
   pacer_.SetBatching(context_.load.GetBulkThrottle().IsBatching());
   const Bandwidth uplink_capacity =

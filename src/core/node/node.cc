@@ -256,7 +256,11 @@ void Node::SetMinBulkRate(Bandwidth rate) {
 }
 
 void Node::SetConservativeUpload(bool is_conservative) {
-  components_->link_context.uplink.SetConservative(is_conservative);
+  UplinkShaper& uplink = components_->link_context.uplink;
+  uplink.SetConservative(is_conservative);
+  uplink.SetRequestRtt(is_conservative
+                           ? components_->router.FindNearestOfficeRtt().value_or(Duration())
+                           : Duration());
 }
 
 StreamHost& Node::GetStreams() { return components_->streams; }

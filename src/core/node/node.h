@@ -115,7 +115,7 @@ class Node {
   // A shortage of CPU time does not limit the bulk that this node sends to less than `rate`.
   void SetMinBulkRate(Bandwidth rate);
   // While set, bulk leaves a few percent of the uplink unused, and takes seconds to reach the rest.
-  // Requests then meet a shorter queue there.
+  // Requests then meet a shorter queue there. A home far from its offices uses a long SendTick.
   void SetConservativeUpload(bool is_conservative);
 
   StreamHost& GetStreams();

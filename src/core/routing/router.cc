@@ -311,6 +311,16 @@ PathEstimate Router::EstimatePath(NodeId office) {
   return components_->path_estimator.EstimatePath(office);
 }
 
+std::optional<Duration> Router::FindNearestOfficeRtt() const {
+  std::optional<Duration> rtt;
+  for (const auto& [peer, measurement] : components_->links.GetMeasurements()) {
+    if (!components_->context.is_office && measurement.link.is_office && measurement.is_reachable) {
+      rtt = std::min(rtt.value_or(Duration::max()), measurement.link.rtt);
+    }
+  }
+  return rtt;
+}
+
 std::optional<Route> Router::FindRoute(NodeId peer) const {
   return components_->route_selector.FindRoute(peer);
 }

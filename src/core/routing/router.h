@@ -93,6 +93,8 @@ class Router {
   PathEstimate EstimatePath(NodeId office);
   // The interactive route of the newest session that this node has opened to `peer`.
   std::optional<Route> FindRoute(NodeId peer) const;
+  // Empty at an office, and while no office is measured.
+  std::optional<Duration> FindNearestOfficeRtt() const;
 
   // Takes about 2 s, or about 8 s `with_load`. Fails as a stream to `node` would.
   void Ping(std::string_view node, bool with_load, Callback<PingReport> callback);

@@ -53,11 +53,20 @@ StreamMultiplexer::~StreamMultiplexer() {
   FailStreams({ErrorCode::kReset, "the session closed"}, StreamTable::Notification::kNone);
 }
 
-bool StreamMultiplexer::HasOnlyStreamsTo(std::string_view service) const {
+bool StreamMultiplexer::AreAllStreams(const auto& predicate) const {
   return std::ranges::all_of(streams_,
-                             [&](const auto& entry) { return entry.second->service == service; }) &&
-         std::ranges::all_of(attempts_, [&](const OpenAttempt& attempt) {
-           return attempt.stream->service == service;
+                             [&](const auto& entry) { return predicate(*entry.second); }) &&
+         std::ranges::all_of(
+             attempts_, [&](const OpenAttempt& attempt) { return predicate(*attempt.stream); });
+}
+
+bool StreamMultiplexer::HasOnlyStreamsTo(std::string_view service) const {
+  return AreAllStreams([&](const Stream& stream) { return stream.service == service; });
+}
+
+bool StreamMultiplexer::HasOnlyPinnedBulk() const {
+  return stream_count_ > 0 && AreAllStreams([](const Stream& stream) {
+           return stream.classifier.GetPinnedClass() == StreamClass::kBulk;
          });
 }
 

@@ -99,6 +99,8 @@ class StreamMultiplexer {
   size_t GetStreamCount() const { return stream_count_; }
   // True unless one of those streams leads to another service than `service`.
   bool HasOnlyStreamsTo(std::string_view service) const;
+  // True if there are such streams, and all are pinned to StreamClass::kBulk.
+  bool HasOnlyPinnedBulk() const;
   // True if there is no stream and no unacknowledged reset or refusal.
   bool IsIdle() const { return stream_count_ == 0 && GetAbortCount() == 0; }
   // Counts the resets and refusals that the peer has not acknowledged.
@@ -198,6 +200,7 @@ class StreamMultiplexer {
   static constexpr uint64_t kMaxExpeditedSize = 900;
 
   // Sending (stream_multiplexer_output.cc). Each Write method returns false if there is no room.
+  bool AreAllStreams(const auto& predicate) const;
   bool WriteStates(ByteWriter& writer, SentFrames& record);
   bool WriteState(Stream& stream, ByteWriter& writer, SentFrames& record);
   bool WriteDeferredEnds(ByteWriter& writer, SentFrames& record);

@@ -12,6 +12,8 @@ constexpr size_t kMaxAckSize = 110;
 // Repair packets end a flight, so its acknowledgment waits only for the rest of their batch.
 constexpr Duration kRepairAckDelay = 1ms;
 constexpr size_t kBulkPacketsPerAck = 6;
+// At a node with a long SendTick, whose sources send turns of about six packets.
+constexpr size_t kLazyPacketsPerAck = 40;
 // Keeps the losses of one interval within the ranges of one frame.
 constexpr size_t kMaxBulkPacketsPerAck = 120;
 
@@ -60,7 +62,9 @@ Duration AckScheduler::GetBulkDelay(Instant now, Priority priority, ReportUrgenc
   const size_t count = GetReceived(priority).GetUnacknowledgedCount();
   const Duration min_interval = std::clamp<Duration>(rtt / 8, 2ms, kBulkAckDelay / 2);
   if (count >= kMaxBulkPacketsPerAck ||
-      (count >= kBulkPacketsPerAck && now - last_ack_time_ >= min_interval)) {
+      (count >= (urgency == ReportUrgency::kLazy && has_long_tick_ ? kLazyPacketsPerAck
+                                                                   : kBulkPacketsPerAck) &&
+       now - last_ack_time_ >= min_interval)) {
     return {};
   }
   return GetMaxBulkDelay(urgency);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "link/link.h"
@@ -24,6 +25,8 @@ class AckScheduler {
   // When WriteAcks() is due, or kDistantFuture.
   // That of an urgent request waits `reply_delay` longer for the reply.
   Instant GetDeadline() const { return deadline_; }
+  void SetLongTick(bool has_long_tick) { has_long_tick_ = has_long_tick; }
+  void LimitDeadline(Instant deadline) { deadline_ = std::min(deadline_, deadline); }
   void WriteAcks(Instant now, ByteWriter& writer);
 
   // The next acknowledgment decides whether the peer gives up the circuit, so it is repeated.
@@ -42,6 +45,7 @@ class AckScheduler {
   Instant last_ack_time_ = kDistantPast;
   Instant deadline_ = kDistantFuture;
   bool is_critical_ = false;
+  bool has_long_tick_ = false;
 };
 
 }  // namespace vantage

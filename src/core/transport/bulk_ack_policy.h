@@ -18,14 +18,16 @@ inline constexpr Duration kLazyBulkAckDelay = 70ms;
 // so that only a slow circuit's timeouts allow for the longer delay.
 class BulkAckPolicy {
  public:
-  // Call for each bulk packet of `size` bytes.
-  ReportUrgency SelectUrgency(Instant now, size_t size) {
-    if (const Bandwidth rate = send_rate_.GetRate(now); rate < kMinRate || rate > kMaxRate) {
+  // Call for each bulk packet of `size` bytes. With a long SendTick, several circuits share the
+  // uplink, which gets the feedback of all of them.
+  ReportUrgency SelectUrgency(Instant now, size_t size, bool has_long_tick = false) {
+    if (const Bandwidth rate = send_rate_.GetRate(now);
+        rate < kMinRate || rate > (has_long_tick ? kMaxLongTickRate : kMaxRate)) {
       slow_since_ = now;
     }
     send_rate_.Add(now, static_cast<double>(size));
-    const bool is_lazy =
-        now - slow_since_ > kMinSlowTime && now - last_prompt_time_ < kMaxPromptInterval;
+    const bool is_lazy = now - slow_since_ > (has_long_tick ? kMinLongTickTime : kMinSlowTime) &&
+                         now - last_prompt_time_ < kMaxPromptInterval;
     (is_lazy ? last_lazy_time_ : last_prompt_time_) = now;
     return is_lazy ? ReportUrgency::kLazy : ReportUrgency::kPrompt;
   }
@@ -41,6 +43,9 @@ class BulkAckPolicy {
   static constexpr Bandwidth kMaxRate = Bandwidth::FromMbps(2);
   // A circuit that starts, or recovers from a fault, needs prompt feedback to raise its rate.
   static constexpr Duration kMinSlowTime = 3s;
+  // These replace both with a long SendTick.
+  static constexpr Bandwidth kMaxLongTickRate = Bandwidth::FromMbps(20);
+  static constexpr Duration kMinLongTickTime = 1s;
   // Bounds the age of a link's feedback, and so the time to notice its failure.
   static constexpr Duration kMaxPromptInterval = 60ms;
   static constexpr Duration kMaxRoundTrip = 1s;

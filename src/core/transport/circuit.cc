@@ -131,12 +131,16 @@ bool Circuit::HandlePlaintext(uint64_t number, ByteView plaintext, const Circuit
     return false;
   }
   const Instant now = runtime_.GetNow();
+  acks_.SetLongTick(context_.uplink.GetTick().IsLong());
   if (const Instant ack_time =
           acks_.AddPacket(now, header, number, frames, payload, GetRtt(), runtime_.GetBatchGrid(),
                           context_.shedder.GetAckDelay(now));
       ack_time == now) {
     Activate(Priority::kUrgent);
   } else if (ack_time != kDistantFuture) {
+    if (priority == Priority::kBulk) {  // Shares the wake-up of this node's own bulk.
+      acks_.LimitDeadline(context_.uplink.GetTick().RoundDown(runtime_, ack_time));
+    }
     send_timer_.ArmNoLaterThan(acks_.GetDeadline());
   }
   for (const AckFrame& ack : frames.acks) {
@@ -171,7 +175,9 @@ void Circuit::HandleProbe(const ProbeFrame& probe, const CircuitHeader& header) 
   }
   // The responder learns about its remote hops only from the opener's next probe.
   if (!is_opener_ || (!had_inbound_hops && !identity_.route.empty())) {
+    const bool is_only_answer = !is_opener_ && !is_probe_due_;
     SendProbe();
+    is_routine_answer_ = is_only_answer && probe.is_routine;
   }
 }
 

@@ -263,6 +263,8 @@ class Circuit {
   void WriteCodedPacket(Priority priority, bool has_data, OutgoingPayload& payload);
   void WriteBulkPacket(OutgoingPayload& payload);
   std::unique_ptr<PacketRun> TakeBulkRun(size_t max_packet_size, size_t max_packet_count);
+  // True if the loss of the next probe, or of its answer, can wait for a timeout.
+  bool IsProbeRoutine() const;
   // Returns the urgency of the last packet.
   ReportUrgency RecordBulkSent(size_t size);
   void HandleTrackedPacketSent(size_t size, bool was_idle);
@@ -332,6 +334,8 @@ class Circuit {
   // have dropped it, so the responder does not probe it.
   bool awaits_opener_ = false;
   bool is_probe_due_ = false;
+  // The due probe only answers a routine one.
+  bool is_routine_answer_ = false;
   bool is_ping_due_ = false;
   // Zero unless a large ping is due.
   uint16_t large_ping_size_ = 0;

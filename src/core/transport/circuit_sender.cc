@@ -110,7 +110,7 @@ double Circuit::GetInteractiveWindow() const {
 bool Circuit::CanSendBulk() {
   // A node with many links sends larger bursts: see LinkPacer::SetManyPeers().
   int burst_length = context_.load.GetLoad(runtime_.GetNow()).is_shared ? 5 : 2;
-  if (runtime_.GetBatchGrid().IsActive()) {
+  if (runtime_.GetBatchGrid().IsActive() || context_.uplink.GetTick().IsLong()) {
     burst_length = kMaxBatchLength;
   }
   burst_length = std::max(burst_length, context_.turn_length - 1);
@@ -197,6 +197,7 @@ void Circuit::SendCopy(Priority priority, ByteView stream_frames) {
 
 void Circuit::SendProbe() {
   is_probe_due_ = true;
+  is_routine_answer_ = false;
   last_probe_time_ = runtime_.GetNow();
   Activate(Priority::kUrgent);
 }
@@ -283,6 +284,15 @@ void Circuit::WriteLargePingPacket(OutgoingPayload& payload) {
   FinishPacket(builder, payload);
 }
 
+// No request waits for the setup of a session that has only bulk, or for its working circuits. A
+// circuit that it opens later may be part of a failover.
+bool Circuit::IsProbeRoutine() const {
+  return !IsSuspected() && !acks_.IsCritical() &&
+         (is_routine_answer_ || !owner_.GetLimits().repeats_routine_probes ||
+          (is_opener_ && (IsConfirmed() || !keys_.final_secret) &&
+           owner_.GetStreams().HasOnlyPinnedBulk()));
+}
+
 void Circuit::WriteProbePacket(OutgoingPayload& payload) {
   is_probe_due_ = false;
   CircuitHeader header = BuildHeader(Priority::kUrgent);
@@ -297,8 +307,7 @@ void Circuit::WriteProbePacket(OutgoingPayload& payload) {
     header.setup = GetSetup();
   }
   PacketBuilder builder = StartPacket(header, payload);
-  const bool is_routine =
-      !owner_.GetLimits().repeats_routine_probes && !IsSuspected() && !acks_.IsCritical();
+  const bool is_routine = IsProbeRoutine();
   WriteAcks(builder.frames);
   WriteProbeFrame({telemetry_.GetInboundHops(), owner_.GetPlan(), IsFailingOutbound(), is_routine,
                    owner_.ListFailingCircuits(*this)},
@@ -377,7 +386,7 @@ void Circuit::WriteBulkPacket(OutgoingPayload& payload) {
 ReportUrgency Circuit::RecordBulkSent(size_t size) {
   bulk_pacer_.HandlePacketSent(size);
   context_.own_bulk_send_rate.Add(runtime_.GetNow(), static_cast<double>(size));
-  return recovery_.SelectBulkUrgency(runtime_.GetNow(), size);
+  return recovery_.SelectBulkUrgency(runtime_.GetNow(), size, context_.uplink.GetTick().IsLong());
 }
 
 void Circuit::ScheduleRepetition(const OutgoingPayload& payload) {

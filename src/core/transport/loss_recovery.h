@@ -38,8 +38,8 @@ class LossRecovery {
   const CircuitRtt& GetRtt() const { return rtt_; }
   void SetInitialRtt(Duration rtt) { rtt_.SetInitialRtt(rtt); }
   // Call for each bulk packet of `size` bytes.
-  ReportUrgency SelectBulkUrgency(Instant now, size_t size) {
-    return bulk_ack_policy_.SelectUrgency(now, size);
+  ReportUrgency SelectBulkUrgency(Instant now, size_t size, bool has_long_tick) {
+    return bulk_ack_policy_.SelectUrgency(now, size, has_long_tick);
   }
 
   // As SentPackets::HandleAck(), and measures the round trip.
