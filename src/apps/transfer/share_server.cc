@@ -72,6 +72,17 @@ void LogAttempt(const client::Stream& stream, std::string_view description,
                progress.transferred_byte_count.load(), DescribeResult(result));
 }
 
+// For the thread that accepts streams. CloseWithError() can wait for a peer that has stopped
+// reading.
+void CloseWithoutWaiting(MessageStream& messages, const Error& error) {
+  messages.QueueError(error);
+  if (messages.TryFlush(/*is_complete=*/true)) {
+    messages.GetStream().Close();
+  } else {
+    messages.GetStream().Reset();
+  }
+}
+
 // Does not wait for the request.
 void RefuseStream(client::Stream& stream, const Error& error) {
   MessageStream messages(stream);
@@ -79,7 +90,7 @@ void RefuseStream(client::Stream& stream, const Error& error) {
       messages.ReceivePayload(MessageType::kRequest, 0s).and_then(Request::Decode);
   LogAttempt(stream, request.map(DescribeRequest).value_or(kUnknownRequest), Progress{},
              tl::unexpected(error));
-  messages.CloseWithError(error);
+  CloseWithoutWaiting(messages, error);
 }
 
 }  // namespace
@@ -251,17 +262,21 @@ void ShareServer::ReadRequest(uint64_t id, ThreadPool& threads) {
           .and_then(Request::Decode)
           .and_then([&](const Request& request) { return StartRequest(worker, request, threads); });
   if (!status) {
-    worker.Fail(status.error());
-    EndThread(worker);
+    RefuseWorker(worker, status.error());
   }
+}
+
+void ShareServer::RefuseWorker(Worker& worker, const Error& error) {
+  worker.RecordResult(tl::unexpected(error));
+  CloseWithoutWaiting(worker.messages, error);
+  EndThread(worker);
 }
 
 void ShareServer::ExpireNewWorkers(Instant start_time) {
   while (!new_workers_.empty() && new_workers_.begin()->second->start_time < start_time) {
     Worker& worker = *new_workers_.extract(new_workers_.begin()).mapped();
-    worker.Fail({ErrorCode::kTimeout,
-                 fmt::format("no request has arrived: timeout_s={}", kRequestTimeout / 1s)});
-    EndThread(worker);
+    RefuseWorker(worker, {ErrorCode::kTimeout, fmt::format("no request has arrived: timeout_s={}",
+                                                           kRequestTimeout / 1s)});
   }
 }
 

@@ -111,6 +111,7 @@ class ShareServer {
   Result<> AdmitPeer(const client::Peer& peer) const;
   // Does nothing unless `id` is in `new_workers_` and its request has arrived or failed.
   void ReadRequest(uint64_t id, ThreadPool& threads);
+  void RefuseWorker(Worker& worker, const Error& error);
   // Fails those of `new_workers_` that came before `start_time`.
   void ExpireNewWorkers(Instant start_time);
   Result<> StartRequest(Worker& worker, const Request& request, ThreadPool& threads);
