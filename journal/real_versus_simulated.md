@@ -3,7 +3,7 @@
 **Problem.** 1,003 real daemons gave a p99 of 1.41 to 1.55 floors in `studio/all_pull`, and the simulator 1.08. The median request took 3.6 to 5.6 ms
 more than its floor, against under 1 ms. The candidates were the emulator's tick, an office's batches and the run queue.
 
-No idle machine was available, so these runs have one office with 143 or 40 homes on four cores of a busy one, and a ramp of 6 s. They reproduce the median.
+[A later study](stall_buffer.md) accounts for the tail and the uplink of all 1,003. For this one no idle machine was available, so these runs have one office with 143 or 40 homes on four cores of a busy one, and a ramp of 6 s. They reproduce the median.
 Their p99 varies from 1.1 to 3.4 with the other load, and is not used.
 
 ## The median
