@@ -22,6 +22,7 @@ from known_bugs import check_promise, mark_known_bug
 from members import revoke
 from shares import (add_share, allow_group_access, describe_tree, is_reserved, list_files,
                     make_user_wrapper, requires_root, update_share, write_random_file)
+from tracing import requires_strace
 
 FILE_SIZE = 1_000_000
 BUILD_SIZE = 6 * FILE_SIZE
@@ -104,6 +105,19 @@ def fetch_without_origin(office, holder, reader, build, *options):
         wait_until(lambda: get_served_bytes(holder) > served_bytes, "the holder serves")
         office.stop(signal.SIGKILL)
         return finish_get(process, reader, build)
+
+
+@requires_strace
+def test_pieces_in_random_order_reopen_no_staged_file(cluster, office, home, reader, build,
+                                                      tmp_path):
+    cluster.start()
+    run_get(home, build)
+    trace = tmp_path / "trace"
+    tracer = ["strace", "--follow-forks", "--trace=openat2", "--failed-only", f"--output={trace}"]
+    with start_get(reader, *SLOW, wrapper=tracer) as process:
+        assert finish_get(process, reader, build)["peer_bytes"] > 0
+    # Each reopening starts with an attempt to create the file. The build has about 80 pieces.
+    assert trace.read_text().count("EEXIST") < 10
 
 
 def test_lone_reader_uses_only_the_origins_stream(cluster, office, home, build):

@@ -73,6 +73,7 @@ class MeshSocketTest : public testing::Test {
     return loop_.GetRuntime().GetNow();
   }
 
+  EventLoop& GetLoop() { return loop_; }
   int GetSenderDescriptor() const { return sender_descriptor_; }
   const std::vector<ReceivedDatagram>& GetReceived() const { return received_; }
 
@@ -141,6 +142,23 @@ TEST_F(MeshSocketTest, DeliversBulkThatNoOtherDatagramFollows) {
   for (int round = 0; round < 20; ++round) {
     expected.push_back(SendMixed(1, [](size_t) { return true; }).front());
     ExpectReceived(expected);
+  }
+}
+
+// A timeout must not fire while the acknowledgment that cancels it waits for the read period.
+TEST_F(MeshSocketTest, OnTheBatchGridReadsBulkBeforeATimerThatIsATickLater) {
+  Runtime& runtime = GetLoop().GetRuntime();
+  runtime.GetBatchGrid().SetActive(true);
+  std::vector<Bytes> expected;
+  for (int round = 0; round < 10; ++round) {
+    expected.push_back(SendMixed(1, [](size_t) { return true; }).front());
+    ExpectReceived(expected);
+    expected.push_back(SendMixed(1, [](size_t) { return true; }).front());
+    std::optional<size_t> received_count;
+    Timer timer(runtime, [&] { received_count = GetReceived().size(); });
+    timer.ArmAfter(2 * BatchGrid::kTick);
+    RunLoopUntil(GetLoop(), [&] { return received_count.has_value(); });
+    EXPECT_EQ(received_count, expected.size());
   }
 }
 
