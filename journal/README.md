@@ -73,6 +73,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Batching bulk when CPU time is short](bulk_batching.md)
 - [Interactive overload (P5)](overload.md) (0.1.0)
 - [CPU time per packet and per wake-up](cpu_per_packet.md)
+- [The CPU time of a home in a release](cpu_of_a_home.md)
 - [The packets and wake-ups of a home](packets_of_a_home.md)
 - [A profile-guided build](profile_guided_build.md), which was not adopted
 - [The cache misses of a large office](cache_misses.md) (0.3.0)
