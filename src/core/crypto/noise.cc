@@ -60,7 +60,7 @@ Result<NoiseCompletion> NoiseInitiator::ReadMessage2(ByteView message) const {
 }
 
 Result<NoiseResponder> NoiseResponder::ReadMessage1(const DhKeyPair& static_key, ByteView prologue,
-                                                    ByteView message) {
+                                                    ByteView message, StaticSecretCache* cache) {
   if (message.size() < kNoiseMessage1Overhead) {
     return MakeAuthenticationError(1, message);
   }
@@ -80,12 +80,21 @@ Result<NoiseResponder> NoiseResponder::ReadMessage1(const DhKeyPair& static_key,
     return MakeAuthenticationError(1, message);
   }
   responder.initiator_key_ = {ByteReader(*initiator_key).ReadArray<kPublicKeySize>()};
-  if (!state.MixSharedSecret(static_key, responder.initiator_key_)) {
+  const StaticSecretCache::KeyPair keys(static_key.GetPublicKey(), responder.initiator_key_);
+  const std::optional<Secret> cached_secret =
+      cache != nullptr ? cache->FindSecret(keys) : std::nullopt;
+  const std::optional<Secret> static_secret =
+      cached_secret ? cached_secret : static_key.ComputeSharedSecret(responder.initiator_key_);
+  if (!static_secret) {
     return MakeAuthenticationError(1, message);
   }
+  state.MixKey(*static_secret);
   std::optional<Bytes> payload = state.DecryptAndHash(reader.ReadRemaining());
   if (!payload) {
     return MakeAuthenticationError(1, message);
+  }
+  if (cache != nullptr && !cached_secret) {
+    cache->InsertSecret(keys, *static_secret);
   }
   responder.payload_ = std::move(*payload);
   responder.early_secret_ = state.ExportSecret(kEarlySecretLabel);

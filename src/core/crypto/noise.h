@@ -8,6 +8,7 @@
 #include "crypto/hash.h"
 #include "crypto/keys.h"
 #include "crypto/noise_state.h"
+#include "crypto/static_secret_cache.h"
 
 // Noise_IK_25519_AESGCM_SHA256 (The Noise Protocol Framework, revision 34):
 //   <- s
@@ -62,8 +63,9 @@ class NoiseInitiator {
 class NoiseResponder {
  public:
   // Authenticates and decrypts message 1. The caller must then authorize GetInitiatorKey().
+  // `cache`, if any, saves one X25519 operation for an initiator that it has seen.
   static Result<NoiseResponder> ReadMessage1(const DhKeyPair& static_key, ByteView prologue,
-                                             ByteView message);
+                                             ByteView message, StaticSecretCache* cache = nullptr);
 
   const DhPublicKey& GetInitiatorKey() const { return initiator_key_; }
   const Bytes& GetPayload() const { return payload_; }

@@ -23,15 +23,18 @@ void NoiseSymmetricState::MixHash(ByteView data) { hash_ = ComputeSha256({hash_,
 bool NoiseSymmetricState::MixSharedSecret(const DhKeyPair& local_key,
                                           const DhPublicKey& remote_key) {
   const std::optional<Secret> shared = local_key.ComputeSharedSecret(remote_key);
-  if (!shared) {
-    return false;
+  if (shared) {
+    MixKey(*shared);
   }
+  return shared.has_value();
+}
+
+void NoiseSymmetricState::MixKey(const Secret& secret) {
   // HKDF with two outputs (section 4.3).
-  const Secret extracted = ComputeHmac(chaining_key_, {*shared});
+  const Secret extracted = ComputeHmac(chaining_key_, {secret});
   chaining_key_ = ComputeHmac(extracted, {AsBytes("\x01")});
   cipher_key_ = ComputeHmac(extracted, {chaining_key_, AsBytes("\x02")});
   nonce_ = 0;
-  return true;
 }
 
 void NoiseSymmetricState::EncryptAndHash(ByteView plaintext, Bytes& message) {

@@ -17,6 +17,7 @@ class NoiseSymmetricState {
   explicit NoiseSymmetricState(ByteView prologue);
 
   void MixHash(ByteView data);
+  void MixKey(const Secret& secret);
   // MixKey(DH(`local_key`, `remote_key`)). Returns false if `remote_key` has low order.
   [[nodiscard]] bool MixSharedSecret(const DhKeyPair& local_key, const DhPublicKey& remote_key);
 

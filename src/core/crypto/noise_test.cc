@@ -70,5 +70,29 @@ TEST_F(NoiseTest, RejectsLowOrderKeys) {
   EXPECT_FALSE(initiator_.ReadMessage2(Bytes(kNoiseMessage2Overhead)));
 }
 
+TEST(StaticSecretCacheTest, ServesOnlyTheKeysOfAnEarlierHandshake) {
+  SeededRandom random(1);
+  const DhKeyPair initiator_key = DhKeyPair::Generate(random);
+  StaticSecretCache cache;
+  const auto run_handshake = [&](const DhKeyPair& responder_key) {
+    const NoiseInitiator initiator =
+        NoiseInitiator::Create(initiator_key, responder_key.GetPublicKey(), {}, {}, random).value();
+    const Result<NoiseResponder> responder =
+        NoiseResponder::ReadMessage1(responder_key, {}, initiator.GetMessage1(), &cache);
+    return responder && responder->GetEarlySecret() == initiator.GetEarlySecret();
+  };
+  const DhKeyPair first_key = DhKeyPair::Generate(random);
+  EXPECT_TRUE(run_handshake(first_key));
+  EXPECT_EQ(cache.FindSecret({first_key.GetPublicKey(), initiator_key.GetPublicKey()}),
+            first_key.ComputeSharedSecret(initiator_key.GetPublicKey()));
+  EXPECT_TRUE(run_handshake(first_key));
+  EXPECT_TRUE(run_handshake(DhKeyPair::Generate(random)));
+
+  // Only a responder that uses the entry fails with a wrong one.
+  const DhKeyPair other_key = DhKeyPair::Generate(random);
+  cache.InsertSecret({other_key.GetPublicKey(), initiator_key.GetPublicKey()}, {});
+  EXPECT_FALSE(run_handshake(other_key));
+}
+
 }  // namespace
 }  // namespace vantage

@@ -53,8 +53,8 @@ tl::unexpected<Error> MakeUnusableKeyError() {
 
 // The public-key operations of one incoming handshake, which any thread may run.
 struct HandshakeService::Computation {
-  void Run(const MemberStore& members) {
-    noise = NoiseResponder::ReadMessage1(static_key, request.prologue, request.message);
+  void Run(const MemberStore& members, StaticSecretCache& secrets) {
+    noise = NoiseResponder::ReadMessage1(static_key, request.prologue, request.message, &secrets);
     if (!noise) {
       return;
     }
@@ -108,7 +108,7 @@ void HandshakeService::Accept(Request request, AcceptCallback callback) {
     context_.runtime.GetRandom().Fill(computation->ephemeral_private_key);
   }
   if (!IsLoopFull() && foreground_budget_.TryConsume(context_.runtime.GetNow())) {
-    computation->Run(members_);
+    computation->Run(members_, static_secrets_);
     callback(Authorize(*computation));
     return;
   }
@@ -132,7 +132,8 @@ void HandshakeService::SubmitComputations() {
   while (!unsubmitted_.empty() && deferred_packets_.size() - unsubmitted_.size() < max_count) {
     auto [computation, callback] = std::move(unsubmitted_.front());
     unsubmitted_.pop_front();
-    executor_.Submit([computation, &members = members_] { computation->Run(members); },
+    executor_.Submit([computation, &members = members_,
+                      &secrets = static_secrets_] { computation->Run(members, secrets); },
                      [this, computation, callback = std::move(callback)] {
                        RecordServiceTime();
                        FinishPending(*computation, Authorize(*computation), callback);

@@ -100,6 +100,7 @@ class HandshakeService {
   BackgroundExecutor& executor_;
   SetupKeyRing& setup_keys_;
   const MemberStore& members_;
+  StaticSecretCache static_secrets_;
   // Counts operations instead of bytes.
   TokenBucket budget_;
   // Handshakes that run at once, which saves them two wake-ups.
