@@ -85,6 +85,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Why real daemons are slower than simulated ones](real_versus_simulated.md)
 - [Scale: control traffic at an office](scale.md)
 - [Deferring sessions in a cold start](cold_start.md)
+- [Serving a queue that drains](draining_queues.md)
 
 ## Membership, transfers and operation
 

@@ -87,7 +87,7 @@ The target of no refusal is missed. The busiest office's machine was 84 to 98% b
 
 ## Why it is off
 
-Deferral is `Tuning::defer_sessions`, and off by default. It halved the idle streams that failed in a cold start of 6,040 daemons, in single runs on starved hosts. Against that:
+In 0.3.0, deferral was `Tuning::defer_sessions`, and off by default. [It has since become the default](draining_queues.md#sessions). It halved the idle streams that failed in a cold start of 6,040 daemons, in single runs on starved hosts. Against that:
 
 - A refusal can come 10 s late, and P5 promises a quick one.
 - An [independent check](stream_check.md#deferred-sessions) of a deep overload found 172 completed streams instead of 252, 75 `unreachable` instead of 8, and 428 refusals after 3 s instead of 57.
