@@ -160,7 +160,11 @@ class EventLoop::Implementation {
     }
   }
 
-  bool IsBusy() const { return load_ >= (IsBatching() ? min_busy_load_ / 2 : min_busy_load_); }
+  bool IsBusy() const {
+    const bool is_behind = IsBatching() && (has_started_late_ ||
+                                            runtime.GetNow() >= next_batch_time_ + batch_interval_);
+    return load_ >= (is_behind ? min_busy_load_ / 2 : min_busy_load_);
+  }
 
   void SetBatchInterval(Duration interval, Instant end_time) {
     batch_interval_ = interval;
@@ -195,7 +199,9 @@ class EventLoop::Implementation {
     if (next_batch_time_ > ReadMonotonicClock()) {
       standby_.RunSleep(next_batch_time_, [this] { poller_.SleepUntil(next_batch_time_); });
     }
-    next_batch_time_ = RoundUpToPeriod(ReadMonotonicClock(), interval);
+    const Instant now = ReadMonotonicClock();
+    has_started_late_ = now >= next_batch_time_ + interval;
+    next_batch_time_ = RoundUpToPeriod(now, interval);
   }
 
   Instant RunStandbyTurn() {
@@ -214,6 +220,8 @@ class EventLoop::Implementation {
   Duration batch_interval_{};
   Instant batching_end_time_ = kDistantPast;
   Instant next_batch_time_;
+  // By a whole interval.
+  bool has_started_late_ = false;
   Instant next_wall_clock_time_ = kDistantPast;
   // Has every state whose awaited and registered events differ.
   std::vector<std::shared_ptr<State>> changed_states_;

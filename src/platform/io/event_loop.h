@@ -22,7 +22,7 @@ class EventLoop {
   using TurnHandler = std::function<Instant()>;
 
   // IsBusy() holds while the thread and its OffloadPool use at least `min_busy_load` of a core, or
-  // half of that while the loop batches, because one wake-up then serves a whole interval's work.
+  // half of that while a batching loop is a whole interval late, so that it catches up sooner.
   // Below the default, waking another thread would only add latency and CPU time.
   explicit EventLoop(double min_busy_load = 0.8, size_t max_thread_count = GetStageThreadCount());
   EventLoop(const EventLoop&) = delete;
