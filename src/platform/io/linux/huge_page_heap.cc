@@ -28,7 +28,10 @@ void HugePageHeap::TrackGrowth() {
     return;
   }
   mallopt(M_TOP_PAD, kGrowthStep);
-  madvise(begin, end_ - begin, MADV_HUGEPAGE);
+  // The tables of links, streams and timers would get mappings of small pages.
+  mallopt(M_MMAP_THRESHOLD, kGrowthStep / 2);
+  // The kernel converts the small heap's pages in the background.
+  madvise(initial_end_, end_ - initial_end_, MADV_HUGEPAGE);
   // If the heap shrinks meanwhile, the calls fail. They never change the memory's content.
   worker_.Submit(
       [begin, end = end_] {
