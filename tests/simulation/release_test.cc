@@ -58,6 +58,17 @@ TEST(ReleaseTest, HomesUseAllUplinksAndReceiveFewDuplicates) {
   EXPECT_LT(served_size, 1.06 * 12 * 6e6);
 }
 
+TEST(ReleaseTest, LateWakeupsOfTheSourcesLeaveNearbyRequestsAShortQueue) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("office", 40, 100) + FormatNode("home", 8, 100, "buffer_ms = 300\ncount = 12") +
+          FormatRelease(15) + FormatPath("*", "*", 20) +
+          FormatTraffic("interactive", "home-*", "office", "rate_per_s = 4"),
+      "settle_s = 10\nduration_s = 60\nwarmup_s = 1");
+  const Metrics metrics = WorkloadRunner(scenario, {.wakeup_latency = 400us}).Run();
+  EXPECT_LT(metrics.labels.at(0).floor_ratio.p50, 1.135);
+  EXPECT_LT(metrics.release.fetches.at(0).bound_ratio, 1.35);
+}
+
 TEST(ReleaseTest, LoneReaderFillsALongFastPath) {
   const Scenario scenario =
       MakeTestScenario(FormatNode("office", 1000, 1000) + FormatNode("home-0", 20, 100) +

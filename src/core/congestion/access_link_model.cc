@@ -41,7 +41,7 @@ constexpr Duration kLinearGrowthDuration = 3s;
 constexpr double kMinConservativeLoad = 0.68;
 // Within twice this fraction of the capacity, probing slows by the factor.
 constexpr double kConservativeHeadroom = 0.03;
-constexpr double kConservativeGrowthFactor = 0.25;
+constexpr double kConservativeGrowthFactor = 0.1;
 constexpr double kTypicalRetention = 0.94;
 constexpr Duration kMaxBandwidthMemory = 20s;
 // The node's rate is within these multiples of the queue's if it fills that alone. Above them, the
@@ -113,7 +113,7 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
   controller_.HandleSample(
       now, sample,
       {.loop_delay = window.loop_delay,
-       .threshold = (HasManyLinks(now) ? kManyLinksBusyDelay : kBusyDelay) +
+       .threshold = (HasManyLinks(now) && !is_conservative_ ? kManyLinksBusyDelay : kBusyDelay) +
                     capacity.GetTransferTime(kThresholdPackets * kFullPacketSize),
        .headroom = std::max(window.headroom, is_conservative_ ? kConservativeHeadroom : 0),
        .is_rate_in_use =

@@ -33,8 +33,12 @@ void UplinkShaper::Refill(Instant now) {
   const Bandwidth limit =
       is_enabled_ ? std::min(estimator_.GetProvisionalLimit(), interactive_.GetMeasuredLimit(now))
                   : Bandwidth::Unlimited();
-  const Duration credit = IsShapingManyLinks(now) && !tick_.IsLong() ? stall_buffer_.GetDepth()
-                                                                     : tick_.GetCredit(runtime_);
+  Duration credit = IsShapingManyLinks(now) && !tick_.IsLong() ? stall_buffer_.GetDepth()
+                                                               : tick_.GetCredit(runtime_);
+  // Catching up after a late wake-up would queue in the modem, where requests cannot pass.
+  if (estimator_.IsConservative() && !tick_.IsLong() && !runtime_.GetBatchGrid().IsActive()) {
+    credit = kPacingTick;
+  }
   const bool has_underrun =
       budget_.Refill(now, limit, limit.GetBytesIn(credit)) > 0 && is_awaiting_budget_;
   is_awaiting_budget_ = is_awaiting_budget_ && !has_underrun;
