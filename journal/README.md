@@ -79,6 +79,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [The cache misses of a large office](cache_misses.md) (0.3.0)
 - [An office on 10 Gbit/s](data_plane.md)
 - [The CPU time of a large office](large_office.md)
+- [Offloading an office's system calls](offloaded_system_calls.md)
 - [CPU cost and the host's share of latency](cpu.md)
 - [The daemon's event loop](event_loop.md)
 - [Where the time goes](where_the_time_goes.md)
