@@ -109,12 +109,14 @@ Three crowds in turn, each command in its own group. Commit 6c8b1a34 also has ot
 |---|---|---|---|
 | b1dd1478 | 1.09, 1.16, 0.94 | 20.3, 20.6, 17.3 | 3.9, 4.3, 4.8 |
 | 6c8b1a34 | 0.98, 0.87, 0.86 | 19.6, 15.9, 16.2 | 2.9, 2.9, 4.2 |
+| 2cd39bdc, where [homes serve their readers in turns](packets_of_a_home.md). It ran later, when b1dd1478 took 1.06 s | 0.92, 0.78, 0.85 | 18.7, 14.4, 15.9 | 3.0, 2.3, 2.4 |
 
 The build of 2 GB took 30.6 s at 6c8b1a34 and 31.0 before, with 15% fewer wake-ups, in one run each. There `sendmmsg` is 30% of the daemon, because
 each packet is a message of its own: a link uses GSO only if it fills its narrowest hop alone, and a home's readers share that hop.
+Turns changed that for the six homes with 400 MB: 7.9 s at 2cd39bdc instead of 11.6, with 57,000 messages and 34,000 wake-ups, in one run. The 2 GB were not repeated.
 
 ## What stands in the way
 
 The number of messages, each of which costs about 15 us in `sendmmsg` whatever its size, and more at its receiver. At bdaa5571 a home of the crowd sent 3,500 messages of
 bulk with 3.6 packets each, and 5,900 others: 1,700 acknowledgments of bulk, 1,600 other small circuit packets, 1,250 reports and probes of links, 480 with requests and announcements of pieces, and 700 for routing and setup.
-The roofline has 1,800 in all. Each packet on the main socket also forces a read of the bulk socket, because a link counts reordering as loss, and that splits the bursts.
+Turns leave 6,000 in all, and the roofline has 1,800. Each packet on the main socket also forces a read of the bulk socket, because a link counts reordering as loss, and that splits the bursts.
