@@ -19,6 +19,7 @@ For the last case we rejected hashing a copy that differs from its record at the
 
 **Cost.** A publication has eight more bytes. On new storage, a build with older files is refused in the second and third case until a file is touched, its symlink is created again, or `allow_empty_source` is set.
 A restored build can be confirmed only after the daemon has started. A test showed that such a confirmation does not pass an office that mirrors the whole share, because equal content gets no new times there. Each update writes one attribute.
+The rule also [refused rollbacks where nothing was lost](bug_mirror_refused_rollback_on_new_storage.md), which is fixed.
 
 **Tests.** `test_change_after_a_snapshot_rolls_no_other_path_back`, `test_origin_that_is_restored_to_release_0_3_0_state_rolls_no_mirror_back`, `test_upload_to_a_restored_share_rolls_no_other_path_back`,
 `test_restore_without_times_rolls_no_mirror_back` and `test_mirror_with_a_rolled_back_record_keeps_a_newer_copy` were expected failures. Each now also checks that a deliberate rollback still arrives.

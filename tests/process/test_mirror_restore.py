@@ -7,11 +7,12 @@ import time
 
 import pytest
 from cluster import wait_until
+from known_bugs import check_promise, mark_known_bug
 from shares import read_texts, write_texts
 from test_mirror_absence import reinstall_share_state
 from test_mirror_order import Studio, back_up
 from test_mirror_storage import wait_for_adoption
-from test_mirrors import get_mirror, set_mirror, wait_for_state, wait_for_texts
+from test_mirrors import get_mirror, publish_build, set_mirror, wait_for_state, wait_for_texts
 
 
 @pytest.fixture
@@ -172,3 +173,103 @@ def test_refilled_office_passes_on_no_deletion_of_a_reinstalled_origin(studio, p
     wait_for_adoption(studio.home)
     (studio.share / "latest/confirmed").unlink()
     wait_for_texts(copy, {"new": "1"})
+
+
+def start_filtered_chain(studio):
+    """paris mirrors `latest`, and the home mirrors paris without its file b.pdb."""
+    studio.mirror_at_paris()
+    studio.paris.config["share"][0]["allow"] = ["*"]
+    set_mirror(studio.home, studio.copy, "paris:builds/latest", delete=True, exclude=["*.pdb"])
+    studio.cluster.start()
+
+
+def publish_to_paris(studio, build):
+    texts = {"a": build, "b.pdb": build}
+    publish_build(studio.share, build, {} if (studio.share / build).exists() else texts)
+    wait_for_texts(studio.paris_share / "latest", texts)
+    wait_for_state(studio.paris, "current")
+
+
+@pytest.mark.parametrize("confirmation", ["symlink", "touch"])
+def test_filtered_chain_follows_the_confirmation_of_a_restored_build(studio, confirmation):
+    start_filtered_chain(studio)
+    publish_to_paris(studio, "1")
+    studio.wait_for_build("1")
+    restore = back_up(studio.london, studio.share)
+    publish_to_paris(studio, "2")
+    studio.wait_for_build("2")
+    restore()
+    studio.london.start()
+    wait_until(lambda: "lags" in get_mirror(studio.paris)["problem"], "paris refuses build 1")
+    assert read_texts(studio.copy) == {"a": "2"}
+    if confirmation == "symlink":
+        publish_to_paris(studio, "1")
+    else:
+        (studio.share / "1/a").touch()
+    studio.wait_for_build("1")
+
+
+def move_origin_state_without_home(studio):
+    studio.home.stop()
+    studio.london.stop()
+    move_state_directory(studio.london)
+    studio.london.start()
+    wait_for_adoption(studio.paris)
+
+
+def start_home_after_scan(studio):
+    # Until its next scans, paris offers the home's build, with which the new storage ID arrives.
+    time.sleep(4)
+    studio.home.start()
+
+
+def test_filtered_chain_follows_a_rollback_after_a_moved_state_dir(studio):
+    start_filtered_chain(studio)
+    for build in "12":
+        publish_to_paris(studio, build)
+        studio.wait_for_build(build)
+    move_origin_state_without_home(studio)
+    publish_to_paris(studio, "1")
+    start_home_after_scan(studio)
+    studio.wait_for_build("1")
+
+
+def test_put_of_an_older_build_passes_an_office_after_a_moved_state_dir(studio):
+    builds = {name: write_texts(studio.cluster.directory / f"build-{name}", {"a": name})
+              for name in "12"}
+    os.utime(builds["1"] / "a", (time.time() - 3600,) * 2)
+    studio.mirror_at_paris("")
+    studio.paris.config["share"][0]["allow"] = ["*"]
+    studio.london.config["share"][0]["allow_write"] = ["*"]
+    set_mirror(studio.home, studio.copy, "paris:builds/latest", delete=True)
+    studio.cluster.start()
+    studio.home.run("put", builds["2"], "london:builds/latest")
+    studio.wait_for_build("2")
+    move_origin_state_without_home(studio)
+    # The backup time outlasts a restart.
+    studio.london.stop()
+    studio.london.start()
+    studio.paris.run("put", builds["1"], "london:builds/latest")
+    studio.wait_for_build("1", studio.paris)
+    start_home_after_scan(studio)
+    studio.wait_for_build("1")
+
+
+@mark_known_bug("an office cannot tell which path inside its copy a restored origin has confirmed")
+def test_confirmation_of_a_restored_build_passes_a_mirror_of_the_whole_share(studio):
+    studio.mirror_at_paris("")
+    studio.cluster.start()
+    studio.fail_over()
+    studio.deliver("1")
+    restore = back_up(studio.london, studio.share)
+    studio.deliver("2")
+    restore()
+    # An update that would delete build 2 is refused for another reason.
+    write_texts(studio.share, {"2/a": "2", "3/a": "3"})
+    studio.london.start()
+    studio.wait_for_build("1", studio.paris)
+    studio.expect_refusal("2")
+    studio.publish("1")
+    # Several walks at both offices take this long.
+    time.sleep(6)
+    check_promise(read_texts(studio.copy) == {"a": "1"}, get_mirror(studio.home)["problem"])

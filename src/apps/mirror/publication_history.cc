@@ -85,6 +85,7 @@ Publication AppendPublication(const std::optional<Publication>& latest, Publicat
   if (scanned.identity == latest->identity && scanned.change_time_ns <= latest->change_time_ns) {
     Publication unchanged = *latest;
     unchanged.storage_id = scanned.storage_id;
+    unchanged.backup_time_ns = scanned.backup_time_ns;
     return unchanged;
   }
   scanned.scan_time_ns = std::max(scanned.scan_time_ns, latest->scan_time_ns + 1);

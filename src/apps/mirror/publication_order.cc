@@ -62,6 +62,10 @@ bool MayBeRestoredState(const Publication& current, const Publication& offered,
       offered.discovery_time_ns < current.discovery_time_ns) {
     return true;
   }
+  // The backup is at least as recent as `current`, as after a move of the state directory.
+  if (offered.backup_time_ns != 0 && current.scan_time_ns <= offered.backup_time_ns) {
+    return false;
+  }
   // On new storage, only the origin's own history of the path can show a change since the restore.
   const bool is_new_storage =
       current.storage_id != 0 && offered.storage_id != 0 &&

@@ -77,6 +77,17 @@ TEST(PublicationOrderTest, OlderFilesOnNewStorageNeedTheHistoryOfTheOriginOrCons
   EXPECT_TRUE(IsTaken(current, offered));
 }
 
+TEST(PublicationOrderTest, NewStorageIsTrustedIfItsBackupIsAsRecentAsTheCopy) {
+  const Publication current = Publish("london", "2");
+  Publication offered = Publish("london", "21", /*time_ns=*/10);
+  offered.scan_time_ns = kNowNs;
+  offered.storage_id = 3;
+  offered.backup_time_ns = current.scan_time_ns - 1;
+  EXPECT_FALSE(IsTaken(current, offered));
+  offered.backup_time_ns = current.scan_time_ns;
+  EXPECT_TRUE(IsTaken(current, offered));
+}
+
 TEST(PublicationOrderTest, IndependentOriginsAreOrderedByTheirAncestors) {
   struct Case {
     std::string_view current;

@@ -11,10 +11,11 @@
 namespace vantage::transfer {
 namespace {
 
-Bytes EncodeTimes(uint64_t committed_time_ns, uint64_t restore_time_ns) {
+Bytes EncodeTimes(uint64_t committed_time_ns, uint64_t restore_time_ns, uint64_t backup_time_ns) {
   constexpr uint8_t kFormatVersion = 1;
-  return EncodeFields(kFormatVersion, committed_time_ns, restore_time_ns,
-                      ComputeFingerprint(EncodeFields(committed_time_ns, restore_time_ns)));
+  return EncodeFields(
+      kFormatVersion, committed_time_ns, restore_time_ns, backup_time_ns,
+      ComputeFingerprint(EncodeFields(committed_time_ns, restore_time_ns, backup_time_ns)));
 }
 
 }  // namespace
@@ -26,8 +27,11 @@ ScanClock::ScanClock(std::filesystem::path path) : path_(std::move(path)) {
   reader.ReadU8();
   committed_time_ns_ = reader.ReadU64();
   restore_time_ns_ = reader.ReadU64();
-  const bool is_intact = file.content == EncodeTimes(committed_time_ns_, restore_time_ns_);
+  backup_time_ns_ = reader.ReadU64();
+  const bool is_intact =
+      file.content == EncodeTimes(committed_time_ns_, restore_time_ns_, backup_time_ns_);
   if (!is_intact || file.origin != FileOrigin::kOriginal) {
+    backup_time_ns_ = is_intact ? committed_time_ns_ : 0;
     committed_time_ns_ = std::max(ReadWallClockNs(), is_intact ? committed_time_ns_ + 1 : 0);
     restore_time_ns_ = is_missing ? 0 : committed_time_ns_;
     StoreTimes();
@@ -56,8 +60,8 @@ uint64_t ScanClock::GetCommittedTime() const {
 
 void ScanClock::StoreTimes() const {
   // Mirrors still get the publications. After a restart, a changed one has the wall clock's time.
-  if (const Result<> status =
-          WriteTracedFile(path_, EncodeTimes(committed_time_ns_, restore_time_ns_));
+  if (const Result<> status = WriteTracedFile(
+          path_, EncodeTimes(committed_time_ns_, restore_time_ns_, backup_time_ns_));
       !status) {
     spdlog::warn("cannot record a scan time: {}", status.error().message);
   }

@@ -22,12 +22,15 @@ class ScanClock {
   uint64_t GetCommittedTime() const;
   // When the last restore was detected, or zero. Every reserved time is later.
   uint64_t GetRestoreTime() const { return restore_time_ns_; }
+  // The committed time that the last restore has brought back, or zero if that is unknown.
+  uint64_t GetBackupTime() const { return backup_time_ns_; }
 
  private:
   void StoreTimes() const;
 
   const std::filesystem::path path_;
   uint64_t restore_time_ns_ = 0;
+  uint64_t backup_time_ns_ = 0;
   mutable std::mutex mutex_;
   uint64_t committed_time_ns_ = 0;
   uint64_t reserved_time_ns_ = 0;

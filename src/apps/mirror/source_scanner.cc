@@ -217,7 +217,8 @@ Result<Publication> SourceScanner::DescribeSnapshot(const Source& source,
   Publication publication{.origin_path = JoinPath(request_.share, NormalizePath(request_.path)),
                           .history_id = PublicationHistory::GetId(request_),
                           .change_time_ns = symlink_time_ns_,
-                          .storage_id = storage_id_};
+                          .storage_id = storage_id_,
+                          .backup_time_ns = clock_->GetBackupTime()};
   ASSIGN_OR_RETURN(publication.identity,
                    SourceIdentity::FromManifest(snapshot.header.version, snapshot.manifest));
   RETURN_IF_ERROR(source.VisitMetadata(excludes_, [&](const Entry& entry,
@@ -274,10 +275,16 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
   // The origin had this part at the same instant as the whole.
   local.origin_node = forwarded->origin_node;
   local.origin_path = JoinPath(forwarded->origin_path, inner_path);
-  local.history_id = 0;
+  // The origin's history covers a list of patterns for the whole copy, but not a path inside it.
+  local.history_id = inner_path.empty() ? forwarded->history_id : 0;
+  if (inner_path.empty()) {
+    // The copy lacks the symlinks on the origin's path.
+    local.change_time_ns = std::max(local.change_time_ns, forwarded->change_time_ns);
+  }
   local.scan_time_ns = forwarded->scan_time_ns;
   local.discovery_time_ns = forwarded->discovery_time_ns;
   local.storage_id = forwarded->storage_id;
+  local.backup_time_ns = forwarded->backup_time_ns;
   return local;
 }
 

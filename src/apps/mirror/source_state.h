@@ -56,6 +56,8 @@ struct Publication {
   uint64_t change_time_ns = 0;
   // That of the origin's share, or zero if it is unknown. See LoadStorageId().
   uint64_t storage_id = 0;
+  // The origin's last restore has lost no state with a scan time up to this. Zero if unknown.
+  uint64_t backup_time_ns = 0;
 
   bool IsValid() const;
   // Raises the times to those of an entry of the source.
