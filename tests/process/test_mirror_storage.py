@@ -1,6 +1,8 @@
 """A mirror's guards hold through other offices, while it is connected, and on a new volume."""
 
+import os
 import shutil
+import time
 
 import pytest
 from cluster import wait_until
@@ -144,6 +146,20 @@ def test_put_finds_an_emptied_copy_that_is_configured_through_a_symlink(home, sh
     copy = fill_copy_in_upload(home, share, upload, {"a": "1"}, tmp_path / "link/assets")
     (copy / "a").unlink()
     assert "is incomplete" in upload.run_failing(options=["--delete"])
+
+
+@pytest.mark.parametrize("is_relative", [False, True], ids=["absolute", "relative"])
+def test_put_refuses_a_removed_copy_whose_path_is_a_symlink(home, share, upload, tmp_path,
+                                                            is_relative):
+    target = upload.source / "assets"
+    target.mkdir(parents=True)
+    (tmp_path / "link").symlink_to(os.path.relpath(target, tmp_path) if is_relative else target)
+    copy = fill_copy_in_upload(home, share, upload, {"a": "1"}, tmp_path / "link")
+    shutil.rmtree(copy)
+    # The daemon resolves the path again at each review of its copy, which is every 5 s.
+    time.sleep(7)
+    assert "is incomplete" in upload.run_failing(options=["--delete"])
+    assert "assets/a" in read_texts(upload.destination)
 
 
 @requires_root

@@ -59,6 +59,27 @@ Result<std::vector<CopyLayout>> QueryCopyLayouts(const std::filesystem::path& so
                    response.error().message);
 }
 
+// Like weakly_canonical(), but also follows a symlink whose target is missing.
+std::optional<std::filesystem::path> ResolvePath(std::filesystem::path path) {
+  constexpr int kMaxSymlinkCount = 40;
+  for (int symlink_count = 0; symlink_count < kMaxSymlinkCount; ++symlink_count) {
+    std::error_code error;
+    const std::filesystem::path canonical_path = std::filesystem::weakly_canonical(path, error);
+    if (error) {
+      break;
+    }
+    path.clear();
+    for (const std::filesystem::path& name : canonical_path) {
+      const std::filesystem::path target = std::filesystem::read_symlink(path / name, error);
+      path /= error ? name : target;
+    }
+    if (path == canonical_path) {
+      return path.has_filename() ? path : path.parent_path();
+    }
+  }
+  return std::nullopt;
+}
+
 // `filled` is null if no update has filled the part at `path`.
 bool IsEmptied(const MirrorConfig& mirror, const std::string& path, const CopyPart* filled) {
   const Result<CopyPart> part = InspectCopyPart(mirror, path);
@@ -79,9 +100,8 @@ CopyLayout CopyLayout::FromConfig(const MirrorConfig& mirror) {
 CopyLayout CopyLayout::Load(const MirrorConfig& mirror,
                             const std::filesystem::path& state_directory) {
   CopyLayout layout = FromConfig(mirror);
-  std::error_code error;
-  if (const auto path = std::filesystem::weakly_canonical(mirror.path, error); !error) {
-    layout.path = path.generic_string();
+  if (const std::optional<std::filesystem::path> path = ResolvePath(mirror.path)) {
+    layout.path = path->generic_string();
   }
   // Release 0.3.0 recorded no parts.
   if (const auto record = FillRecord::Load(mirror, state_directory); record && !*record) {
