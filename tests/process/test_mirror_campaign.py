@@ -168,8 +168,6 @@ def test_mirrors_keep_the_order_of_publication_and_converge(cluster, office, see
         campaign.run_step()
         assert find_regression(campaign.events) is None
     campaign.converge()
-    campaign.publish_build()
-    campaign.wait_for_latest_build()
     # Another office would hide an origin that lags behind itself.
     campaign.fail_over(office)
     for _ in range(8):
