@@ -16,8 +16,8 @@ lacked the revocation then completed their adoption, and they applied again.
 
 **Fix.** An adopted addition or policy names its former signer. If the offices report changes that still depend on the office, the command distributes a revocation with `ends_adoptions_since`. Every node then drops those adoptions,
 in whichever order it gets the two. If no change depends on it, nothing is left to adopt, and the adoptions stay as before. The time in the extension spares those from an earlier office of the same name.
-The CA cannot know that count with `--out`, so a retired office's file has both revocations, and `ca publish` chooses. A repeated `group add` or `policy apply` replaces an adoption by a change of its own.
+The CA cannot know that count with `--out`, so an office's file has both revocations, and `ca publish` chooses. A repeated `group add` or `policy apply` replaces an adoption by a change of its own.
 
-**Cost.** Two signed formats and a version of the revocation's file, which 0.3.0 cannot read. If only some changes were adopted, all end, and the warning says so. The CA's directory records only the plain revocation.
+**Cost.** Two signed formats and a version of the revocation's file, which 0.3.0 cannot read. If only some changes were adopted, all end, and the warning says so. With `--out`, the CA's directory records [only the plain revocation](bug_theft_file_ended_no_adoption.md).
 
 **Tests.** `test_adoption_in_progress_ends_with_the_declaration_of_theft`, `test_revocation_that_ends_no_change_keeps_the_adoptions` and `AdoptionEndingTest`.

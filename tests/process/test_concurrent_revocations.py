@@ -1,6 +1,7 @@
 """Revocations that coincide with other changes."""
 
 import itertools
+import shutil
 import signal
 import subprocess
 import threading
@@ -9,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
+import vantage
 from bench.mesh import Mesh as EmulatedMesh
 from bench.network import EmulatedNetwork
 from cluster import TIMEOUT, VANTAGE, wait_until
@@ -32,18 +34,29 @@ def is_policy_adopted(node):
     return "signed by london" in node.run("policy", "show", expected_code=None).stderr
 
 
+def has_dependent_changes(office, name):
+    with vantage.Client(office.socket_path) as client:
+        report = client.call("inspect_name", {"name": name}, TIMEOUT)
+    return report["dependent_addition_count"] > 0 or report["dependent_policy"]
+
+
 def start_publication(pool, office, path):
     """The command waits for the other offices after `office` has stored `path`."""
     pool.submit(office.run, "ca", "publish", path, "--revoke-homes", expected_code=None)
 
 
+@pytest.mark.parametrize("is_signed_first", [False, True], ids=["retired_first", "signed_first"])
 def test_adoption_in_progress_ends_with_the_declaration_of_theft(cluster, office, home,
-                                                                 start_server, tmp_path):
+                                                                 start_server, tmp_path,
+                                                                 is_signed_first):
     mesh = Mesh(cluster, office, home, start_server(echo), ["rome"])
     rome = next(node for node in cluster.nodes if node.name == "rome")
     retirement, revocation = tmp_path / "retirement", tmp_path / "revocation"
+    if is_signed_first:
+        revoke(office, "paris", "--out", revocation, "--revoke-homes")
     retire_paris(office, "--out", retirement)
-    revoke(office, "paris", "--out", revocation, "--revoke-homes")
+    if not is_signed_first:
+        revoke(office, "paris", "--out", revocation, "--revoke-homes")
     mesh.paris.stop(signal.SIGKILL)
     with ThreadPoolExecutor() as pool:
         # london starts the adoption. It reads rome's answer only after rome has the revocation.
@@ -78,6 +91,40 @@ def test_adoption_in_progress_ends_with_the_declaration_of_theft(cluster, office
     mesh.assert_changes_apply()
 
 
+@pytest.mark.parametrize("has_ending", [True, False], ids=["out_file", "ca_record"])
+def test_publish_reports_whether_its_file_ends_the_adoptions(cluster, office, home, start_server,
+                                                             tmp_path, has_ending):
+    mesh = Mesh(cluster, office, home, start_server(echo), [])
+    revoke(office, "paris", "--out", tmp_path / "file", "--revoke-homes")
+    # Without a quorum, the changes still depend on paris.
+    mesh.paris.stop(signal.SIGKILL)
+    retire_paris(office)
+    path = tmp_path / "file" if has_ending else cluster.ca_directory / "revoked/paris"
+    warning = office.run("ca", "publish", path, "--revoke-homes").stderr
+    assert f"adopted from paris {'ends too' if has_ending else 'stays'}" in warning
+
+
+def test_ca_directory_records_the_ending_of_adoptions(cluster, office, home, start_server,
+                                                      tmp_path):
+    mesh = Mesh(cluster, office, home, start_server(echo), [])
+    mesh.paris.stop(signal.SIGKILL)
+    retire_paris(office)
+    home.stop()
+    backup = tmp_path / "backup"
+    with pause_node(office):
+        subprocess.run(["cp", "-a", office.state_directory, backup], check=True)
+    assert "ends too" in revoke(office, "paris", "--revoke-homes").stderr
+    # This replaces the record, although no change depends on paris now.
+    revoke(office, "paris", "--revoke-homes")
+    office.stop()
+    shutil.rmtree(office.state_directory)
+    backup.rename(office.state_directory)
+    office.start(waits_until_ready=False)
+    result = office.run("ca", "publish", cluster.ca_directory / "revoked/paris", "--revoke-homes",
+                        expected_code=None)
+    assert "adopted from paris ends too" in result.stderr
+
+
 @pytest.mark.parametrize("is_offline", [False, True], ids=["online", "offline"])
 def test_revocation_that_ends_no_change_keeps_the_adoptions(cluster, office, home, start_server,
                                                             tmp_path, is_offline):
@@ -85,8 +132,7 @@ def test_revocation_that_ends_no_change_keeps_the_adoptions(cluster, office, hom
     retire_paris(office)
     wait_until(lambda: "signed by paris" not in home.run("policy", "show").stderr,
                "the policy is adopted")
-    # This commit follows the adoptions.
-    office.run("group", "add", "other", "home-17")
+    wait_until(lambda: not has_dependent_changes(office, "paris"), "every office has the adoptions")
     if is_offline:
         revoke(office, "paris", "--out", tmp_path / "file", "--revoke-homes")
         result = office.run("ca", "publish", tmp_path / "file", "--revoke-homes")

@@ -144,9 +144,7 @@ Result<> CheckDependentChanges(const RevocationOptions& options, const Revocatio
                      "if it cannot vote, and repeat the command",
                      changes, revocation.name);
   } else if (options.revokes_homes) {
-    fmt::print(
-        stderr, "vantage: warning: this also ends {}{}\n", changes,
-        inspection.at("retired") == true ? ", and what other offices have adopted from it" : "");
+    fmt::print(stderr, "vantage: warning: this also ends {}\n", changes);
   } else {
     return MakeError(
         ErrorCode::kDenied,
@@ -281,6 +279,14 @@ void RemoveVoter(const Config& config, const Revocation& revocation) {
 
 Result<> DistributeRevocation(const RevocationOptions& options, const Config& config,
                               const Revocation& revocation, const json::value& inspection) {
+  if (inspection.at("retired") == true && MustEndAdoptions(options, revocation, inspection)) {
+    fmt::print(stderr, "vantage: warning: what other offices have adopted from {} {}\n",
+               revocation.name,
+               revocation.ends_adoptions_since
+                   ? "ends too"
+                   : "stays, because this file cannot end it. Check \"vantage group list\" and "
+                     "\"vantage policy show\"");
+  }
   if (!revocation.is_retirement && inspection.at("voter") == true &&
       !IsSilent(inspection, revocation.name)) {
     RemoveVoter(config, revocation);
@@ -335,12 +341,15 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
           return CheckSameCa(options.directory, inspection)
               .and_then([&] { return CheckKeepChangesOption(options, revocation); })
               .and_then([&] { return CheckConsequences(options, revocation, inspection); })
-              .and_then([&] { return CreateRevocation(options.directory, revocation); })
-              .and_then([&](const Revocation& created) {
-                return MustEndAdoptions(options, created, inspection)
-                           ? SignAdoptionEnding(options.directory, created,
+              .and_then([&] {
+                return MustEndAdoptions(options, revocation, inspection)
+                           ? SignAdoptionEnding(options.directory, revocation,
                                                 GetLatestIssueTime(inspection))
-                           : created;
+                           : revocation;
+              })
+              .and_then([&](const Revocation& selected) {
+                // The repair of an office publishes this record, which must end the adoptions too.
+                return CreateRevocation(options.directory, selected);
               })
               .and_then([&](const Revocation& created) {
                 return DistributeRevocation(options, config, created, inspection);
@@ -351,8 +360,8 @@ Result<> RevokeThroughDaemon(const RevocationOptions& options, const std::string
 
 // A new office gets the CA directory's revocations, so signing one needs the confirmation too.
 Result<> RevokeOffline(const RevocationOptions& options, Revocation revocation) {
-  const bool is_retired = IsRetiredOffice(options.directory, revocation.name);
-  revocation.keeps_changes = MayKeepChanges(options, revocation) && is_retired;
+  revocation.keeps_changes =
+      MayKeepChanges(options, revocation) && IsRetiredOffice(options.directory, revocation.name);
   if (!revocation.is_retirement && !options.revokes_homes &&
       IsIssuedOffice(options.directory, revocation.name)) {
     return MakeConfirmationError(revocation.name, std::nullopt, revocation.keeps_changes);
@@ -371,7 +380,9 @@ Result<> RevokeOffline(const RevocationOptions& options, Revocation revocation) 
       .and_then(
           [&] { return CreateRevocation(options.directory, revocation, /*is_offline=*/true); })
       .and_then([&](const Revocation& created) {
-        if (!is_retired || created.is_retirement || created.keeps_changes) {
+        // An office can be retired between the signing and the publication.
+        if (!IsIssuedOffice(options.directory, created.name) || created.is_retirement ||
+            created.keeps_changes) {
           return WriteRevocationFile(options.path, created);
         }
         return SignAdoptionEnding(options.directory, created).and_then([&](const auto& ending) {

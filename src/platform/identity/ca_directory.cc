@@ -122,9 +122,12 @@ class CaEntry {
     const std::filesystem::path marker = GetOfflineMarkerPath(directory_, name_);
     Result<> marked;
     if (!is_offline) {
-      // The earlier one may end the changes of an earlier office of this name.
+      // The earlier one may end the changes of an earlier office of this name, or adoptions.
       if (const Result<Revocation> earlier = ReadRevocationFile(GetRevocationPath());
-          earlier && !earlier->keeps_changes && revocation.keeps_changes) {
+          earlier && !earlier->keeps_changes &&
+          (revocation.keeps_changes ||
+           (earlier->ends_adoptions_since &&
+            earlier->ends_adoptions_since != revocation.ends_adoptions_since))) {
         marked = KeepEarlierRevocation();
       }
       if (std::error_code ignored; marked) {
@@ -452,6 +455,13 @@ Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
                                     Revocation revocation, bool is_offline) {
   return CaEntry::Open(ca_directory, revocation.name).and_then([&](CaEntry entry) {
     revocation.issued_until = std::max(revocation.issued_until, entry.GetLastEventTime());
+    // A repetition finds no dependent change, but replaces the record that ends the adoptions.
+    if (const Result<Revocation> earlier =
+            ReadRevocationFile(ca_directory / "revoked" / revocation.name);
+        earlier && !revocation.ends_adoptions_since && !revocation.is_retirement &&
+        !revocation.keeps_changes && HasEndedChanges(ca_directory, revocation.name)) {
+      revocation.ends_adoptions_since = earlier->ends_adoptions_since;
+    }
     return Revocation::Sign(entry.GetRoot(), revocation).and_then([&](Revocation created) {
       return entry.SaveRevocation(created, is_offline).map([&] { return std::move(created); });
     });
