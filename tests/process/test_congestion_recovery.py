@@ -42,6 +42,13 @@ def test_lookups_recover_from_a_tenfold_drop_of_a_shaper_rate() -> None:
     assert_fast_requests(check_recovery.format_scenario(case, is_disturbed=True), max_p95_ratio=2)
 
 
+@pytest.mark.parametrize("seed", [8, 27, 33, 42])
+def test_uplink_limit_stays_near_a_dropped_shaper_rate(seed: int) -> None:
+    case = replace(OFFICE_DROP, seed=seed, has_shapers=True)
+
+    assert_fast_requests(check_recovery.format_scenario(case, is_disturbed=True), max_p95_ratio=2)
+
+
 @pytest.mark.parametrize("seed", [72, 104, 200])
 def test_route_races_do_not_prolong_a_deep_drop(seed: int) -> None:
     case = check_recovery.generate_case(seed)

@@ -56,6 +56,19 @@ constexpr Duration kPeakMemory = 50s;
 constexpr Duration kOwnQueueMemory = 30s;
 // Relative, per second.
 constexpr double kRampGrowth = 0.7;
+// For this long after an own queue, a link's queued rate is obsolete if the queue's rate is under
+// kObsoleteQueuedRatio times it.
+constexpr Duration kQueueRateLifetime = 500ms;
+constexpr double kObsoleteQueuedRatio = 0.8;
+
+// Each of many links sends few trains, so its average can predate a drop in capacity.
+BottleneckBandwidth LimitQueuedRate(BottleneckBandwidth bandwidth,
+                                    std::optional<Bandwidth> queue_rate) {
+  if (queue_rate && bandwidth.queued > *queue_rate / kObsoleteQueuedRatio) {
+    bandwidth.queued = queue_rate;
+  }
+  return bandwidth;
+}
 
 }  // namespace
 
@@ -100,9 +113,17 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
   const Duration idle_time = window.duration - GetLimit().GetTransferTime(window.byte_count);
   UpdateConfirmation(now, window, delay.HasBulk());
 
+  // Many links that have filled the uplink have untested rates, which may all rise at once.
+  const bool has_filled_uplink =
+      !window.is_at_receiver && HasManyLinks(now) && now - own_queue_time_ < kOwnQueueMemory;
+
   // Without a limit in force, the next queue is measured from the traffic alone.
   if (!GetCapacity() && !IsBusy() && controller_.GetState() != State::kCompete) {
     controller_.Restart(now, Bandwidth::Unlimited());
+    if (has_filled_uplink) {
+      // Replies that coincide in one window pass a shaper at several times its capacity.
+      controller_.LimitRate(now, ramp_limit_);
+    }
   }
   const Bandwidth capacity = GetCapacity().value_or(std::max(rate, RateController::kMinRate));
   if (window.is_at_receiver && has_own_queue_ && sample.standing_delay > kCollapseDelay) {
@@ -110,6 +131,7 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
   }
   const double slack = now - downlink_drop_time_ < kDropMemory ? kSlackAfterDrop : kAccessSlack;
   const bool is_near_capacity = controller_.GetRate().IsNear(capacity, 2 * kConservativeHeadroom);
+  const bool has_recent_queue = HasManyLinks(now) && now - own_queue_time_ < kQueueRateLifetime;
   controller_.HandleSample(
       now, sample,
       {.loop_delay = window.loop_delay,
@@ -119,12 +141,13 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
        .is_rate_in_use =
            window.is_limit_binding || mean_rate_ > controller_.GetRate() * (1 - slack),
        .growth_factor = is_near_capacity && is_conservative_ ? kConservativeGrowthFactor : 1,
-       .bandwidth = bandwidth_,
+       .bandwidth = has_recent_queue ? LimitQueuedRate(bandwidth_, window.queue_rate) : bandwidth_,
        .is_own_queue = has_own_queue_,
        .is_aggregate = true,
        .has_many_links = HasManyLinks(now),
        .has_pause = limits_many_links && idle_time > std::max(kPacingTick, sample.standing_delay)});
-  UpdateRampLimit(now, window.duration);
+  const bool is_ramp_untested = has_filled_uplink && !window.is_limit_binding;
+  UpdateRampLimit(now, is_ramp_untested ? Duration() : window.duration);
 }
 
 void AccessLinkModel::UpdateBandwidth(const Window& window, const CommonDelay& delay) {
