@@ -79,9 +79,11 @@ Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
 }
 
 Result<Stream*> StreamMultiplexer::CreateStream(std::string_view service) {
-  return table_
-      .CreateStream(peer_, service, role_ == Role::kOpener,
-                    BypassesAdmission(service) ? Result<>() : delegate_.AdmitStream())
+  Result<> admission = IsInternalService(service) ? Result<>() : delegate_.CheckServing();
+  if (admission && !BypassesAdmission(service)) {
+    admission = delegate_.AdmitStream();
+  }
+  return table_.CreateStream(peer_, service, role_ == Role::kOpener, admission)
       .map([this](Stream* stream) {
         stream->wait_start_time = stream->progress_time = GetNow();
         return stream;

@@ -52,6 +52,8 @@ class StreamMultiplexer {
     // must only schedule the sending and call nothing but const methods.
     virtual void HandlePriorityReady(Priority priority) = 0;
     // Called once for each new local or incoming stream of an application. An error refuses it.
+    virtual Result<> CheckServing() const { return {}; }
+    // The same, after CheckServing() and unless BypassesAdmission().
     virtual Result<> AdmitStream() { return {}; }
     // An idle stream has begun to wait. Has the constraints of HandlePriorityReady().
     virtual void HandleIdleEnd() {}

@@ -375,12 +375,16 @@ void Session::SendAdmissionFrame() {
   }
 }
 
-Result<> Session::AdmitStream() {
+Result<> Session::CheckServing() const {
   if (context_.is_draining) {
     // kPeerRestarted makes the opener keep the stream for this node's next process.
     return MakeError(is_opener_ ? ErrorCode::kOverloaded : ErrorCode::kPeerRestarted, "{}",
                      kDrainRefusalMessage);
   }
+  return {};
+}
+
+Result<> Session::AdmitStream() {
   UpdateBacklog();
   SessionAdmission::RouteState route;
   if (interactive_ != nullptr) {

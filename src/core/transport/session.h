@@ -130,7 +130,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void HandleBulkTimeout(const Circuit& circuit) override;
   void HandleProtocolViolation(std::string_view reason) override;
   void HandlePriorityReady(Priority priority) override;
-  // Refuses new streams while the node drains or interactive demand exceeds a link.
+  // Refuses new streams while the node drains.
+  Result<> CheckServing() const override;
+  // Refuses new streams while interactive demand exceeds a link.
   Result<> AdmitStream() override;
   Bandwidth GetFairRate() const override;
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
