@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <list>
 #include <set>
 
 #include "network/report.h"
@@ -271,13 +272,14 @@ class HolderTest : public testing::Test {
   swarm::SwarmHost& GetHolder() { return GetRelease(*runner_, "home-holder").GetHost(); }
 
   // Returns true if the holder answers a subscription of home-other with `grant`.
-  bool IsAdmitted(const swarm::Grant& grant) {
+  bool IsAdmitted(const swarm::Grant& grant) { return IsSubscribed({swarm_, grant}); }
+  bool IsSubscribed(const swarm::Subscription& subscription) {
     Simulator& simulator = runner_->GetSimulator();
     StreamHost& streams = simulator.WakeNode(GetIndex(simulator, "home-other"))->GetStreams();
     const StreamHandle handle =
         streams.Open(GetNodeId("home-holder"), swarm::kPieceService, {}).value();
     swarm::FrameChannel channel(streams, handle, swarm::kMaxPayloadSize);
-    channel.QueueFrame(swarm::FrameType::kSubscribe, swarm::Subscription{swarm_, grant}.Encode());
+    channel.QueueFrame(swarm::FrameType::kSubscribe, subscription.Encode());
     channel.Flush();
     simulator.RunFor(1s);
     simulator.WakeNode(GetIndex(simulator, "home-other"));
@@ -324,6 +326,70 @@ TEST_F(HolderTest, AdmitsOnlyARecentGrantForTheReaderAndTheVersion) {
   EXPECT_FALSE(IsAdmitted(Grant::Issue(origin_key, swarm_, former_reader, now)));
   EXPECT_FALSE(IsAdmitted(Grant::Issue(origin_key, swarm_, reader, now - 6min)));
 }
+
+struct StalledStore : swarm::PieceStore {
+  void ReadPiece(swarm::PieceIndex /*index*/, Bytes /*selection*/, Callback /*callback*/) override {
+  }
+};
+
+struct NullObserver : swarm::DownloadObserver {
+  void HandlePiece(swarm::PieceIndex /*index*/, ByteView /*payload*/,
+                   bool /*is_from_origin*/) override {}
+  void HandleFailure(const Error& /*error*/) override {}
+};
+
+// The parameter is true if the holder begins to serve the version only after the denial.
+class ManifestDenialTest : public HolderTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ManifestDenialTest, SourceOfAManifestRefusesTheGrantForItsVersion) {
+  Start();
+  Simulator& simulator = runner_->GetSimulator();
+  const auto get_host = [&](const char* name) -> auto& {
+    return GetRelease(*runner_, name).GetHost();
+  };
+  const NodeId origin = GetNodeId("office");
+  const swarm::SwarmId manifest = swarm::ComputeSwarmId(origin, "builds", {1});
+  const swarm::SwarmId version = swarm::ComputeSwarmId(origin, "builds", {2});
+  std::string denied_name;
+  const auto is_allowed = [&](const Certificate& member) { return member.name != denied_name; };
+  get_host("office").Publish(version, GetNodeId("home-holder"), is_allowed, [] {}, std::nullopt);
+  get_host("office").Publish(manifest, GetNodeId("home-holder"), is_allowed, [] {}, version);
+  std::list<swarm::Participant> holders;
+  const auto start_serving = [&](const swarm::SwarmId& swarm) {
+    holders.emplace_back(get_host("home-holder"), swarm, origin, nullptr);
+    holders.back().StartServing(std::make_shared<StalledStore>(), 1);
+    holders.back().AddPiece(0);
+    simulator.RunFor(3s);
+  };
+  start_serving(manifest);
+  if (!GetParam()) {
+    start_serving(version);
+  }
+  NullObserver observer;
+  swarm::Participant reader(get_host("home-other"), manifest, origin, nullptr);
+  reader.StartDownload({{.size = 1000}}, std::nullopt, observer);
+  simulator.RunFor(3s);
+  const auto issue_grant = [&] {
+    return swarm::Grant::Issue(
+        SigningKey(Secret{1}), version,
+        GetNode(simulator, "office").GetMembers().FindRecord("home-other")->GetCertificate(),
+        GetRelease(*runner_, "office").GetWallTime());
+  };
+  const swarm::Grant grant = issue_grant();
+  EXPECT_TRUE(IsSubscribed({manifest, grant}));
+
+  denied_name = "home-other";
+  get_host("office").SetLimits({});
+  simulator.RunFor(3s);
+  if (GetParam()) {
+    start_serving(version);
+  }
+  EXPECT_FALSE(IsSubscribed({manifest, grant}));
+  EXPECT_FALSE(IsSubscribed({version, grant}));
+  EXPECT_TRUE(IsSubscribed({version, issue_grant()}));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsVersionServedLater, ManifestDenialTest, testing::Bool());
 
 }  // namespace
 }  // namespace vantage::testbed

@@ -106,6 +106,7 @@ void PieceServer::SetOriginState(const SwarmId& swarm, const TrackerReply& reply
     if (reply.version_swarm) {
       offer->second.version_swarm = reply.version_swarm;
     }
+    MergeDenials(swarm, offer->second);
     RecheckReaders();
   }
 }
@@ -115,17 +116,38 @@ void PieceServer::AddDenial(const Denial& denial) {
   if (offer == offers_.end()) {
     return;
   }
-  std::map<NodeId, WallTime>& denial_times = offer->second.denial_times;
-  std::erase_if(denial_times, [&](const auto& entry) {
-    return offer->second.origin_time - entry.second >
-           std::chrono::floor<std::chrono::seconds>(kMaxGrantAge);
-  });
+  std::erase_if(offer->second.denial_times,
+                [&](const auto& entry) { return offer->second.HasExpired(entry.second); });
   for (const NodeId reader : denial.readers) {
-    if (denial_times.size() < kMaxDenialCount) {
-      denial_times[reader] = denial.origin_time;
+    offer->second.AddDenial(reader, denial.origin_time);
+  }
+  MergeDenials(denial.swarm, offer->second);
+  RecheckReaders();
+}
+
+bool PieceServer::OfferState::HasExpired(WallTime issue_time) const {
+  return origin_time - issue_time > std::chrono::floor<std::chrono::seconds>(kMaxGrantAge);
+}
+
+void PieceServer::OfferState::AddDenial(NodeId reader, WallTime time) {
+  if (denial_times.size() < kMaxDenialCount && !HasExpired(time)) {
+    WallTime& latest_time = denial_times.try_emplace(reader, time).first->second;
+    latest_time = std::max(latest_time, time);
+  }
+}
+
+void PieceServer::MergeDenials(const SwarmId& swarm, OfferState& offer) {
+  for (auto& [other_swarm, other] : offers_) {
+    if (other.origin_key == offer.origin_key &&
+        (other.version_swarm == swarm || offer.version_swarm == other_swarm) && &other != &offer) {
+      for (const auto& [reader, time] : other.denial_times) {
+        offer.AddDenial(reader, time);
+      }
+      for (const auto& [reader, time] : offer.denial_times) {
+        other.AddDenial(reader, time);
+      }
     }
   }
-  RecheckReaders();
 }
 
 void PieceServer::RecheckReaders() {
@@ -227,8 +249,7 @@ Result<bool> PieceServer::Authorize(Reader& reader, OfferState& offer) {
     const auto denial = offer.denial_times.find(reader.certificate->GetId());
     is_allowed = reader.is_grant_verified && limiter_.IsWilling() &&
                  (denial == offer.denial_times.end() || grant.issued_at > denial->second) &&
-                 offer.origin_time - grant.issued_at <=
-                     std::chrono::floor<std::chrono::seconds>(kMaxGrantAge);
+                 !offer.HasExpired(grant.issued_at);
   }
   if (!is_allowed) {
     return MakeError(ErrorCode::kDenied, "the reader may not use the swarm");

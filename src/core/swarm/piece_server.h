@@ -69,12 +69,18 @@ class PieceServer final : private StreamListener, private StreamHandler {
  private:
   struct Reader;
   struct OfferState : Offer {
+    // True if a grant of `issue_time` is too old.
+    bool HasExpired(WallTime issue_time) const;
+    void AddDenial(NodeId reader, WallTime time);
+
     uint64_t generation = 0;
     size_t running_read_count = 0;
     // Denial::origin_time by reader, until its earlier grants have expired.
     std::map<NodeId, WallTime> denial_times;
   };
 
+  // One grant is valid for a version and its manifest, so each gets the other's denials.
+  void MergeDenials(const SwarmId& swarm, OfferState& offer);
   void HandleIncomingStream(const IncomingStream& stream) override;
   void HandleStreamEvents(StreamHandle handle, StreamEvents events) override;
   Result<> HandleFrame(Reader& reader, FrameType type, ByteView payload);

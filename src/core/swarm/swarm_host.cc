@@ -268,10 +268,12 @@ void SwarmHost::WithdrawGrants(const SwarmId& swarm, Publication& publication) {
     return publication.is_reader_allowed(reader);
   };
   for (auto& [member, readers] : publication.grants.WithdrawGrants(is_reader_allowed)) {
-    if (member != node_.GetRouter().GetContext().self) {
-      rpc_.Call(member, kDenialService,
-                Denial{swarm, runtime_.GetWallTime(), std::move(readers)}.Encode(),
-                kAnnouncementTimeout, [](const Result<Bytes>&) {});
+    // A manifest's grants are those of its version, and `member` may be in either swarm.
+    for (const std::optional<SwarmId>& id : {std::optional(swarm), publication.version_swarm}) {
+      if (id && member != node_.GetRouter().GetContext().self) {
+        rpc_.Call(member, kDenialService, Denial{*id, runtime_.GetWallTime(), readers}.Encode(),
+                  kAnnouncementTimeout, [](const Result<Bytes>&) {});
+      }
     }
   }
 }
