@@ -6,7 +6,7 @@
 
 **Cause.** Served files could take half of the limit, and connections three quarters or more, each without regard to the other.
 
-**Fix.** Both count against the limit on connections. Whichever comes first keeps its descriptors.
+**Fix.** Both count against the limit on connections. Served files [take at most half](bug_served_files_took_all_connection_slots.md) of what is left.
 
 **Cost.** `max_socket_count` in the status falls by the number of served files.
 

@@ -10,13 +10,20 @@ import pytest
 import vantage
 from background_transfers import (count_started_files, start_commands, wait_for_success,
                                   wait_until_serving)
-from cluster import TIMEOUT, connect, wait_until
+from cluster import TIMEOUT, connect, format_address, wait_until
 from known_bugs import check_promise, mark_known_bug
 from servers import echo
 from shares import add_share, write_random_file, write_texts
 from tracing import attach_tracer, requires_strace
 
 WINDOW_SIZE = 128 << 10
+
+
+def open_connections(stack, forward, count):
+    for _ in range(count):
+        connection = stack.enter_context(connect(forward))
+        connection.sendall(b"x")
+        assert connection.recv(1) == b"x"
 
 
 def test_daemon_that_serves_a_build_answers_at_its_connection_limit(office, home, add_tunnel,
@@ -44,13 +51,66 @@ def test_served_files_leave_the_descriptors_of_open_connections(office, home, ad
     office.start()
     home.start(["prlimit", "--nofile=512"])
     with contextlib.ExitStack() as stack:
-        for _ in range(300):
-            connection = stack.enter_context(connect(forward))
-            connection.sendall(b"x")
-            assert connection.recv(1) == b"x"
+        open_connections(stack, forward, 300)
         home.run("get", "london:builds/game", tmp_path / "copy")
         wait_until_serving(home)
         assert len(os.listdir(f"/proc/{home.process.pid}/fd")) < 450
+
+
+@pytest.mark.parametrize(("has_listen_tcp", "earlier_count", "later_count"),
+                         [(False, 260, 100), (True, 0, 200)])
+def test_served_files_leave_descriptors_for_new_connections(
+        cluster, office, home, start_server, tmp_path, has_listen_tcp, earlier_count, later_count):
+    write_texts(add_share(office, tmp_path / "share") / "game",
+                {str(index): f"{index:10000}" for index in range(600)})
+    paris = cluster.add_node("paris", "office", ["--group", "artists"])
+    if has_listen_tcp:
+        paris.config["listen_tcp"] = format_address(cluster.allocate_address())
+    paris.add_service("echo", start_server(echo))
+    forward = home.add_forward("echo.paris")
+    office.start()
+    paris.start(["prlimit", "--nofile=1024"])
+    home.start()
+    with contextlib.ExitStack() as stack:
+        open_connections(stack, forward, earlier_count)
+        paris.run("get", "london:builds/game", tmp_path / "copy")
+        wait_until_serving(paris)
+        open_connections(stack, forward, later_count)
+
+
+def test_get_from_peers_needs_few_descriptors(cluster, office, home, tmp_path):
+    build = add_share(office, tmp_path / "share") / "game"
+    for index in range(200):
+        write_random_file(build / str(index), 700_000)
+    reader = cluster.add_node("reader", "home", ["--group", "artists"])
+    cluster.start()
+    home.run("get", "london:builds/game", tmp_path / "first")
+    wait_until_serving(home)
+    time.sleep(1)
+    reader.run("get", "--retry-timeout", "0", "london:builds/game", tmp_path / "copy",
+               wrapper=["prlimit", "--nofile=40"])
+
+
+def test_mirrors_from_peers_stay_within_the_descriptor_limit(cluster, office, home, tmp_path):
+    share = add_share(office, tmp_path / "share")
+    for name in range(8):
+        for index in range(45):
+            write_random_file(share / f"game{name}/{index}", 600_000)
+    reader = cluster.add_node("reader", "home", ["--group", "artists"])
+    office.start()
+    home.start()
+    for name in range(8):
+        home.run("get", f"london:builds/game{name}", tmp_path / f"first/{name}")
+    time.sleep(2)
+    reader.config["mirror"] = [{"from": f"london:builds/game{name}", "max_rate_mbit": 40,
+                                "path": str(tmp_path / f"mirror{name}")} for name in range(8)]
+    reader.start(["prlimit", "--nofile=512"])
+
+    def are_mirrors_complete():
+        reader.run("status")
+        return len(list(tmp_path.glob("mirror?/44"))) == 8
+    wait_until(are_mirrors_complete, "all mirrors have their build")
+    assert "Too many open" not in reader.read_log()
 
 
 def test_no_download_is_aborted_while_thousands_are_paused(cluster, office, home, tmp_path):

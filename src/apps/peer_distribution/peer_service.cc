@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "io/local_socket.h"
-#include "io/system.h"
 #include "transfer/result_macros.h"
 
 namespace vantage {
@@ -26,7 +25,7 @@ PeerService::PeerService(EventLoop& loop, Node& node, const Identity& identity,
       config_(config),
       own_id_(identity.certificate.GetId()),
       max_descriptor_count_(
-          CanPassDescriptors() ? std::min(RaiseDescriptorLimit() / 2, kMaxDescriptorCount) : 0),
+          CanPassDescriptors() ? std::min(count_free_descriptors() / 2, kMaxDescriptorCount) : 0),
       count_free_descriptors_(std::move(count_free_descriptors)),
       host_(loop.GetRuntime(), node, identity.signing_key),
       context_{loop,
@@ -159,9 +158,10 @@ size_t PeerService::EvictHoldings(uint64_t file_count) {
       ++holding_count;
     }
   }
-  const size_t free_count =
-      max_descriptor_count_ - std::min(max_descriptor_count_, descriptor_count);
-  return std::min({needed_count, free_count, count_free_descriptors_()});
+  // New connections keep at least as many descriptors as all served files have.
+  const size_t fair_count = (count_free_descriptors_() + descriptor_count) / 2;
+  const size_t max_count = std::min(max_descriptor_count_, fair_count);
+  return std::min(needed_count, max_count - std::min(max_count, descriptor_count));
 }
 
 void PeerService::RunMaintenance() {

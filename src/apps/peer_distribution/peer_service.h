@@ -16,7 +16,8 @@ namespace vantage {
 class PeerService {
  public:
   // The references must outlive the service. `config` is read whenever a reader is checked.
-  // Served files share their descriptors with connections, and leave `count_free_descriptors()`.
+  // Served files take at most half of the descriptors that connections do not use.
+  // `count_free_descriptors` returns the number that neither uses.
   PeerService(EventLoop& loop, Node& node, const Identity& identity, const Config& config,
               std::function<size_t()> count_free_descriptors);
   PeerService(const PeerService&) = delete;

@@ -1,7 +1,9 @@
 #include "transfer/peer_source.h"
 
 #include <algorithm>
+#include <atomic>
 
+#include "io/system.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
@@ -9,8 +11,20 @@ namespace {
 
 // Pieces arrive in random order, and reopening a staged file takes ten system calls.
 constexpr size_t kMaxOpenFileCount = 32;
+constexpr size_t kDescriptorLimitPerOpenFile = 32;
+
+// Of all downloads of the process, which has one for each mirror.
+std::atomic<size_t> total_open_file_count = 0;
+
+size_t GetMaxOpenFileCount() {
+  static const size_t kMaxCount =
+      std::min(RaiseDescriptorLimit() / kDescriptorLimitPerOpenFile, kMaxOpenFileCount);
+  return kMaxCount;
+}
 
 }  // namespace
+
+PeerSource::~PeerSource() { total_open_file_count -= open_files_.size(); }
 
 Result<> PeerSource::FetchChunks(ChunkRequest& request) {
   return request.SupplyChunks([&](uint64_t offset, const Chunk& chunk) -> Result<bool> {
@@ -99,11 +113,12 @@ Result<bool> PeerSource::WritePiece(swarm::PieceIndex index, ByteView payload) {
 }
 
 void PeerSource::TrackOpenFile(IncomingFile& file) {
-  std::erase_if(open_files_,
-                [&](const IncomingFile* other) { return other == &file || !other->IsOpen(); });
-  if (open_files_.size() == kMaxOpenFileCount) {
+  total_open_file_count -= std::erase_if(
+      open_files_, [&](const IncomingFile* other) { return other == &file || !other->IsOpen(); });
+  if (++total_open_file_count > GetMaxOpenFileCount() && !open_files_.empty()) {
     open_files_.front()->Close();
     open_files_.erase(open_files_.begin());
+    --total_open_file_count;
   }
   open_files_.push_back(&file);
 }

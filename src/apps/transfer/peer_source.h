@@ -14,6 +14,9 @@ class PeerSource final : public ChunkSource {
   // `session` must be active.
   PeerSource(PeerSession& session, Transaction& transaction, Progress& progress)
       : session_(session), transaction_(transaction), progress_(progress) {}
+  PeerSource(const PeerSource&) = delete;
+  PeerSource& operator=(const PeerSource&) = delete;
+  ~PeerSource() override;
 
   Result<> FetchChunks(ChunkRequest& request) override;
   Result<> Finish() override;
@@ -32,7 +35,8 @@ class PeerSource final : public ChunkSource {
   Result<bool> StorePiece(const swarm::PieceMessage& piece, bool is_from_peer);
   // Returns false unless `payload` has the needed chunks of the piece.
   Result<bool> WritePiece(swarm::PieceIndex index, ByteView payload);
-  // Call before a write to `file`. Closes the least recently written file if too many are open.
+  // Call before a write to `file`. Closes the least recently written file if the process has too
+  // many open. Each download can keep one.
   void TrackOpenFile(IncomingFile& file);
 
   PeerSession& session_;
