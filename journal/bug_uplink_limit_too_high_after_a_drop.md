@@ -30,6 +30,9 @@ and by other seeds of that scenario: 30 homes pull from an office whose rate dro
 Mean goodput on the fresh seeds is unchanged, at 32.2 and 32.65 Mbit/s. Seeds 1-48 with shapers had no miss in b1dd1478, which
 suggested a regression. The fresh seeds show such misses there too, and no single commit was identified.
 
+`simulator.check_recovery 1-160` has 19 misses, against 20 before and 16 in b1dd1478. Its case 69, a drop to 5 Mbit/s under 149 pulls,
+fails streams in each of 12 seeds, in all three versions.
+
 **Tried.** Skipping the rule of `StartCruise` among many links gave ratios of 3.0 to 4.4, because it usefully corrects
 measurements of 6.4 to 9.4 Mbit/s. Applying it after every long drain left one seed at 2.1. Stopping the limit's growth at
 1.5 times the mean rate, instead of rule 2, left one more seed at 2.4.
