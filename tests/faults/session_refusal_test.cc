@@ -1,4 +1,10 @@
+#include <gtest/gtest-spi.h>
+
+#include <map>
+
+#include "anycast_mesh.h"
 #include "relayed_mesh.h"
+#include "wire/circuit_packet.h"
 #include "wire/link_packet.h"
 
 namespace vantage::testbed {
@@ -7,11 +13,9 @@ namespace {
 constexpr NodeIndex kClientCount = 150;
 constexpr NodeIndex kSlowServer = kClientCount;
 
-// The clients have links to nearer offices, so most also need a link to the server. The checker
-// fails the test if the server's application sees a stream of a rejected session too.
-checker::Verdict OverloadHandshakes(bool defers_sessions) {
-  FaultHarness harness(
-      fmt::format(R"(
+// The clients have links to nearer offices, so most also need a link to the server.
+std::string MakeStarScenario() {
+  return fmt::format(R"(
     name = "star"
     settle_s = 20
     duration_s = 1
@@ -22,11 +26,17 @@ checker::Verdict OverloadHandshakes(bool defers_sessions) {
       {{name="near", count=12, role="office", site="a", up_mbit=200, down_mbit=200, buffer_ms=100}},
     ]
     path = [{{between=["a", "b"], rtt_ms=200}}])",
-                  kClientCount),
-      {.configure = [=](NodeIndex /*node*/,
-                        NodeConfig& config) { config.tuning.defer_sessions = defers_sessions; },
-       .packet_cost = 80us,
-       .is_single_core = true});
+                     kClientCount);
+}
+
+// The checker fails the test if the server's application sees a stream of a rejected session too.
+checker::Verdict OverloadHandshakes(bool defers_sessions) {
+  FaultHarness harness(MakeStarScenario(), {.configure =
+                                                [=](NodeIndex /*node*/, NodeConfig& config) {
+                                                  config.tuning.defer_sessions = defers_sessions;
+                                                },
+                                            .packet_cost = 80us,
+                                            .is_single_core = true});
   harness.DeclareOverload(kSlowServer);
   int linkless_refusal_count = 0;
   harness.GetSimulator().SetPacketFilter([&](const NetworkPacket& packet) {
@@ -57,6 +67,77 @@ TEST(SessionRefusalTest, DeferredSessionsFailNoStream) {
   const checker::Verdict verdict = OverloadHandshakes(/*defers_sessions=*/true);
   EXPECT_EQ(verdict.completed_count, 2 * kClientCount);
   EXPECT_TRUE(verdict.opener_error_counts.empty());
+}
+
+bool IsRejection(ByteView datagram) {
+  if (!IsLinkPacket(datagram)) {
+    const auto setup = ParseSetupDatagram(datagram);
+    return setup && setup->type == SetupType::kSessionRefusal;
+  }
+  ByteReader reader(datagram);
+  return ReadLinkHeader(reader).payload_kind == PayloadKind::kCircuit &&
+         ReadCircuitHeader(reader).is_rejection;
+}
+
+// Overloads the handshakes of a shared office, and drops the first `loss_count` rejections to each
+// client.
+checker::Verdict DropRejections(int loss_count) {
+  FaultHarness harness(MakeStarScenario(), {.configure =
+                                                [](NodeIndex /*node*/, NodeConfig& config) {
+                                                  config.tuning.large_mesh = true;
+                                                  config.relay_enabled = false;
+                                                },
+                                            .packet_cost = 150us,
+                                            .is_single_core = true});
+  harness.DeclareOverload(kSlowServer);
+  std::map<NodeIndex, int> rejection_counts;
+  harness.GetSimulator().SetPacketFilter([&](const NetworkPacket& packet) {
+    return !IsRejection(packet.data) || ++rejection_counts[packet.destination] > loss_count;
+  });
+  for (NodeIndex client = 0; client < kClientCount; ++client) {
+    harness.OpenStream(client, kSlowServer, {.request_size = 200, .response_size = 200});
+    harness.GetSimulator().RunFor(500us);
+  }
+  checker::Verdict verdict = ExpectNoViolation(harness);
+  EXPECT_GT(rejection_counts.size(), kClientCount / 2);
+  return verdict;
+}
+
+TEST(SessionRefusalTest, LostRejectionIsRepeatedForTheNextRetransmission) {
+  EXPECT_EQ(DropRejections(/*loss_count=*/2).completed_count, kClientCount);
+  EXPECT_FALSE(DropRejections(/*loss_count=*/3).opener_error_counts.contains("unreachable"));
+}
+
+// Opens a stream whose session is deferred for 2 s. The server has `fault` for `fault_duration`
+// from just before the retry, and otherwise refuses every stream.
+StreamOutcome RunDeferredStream(Fault fault, Duration fault_duration) {
+  FaultHarness harness(MakeRelayedScenario(), {.configure = [](NodeIndex node, NodeConfig& config) {
+                         config.max_streams = node == kServer ? 0 : config.max_streams;
+                       }});
+  GetPeerLoad(harness, kClient, kServer).HandleSessionRefusal(2s);
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+  harness.GetSimulator().RunFor(1900ms);
+  harness.InjectFault(kServer, fault, fault_duration);
+  harness.GetSimulator().RunFor(8s);
+  return GetOutcome(harness, stream);
+}
+
+// Known bug: the timeouts of a deferred stream restart with its last attempt.
+TEST(SessionRefusalTest, DeferralDoesNotDelayUnreachable) {
+  const StreamOutcome outcome = RunDeferredStream(Fault::kCrash, 60s);
+  EXPECT_EQ(outcome.error, "unreachable");
+  const double failure_time_s = ToSeconds(outcome.duration);
+  EXPECT_LT(failure_time_s, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failure_time_s, 3), "failure_time_s");
+}
+
+// Known bug: the last attempt of a deferred stream has its full timeout for a refusal too.
+TEST(SessionRefusalTest, DeferralDoesNotDelayTheRefusalOfAStalledPeer) {
+  const StreamOutcome outcome = RunDeferredStream(Fault::kPause, 1500ms);
+  EXPECT_EQ(outcome.error, "overloaded");
+  const double refusal_time_s = ToSeconds(outcome.duration);
+  EXPECT_LT(refusal_time_s, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refusal_time_s, 3), "refusal_time_s");
 }
 
 }  // namespace

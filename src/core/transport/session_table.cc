@@ -13,8 +13,9 @@ constexpr size_t kMaxSessionCount = 65'536;
 constexpr size_t kMaxSessionCountPerPeer = 64;
 constexpr size_t kMaxClosedSessionCount = 16'384;
 constexpr size_t kMaxRejectionMessageSize = 200;
-// A first flight has up to this many copies of its setup, and each refusal costs a signature.
-constexpr uint64_t kCopiesPerRefusal = 4;
+// The copies of a setup in one flight share a rejection, which costs a signature. A retransmission
+// comes later than this, and shows that the rejection may be lost.
+constexpr Duration kRejectionInterval = 100ms;
 // The unusable duration of a setup that was never accepted. No unanswered stream is older.
 constexpr Duration kNeverAcceptedDuration = 24h;
 // The wall clock may step.
@@ -231,12 +232,22 @@ std::optional<Bytes> SessionTable::RefuseSession(CircuitId id, const CircuitSetu
   }
   const uint64_t copy_count =
       context_.handshakes.GetSetupKeys().RefuseSetup(SetupKeyHint{setup.key_hint}, digest);
-  if (copy_count % kCopiesPerRefusal != 1) {
+  const Instant now = runtime_.GetNow();
+  while (!rejection_expiries_.empty() && rejection_expiries_.front().first <= now) {
+    rejected_setups_.erase(rejection_expiries_.front().second);
+    rejection_expiries_.pop_front();
+  }
+  if (copy_count == 0 || rejected_setups_.contains(digest)) {
     return std::nullopt;
   }
-  return BuildRejection(
+  std::optional<Bytes> rejection = BuildRejection(
       id, setup, context_.handshakes.MakeBacklogError(), {},
       context_.handshakes.ScheduleRetry(setup.opener, hello_source, copy_count == 1));
+  if (rejection) {
+    rejected_setups_.insert(digest);
+    rejection_expiries_.emplace_back(now + kRejectionInterval, digest);
+  }
+  return rejection;
 }
 
 ResponderSession* SessionTable::FindSession(Neighbor& from, CircuitId id,

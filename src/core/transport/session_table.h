@@ -3,6 +3,8 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "transport/loopback_session.h"
@@ -38,7 +40,7 @@ class SessionTable {
                     MutableByteView body);
   void HandleNotice(const Neighbor& from, const CircuitNotice& notice);
   // Refuses an early `setup` without its handshake. Returns the circuit packet that says so, unless
-  // the refusal would not be final or an earlier copy of the setup was answered. `hello_source` is
+  // the refusal would not be final or a copy of the setup was just answered. `hello_source` is
   // the opener's address if its link was refused too.
   std::optional<Bytes> RefuseSession(CircuitId id, const CircuitSetup& setup,
                                      const std::optional<SocketAddress>& hello_source);
@@ -101,6 +103,9 @@ class SessionTable {
   // early data, even if its setup key had been retired.
   Instant early_close_time_ = kDistantPast;
   SetupHistory setup_history_;
+  // The setups that RefuseSession() has just answered. The budget for signatures bounds them.
+  std::set<Sha256Digest> rejected_setups_;
+  std::deque<std::pair<Instant, Sha256Digest>> rejection_expiries_;
 
   std::vector<std::unique_ptr<Session>> retired_sessions_;
   // Retired sessions whose end the policy has not been told yet.
