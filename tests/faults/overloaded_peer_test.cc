@@ -2,6 +2,8 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <limits>
+
 #include "anycast_mesh.h"
 #include "fault_simulation/packet_replayer.h"
 #include "network/test_scenarios.h"
@@ -123,6 +125,68 @@ TEST(OverloadedPeerTest, StreamFindsTheOnlyWorkingHomeRelayToALateOffice) {
     violations += RunFailover(MakeLateOfficeScenario("home", 70), {relay}, kLookup);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violations, ""), "unreachable although a route existed");
+}
+
+constexpr checker::Script kLargeUpload = {.request_size = 3'000'000};
+
+// Runs `script` at an office with 200 links, whose datagrams wait `input_wait` in its socket. The
+// direct path drops all packets to `cut_destination`. Returns the longest stall in seconds, or
+// infinity after an error.
+double MeasureStallBehindInputQueue(Duration input_wait, NodeIndex cut_destination,
+                                    const checker::Script& script) {
+  FaultHarness harness(std::string(kHeader) + FormatNode("home-client", 10, 10) +
+                           FormatNode("server", 50, 50) + FormatNode("relay", 50, 50) +
+                           "[[node]]\nname = 'idle'\nsite = 'city'\nrole = 'home'\ncount = 200\n"
+                           "up_mbit = 10\ndown_mbit = 10\nbuffer_ms = 100\n" +
+                           FormatPath("*", "*", 60),
+                       {.configure = [](NodeIndex node, NodeConfig& config) {
+                         config.relay_enabled = node == kRelays[0];
+                       }});
+  Simulator& simulator = harness.GetSimulator();
+  harness.OpenStream(kClient, kServer, kLookup);
+  simulator.RunFor(15s);
+  const Duration cut_time = simulator.GetNow() + 1s;
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    const bool is_cut = simulator.GetNow() >= cut_time && packet.destination == cut_destination &&
+                        packet.source == (cut_destination == kServer ? kClient : kServer);
+    if (!is_cut && packet.destination == kServer) {
+      simulator.Schedule(simulator.GetNow() + input_wait, [&, packet = packet]() mutable {
+        const Instant receive_time = harness.WakeApplication(kServer)->GetNow() - input_wait;
+        simulator.WakeNode(kServer)->HandleDatagram(receive_time,
+                                                    {.remote = simulator.GetAddress(packet.source),
+                                                     .local = simulator.GetAddress(kServer).ip},
+                                                    packet.data);
+      });
+    }
+    return !is_cut && packet.destination != kServer;
+  });
+  harness.OpenStream(kClient, kServer, script);
+  const checker::Verdict verdict = harness.DrainAndCheck();
+  return verdict.completed_count == 2 ? ToSeconds(verdict.longest_stall)
+                                      : std::numeric_limits<double>::infinity();
+}
+
+TEST(OverloadedPeerTest, PullFailsOverWhileTheInputOfALargeOfficeWaits) {
+  EXPECT_LT(MeasureStallBehindInputQueue(100ms, kServer, kPull), 3);
+  EXPECT_LT(MeasureStallBehindInputQueue(100ms, kClient, kPull), 3);
+}
+
+TEST(OverloadedPeerTest, UploadFailsOverWhileTheInputOfALargeOfficeWaits) {
+  EXPECT_LT(MeasureStallBehindInputQueue(100ms, kServer, kLargeUpload), 3);
+  EXPECT_LT(MeasureStallBehindInputQueue(100ms, kClient, kLargeUpload), 3);
+}
+
+// Known bug: behind a longer wait, a failover misses P2 although the office accepts the circuit.
+TEST(OverloadedPeerTest, PullFailsOverBehindALongInputQueue) {
+  const double stall_s = MeasureStallBehindInputQueue(300ms, kClient, kPull);
+  EXPECT_LT(stall_s, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 3), "stall_s");
+}
+
+// Known bug: an upload fails there instead.
+TEST(OverloadedPeerTest, UploadFailsOverBehindALongInputQueue) {
+  const double stall_s = MeasureStallBehindInputQueue(300ms, kServer, kLargeUpload);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 3), "stall_s");
 }
 
 }  // namespace

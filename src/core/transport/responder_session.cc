@@ -18,6 +18,8 @@ constexpr int kStopNoticeCount = 3;
 constexpr Duration kStopNoticeInterval = 60ms;
 // An opener retries several times within it, so a longer silence suggests a failed route.
 constexpr Duration kMaxOverloadSilence = 4s;
+// Replaces it while datagrams wait but are not dropped, so that a failover stays within P2.
+constexpr Duration kMaxQueueSilence = 1s;
 
 SessionKeys BuildSessionKeys(const CircuitSetup& setup,
                              const HandshakeService::Acceptance& acceptance) {
@@ -70,8 +72,10 @@ void ResponderSession::CheckOpenerIncarnation() {
 bool ResponderSession::IsIgnoringNewRoutes() const {
   const Instant now = runtime_.GetNow();
   const LoadShedder& shedder = context_.link_context.shedder;
-  return (shedder.IsDroppingInput(now) || shedder.IsInputOverdue()) && interactive_ != nullptr &&
-         now - last_receive_time_ < kMaxOverloadSilence;
+  const Duration silence = now - last_receive_time_;
+  return interactive_ != nullptr &&
+         ((shedder.IsDroppingInput(now) && silence < kMaxOverloadSilence) ||
+          (shedder.IsInputOverdue() && silence < kMaxQueueSilence && !IsStalled()));
 }
 
 Circuit* ResponderSession::AcceptCircuit(NodeId previous_hop, const CircuitHeader& header,
