@@ -245,6 +245,37 @@ TEST(ReleaseTest, ReadersPreferDirectPathsAndCloseTheirSessionsAfterARelease) {
   EXPECT_LT(simulator.WakeNode(GetIndex(simulator, "office-b"))->GetCounters().relayed_bytes, 9e6);
 }
 
+// The parameter is the start of the requests in seconds: before, during or just after the download.
+class RequestsToASourceTest : public testing::TestWithParam<double> {};
+
+// The route through the origin takes 40 ms, and the direct path 160 ms. Between two requests, the
+// session has no stream. The last fetch prolongs the run.
+TEST_P(RequestsToASourceTest, TakeTheBestRouteAfterTheDownload) {
+  const auto format_requests = [](std::string_view label, double start_s, double stop_s) {
+    return FormatTraffic("interactive", "home", "office-b",
+                         fmt::format("label = '{}'\nrate_per_s = 3\nresponse_bytes = 1000\n"
+                                     "start_s = {}\nstop_s = {}",
+                                     label, start_s, stop_s));
+  };
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("office", 20, 100) + FormatNode("office-b", 100, 100) +
+          FormatNode("home", 10, 20) + FormatNode("office-c", 10, 50) +
+          FormatRelease(6, "office-b") + FormatLateFetch("home", 10) +
+          FormatLateFetch("office-c", 35) + format_requests("early", GetParam(), 20) +
+          format_requests("after", 20, 35) + FormatPath("*", "*", 160) +
+          FormatPath("*", "office", 20),
+      "settle_s = 10\nduration_s = 60");
+  WorkloadRunner runner(scenario);
+  runner.GetSimulator().RunUntil(20s);
+  ASSERT_EQ(runner.GetResults().fetches.size(), 2);
+  ASSERT_GT(GetRelease(runner, "office-b").GetHost().GetServedSize(), 0);
+  const Metrics metrics = runner.Run();
+  ASSERT_EQ(metrics.labels.at(0).label, "after");
+  EXPECT_LT(metrics.labels.at(0).time_ms.max, 60) << FormatTextReport(metrics);
+}
+
+INSTANTIATE_TEST_SUITE_P(StartTimes, RequestsToASourceTest, testing::Values(6, 11, 13));
+
 // home-holder has the build by 12 s. The office is then too slow to matter.
 class HolderTest : public testing::Test {
  protected:

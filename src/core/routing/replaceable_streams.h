@@ -12,7 +12,8 @@ namespace vantage {
 // a known node, the origin, can send instead. A session with only such streams keeps one route: it
 // has no standby, races no routes, adds none for bulk, and its only relays are offices other than
 // the origin. The uplink of the origin, or of a home, would carry the same bytes without the peer.
-// It prefers the direct path to any relay, and closes soon after its last stream.
+// It prefers the direct path to any relay, and closes soon after its last stream. A session
+// that another application has used is exempt for the rest of its life.
 class ReplaceableStreams {
  public:
   struct Entry {

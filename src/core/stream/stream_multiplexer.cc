@@ -61,7 +61,8 @@ bool StreamMultiplexer::AreAllStreams(const auto& predicate) const {
 }
 
 bool StreamMultiplexer::HasOnlyStreamsTo(std::string_view service) const {
-  return AreAllStreams([&](const Stream& stream) { return stream.service == service; });
+  return (!common_service_ || *common_service_ == service) &&
+         AreAllStreams([&](const Stream& stream) { return stream.service == service; });
 }
 
 bool StreamMultiplexer::HasOnlyPinnedBulk() const {
@@ -102,6 +103,9 @@ StreamMultiplexer::OpenCounts StreamMultiplexer::GetOpenCounts() const {
 void StreamMultiplexer::AttachUnanswered(Stream& stream, Instant open_time) {
   stream.multiplexer = this;
   ++stream_count_;
+  if (!IsInternalService(stream.service) && common_service_ != stream.service) {
+    common_service_ = common_service_ ? std::string() : stream.service;
+  }
   stream.attempt = std::make_unique<OpenAttempt>();
   stream.attempt->stream = &stream;
   SetOpenTime(stream, open_time);

@@ -6,6 +6,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "base/error.h"
@@ -99,7 +100,8 @@ class StreamMultiplexer {
 
   // Counts the streams that still exchange frames, including closed ones that linger.
   size_t GetStreamCount() const { return stream_count_; }
-  // True unless one of those streams leads to another service than `service`.
+  // True unless one of those streams, or any earlier one that was not internal, leads to another
+  // service than `service`. Openers only.
   bool HasOnlyStreamsTo(std::string_view service) const;
   // True if there are such streams, and all are pinned to StreamClass::kBulk.
   bool HasOnlyPinnedBulk() const;
@@ -274,6 +276,9 @@ class StreamMultiplexer {
   uint64_t next_stream_id_ = 1;
   IntrusiveList<OpenAttempt, &OpenAttempt::hook> attempts_;
   Instant valid_route_time_ = kDistantPast;
+  // The service of all past and present streams that are not internal. Empty if they differ, and
+  // std::nullopt before the first.
+  std::optional<std::string> common_service_;
 
   // Acceptors only. An ID that is in `used_stream_ids_` and not in `streams_` is closed for good.
   RangeSet used_stream_ids_;

@@ -100,7 +100,8 @@ class RoutedSession {
   virtual SessionMetrics GetMetrics() const = 0;
   // True if no route has worked for the stall timeout, and no stream waits for one.
   virtual bool IsDormant() const = 0;
-  // True unless the session has a stream to another service than `service`.
+  // True unless the session has a stream to another service than `service`, or has had one that was
+  // not internal.
   virtual bool HasOnlyStreamsTo(std::string_view service) const = 0;
 
   // Sets up and probes a circuit, with no round trip before it can carry data. The first circuit
