@@ -83,6 +83,7 @@ def test_share_does_not_wait_for_each_stalled_mirror(office, home, forward, tmp_
 
 
 def test_get_works_once_a_stalled_share_is_mounted_again(office, home, forward, tmp_path):
+    """Fails if a batch of equal gets still takes requests after it began to open the source."""
     write_texts(tmp_path / "backing", {"a": "1"})
     arguments = ["get", "london:builds/a", tmp_path / "copy"]
     with subprocess.Popen([VANTAGE, *arguments, "--config", home.config_path]) as stalled_get:

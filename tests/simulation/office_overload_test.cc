@@ -79,6 +79,19 @@ TEST(OfficeOverloadTest, DeferredSessionsWaitForTheirHandshakesIfTheirStreamsFit
   EXPECT_EQ(metrics.idle_failed_count, 0);
 }
 
+// Half of the homes open a session at once, which the default deferral of 2.2 s can absorb.
+TEST(OfficeOverloadTest, DeferredSessionsWaitByDefaultIfTheirHandshakesFit) {
+  const std::string traffic =
+      FormatLookups("start", 30, 0, 4) +
+      FormatTraffic("idle", "home-*", "office",
+                    "fraction = 0.5\nstreams = 1\nstart_s = [0, 0.5]\nstop_s = [5, 6]");
+  const Metrics metrics = RunSlowOffice(traffic, 6);
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_EQ(GetLabel(metrics, "start").failed_count, 0);
+  EXPECT_EQ(metrics.idle_failed_count, 0);
+  EXPECT_GT(RunSlowOffice(traffic, 6, /*seed=*/1, {.defer_sessions = false}).idle_failed_count, 0);
+}
+
 // The lookups take 40% of the office's core, and the stalls 20%.
 TEST(OfficeOverloadTest, StallsOfTheHostCauseNoRefusal) {
   const auto schedule_stalls = [](Simulator& simulator) {
