@@ -129,6 +129,13 @@ def start_paused_downloads(home, share, local, download_count):
             for index in range(download_count)]
 
 
+def pause_all_threads(process: subprocess.Popen) -> None:
+    """The other threads of `process` run on until the one that receives SIGSTOP is scheduled."""
+    process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG),
+               f"all threads of pid={process.pid} have stopped")
+
+
 def count_blocked_threads(node):
     count = 0
     for path in Path(f"/proc/{node.process.pid}/task").glob("*/wchan"):
@@ -151,7 +158,7 @@ def test_ended_downloads_close_their_files_on_the_threads_of_their_device(cluste
         cluster.start()
         for index in range(4):
             with start_paused_downloads(home, share, tmp_path / f"copy{index}", 20):
-                server.send_signal(signal.SIGSTOP)
+                pause_all_threads(server)
                 office.config["share"] = shares[1:]
                 office.reload()
                 wait_until(lambda: count_blocked_threads(office), "a close() blocks")
