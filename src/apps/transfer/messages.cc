@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <utility>
 
 #include "base/text.h"
 #include "transfer/field_codec.h"
@@ -18,7 +19,7 @@ bool IsValidText(std::string_view text, size_t max_size) {
   return text.size() <= max_size && text.find('\0') == std::string_view::npos;
 }
 
-bool IsValidAge(uint64_t age_us) { return age_us <= kMaxCommandAge / 1us; }
+bool IsValidAge(uint64_t age_us) { return std::cmp_less_equal(age_us, kMaxCommandAge / 1us); }
 
 template <typename T>
 Result<T> DecodeMessage(ByteView payload, std::string_view name, bool (*is_valid)(const T&)) {
