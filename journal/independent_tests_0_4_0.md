@@ -42,3 +42,25 @@ By reading, the plan that follows the move to peers looks for equal content only
 - **Membership:** clock steps during a restart; concurrent and timed-out joins; an office behind a home that does not relay may never become ready if it has missed a revoked signer's policy.
 - **Streams:** sparse lookups between homes seemed to slow a relayed swarm. Delayed acknowledgments may suppress the restarts of BBR on short paths.
 - **Host names:** a stale hosts file between the daemon's start and its first rewrite; a power loss on XFS. Equal concurrent questions over TCP to a local cache are refused.
+
+## The speed work and the later fixes
+
+Independent, model-run tests read each group of changes and ran it on real processes, beside 0.3.0 and b1dd1478.
+
+| Subject | Finds | Outcome |
+|---|---|---|
+| Mirrors, adoptions, `put --delete` | A mirror behind an office refused a rollback (a regression); two incomplete fixes | Fixed, except M10 |
+| The share's server and the swarm | Served files took all connection slots; staged files had no limit; a stopping office reset new transfers. A lead showed that a denial missed the manifest's sources | All regressions, and fixed |
+| Transport, event loop and overload: 840 faults, 135,000 checked streams | Lookups to a former source left their best route (a regression). No wrong byte, truncation or crash | Fixed |
+
+These changed tests were judged weaker, because each asserted a rule that was withdrawn: `ReadsOnEveryTick…` and one line of `OnTheBatchGrid…` now cover only relays, `LongStandingQueue…` lost its stall,
+the two handshake tests of `LoadShedder` have no equal, and `test_surge_of_requests_on_open_streams_fails_no_stream` no longer requires a refusal. The default deferral has since got its own test.
+
+Leads:
+
+- The `--anycast` campaign's seed 77303 gives errors after 3.4 to 5.2 s, also on b1dd1478, and three after 11 s only on the new build. Simulated fault seed 1451 left two streams open for 10 s on one draw.
+- On starved cores, uploads of 0.5 MB on 200 connections timed out 3 and 5 times, against 1 and 0. Two starved runs of `vantage-office-load` had 500 and 5,292 `unreachable`, with no run of b1dd1478 beside them.
+- Beside 2,112 idle downloads, a `get` of 100 MB took 1.2 s against 0.44 s, once.
+- A source that stops serving a manifest before it serves its version forgets a denial, until the grant expires.
+- While 6,000 homes first join, saving the membership log blocks the event loop for up to 25 ms.
+- A second restore, from a backup that was made after the first, hides the first from a mirror behind an office. A snapshot that is over 64 builds old escapes the rule of ancestors.

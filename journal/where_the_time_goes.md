@@ -129,3 +129,76 @@ A machine that is lost between two runs makes the next one wait for it until the
 4. Does a release reach twice its links' bound where the machines have room?
 
 **Size.** 40 offices need a machine each. Fewer than 128 four-core machines for the homes would measure their run queues, so that makes 168.
+
+The method is [the manual's](../docs/internals/scale.md#method). Each of the three series had other machines, none of them chosen, so only the last compares versions.
+From 444ac71a, each `get` has its own share of the CPU, for both versions. Before that, all fetches of a machine weighed as much as one daemon.
+
+### The table before the work, at b1dd1478
+
+| | Release of 20 MB, seed 601 | `all_pull`, seed 604 |
+|---|---|---|
+| **Time**; **limit** | 43 s up to the 90%; 8.0 s | 24 s for 10.9 GB; 18.9 s |
+| Limit of these machines | 34 s: Vantage 68%, the emulator 15% | Not reached |
+| Ready: 50%, 90%, last | 3.4, 3.8, 5.1 s | 2.8, 3.0, 3.7 s |
+| First piece; all streams open | 11.1, 22.2, 34.6 s | 28.6, 30.7 s; 103 homes never |
+| Verified copy | 40.4, 43.3 s; [the harness ended](bug_late_machine_ended_a_release_benchmark.md) the last 44 | |
+| Typical request; slowest 1% | Spoiled by that fault | 1.06; 2.22 floors |
+| A home computes; sends; waits for a core | 4.6%; 22%; 32%. 37 us per packet | 1.6%; 0.6%; 3% |
+| Its `get` waits for | Pieces 45%, its own throttle 22%, the manifest 21% | |
+| The origin, or the busiest office | Computes 53% and 22%; sends 43%; throttles bulk 100%; steal 43% | Computes 69% and 4%; sends 89%; throttles bulk 25% |
+| Refused | 5,736 attempts of `get` | 9,800 idle streams and 201 pulls, all in the ramp |
+| Why the last were last | Five machines; the last tenth had 25% of steal against 9% | 93% of the slowest requests met a stall, against 31% |
+
+So the machines were busy, and the origin and the offices refused what they could have queued. Outside a release, route search was the largest part of a home's user time.
+That set the work: [fewer packets](packets_of_a_home.md), [cheaper ones](cpu_of_a_home.md), [a queue at the origin](crowd_at_an_origin.md), [no refusal of a queue that drains](draining_queues.md),
+[the office's system calls](offloaded_system_calls.md), [stalls](stall_buffer.md) and [shared cores](shared_cores.md). Those entries have each change's gain by itself, mostly simulated or on a busy machine. None was isolated at full size.
+
+### The table after it, at f3284607
+
+Brackets have 0.3.0, in the next run on the same machines. That is one pair, not the three that a firm figure needs.
+
+| | Release of 20 MB, seed 611 | `all_pull`, seed 612 |
+|---|---|---|
+| **Time** | **76 s**; every copy verified (39 unfinished after 120 s) | **24 s** for 12.0 GB (11.9) |
+| **Limit** | **8.0 s** | **20.8 s** |
+| Limit of these machines | 25.4 s up to the 90% (35.6): Vantage 65%, the emulator 17% | Not reached: 33% and 18% busy |
+| Ready: 50%, 90%, last | 3.4, 3.7, 4.6 s | 3.6, 4.0, 4.6 s |
+| All streams open | | 28.5, 29.6, 33.4 s, on a schedule that ends at 28 s |
+| First piece | 5.7, 9.6, 16.3 s (8.3, 14.0, 20.0) | |
+| Verified copy | 27.3, 31.7, 75.8 s (37.9, 42.9, never) | |
+| Typical request | 55 ms to the nearest office, 1.11 floors | 130 ms, 1.05 floors |
+| Slowest 1% | 627 ms, 15.0 floors (13.5) | 251 ms, 1.75 floors (2.06) |
+| Without a stall of the test bed | 1.06; 2.07 (1.07; 2.51) | 1.04; 1.22 (1.20) |
+| A home computes | 4.4% with its `get` (4.7%); 29 us per packet (35) | 1.5%; 77 us per packet |
+| It sends; receives; is on disk | 30%; 8%; 0 (24%; 7%; 0) | 0.4%; 7%; 0 |
+| It waits for a core; its machine for the hypervisor | 40%; 8% (54%; 8%) | 2%; 5% |
+| Its `get` waits for | Pieces at its sources' rate 44%, under its own throttle 30%, the manifest 11%, silent or no sources 3%; finished 12% | |
+| An office computes; sends; is on disk | 43%; 41%; 0.2% (57%; 65%; 0.1%) | 54%; 98%; 0. Its uplink queues 1.6 ms |
+| The origin, or the busiest office | Computes 61% and 24%; sends 87%; run queue 14%; throttles bulk 19%; steal 9% | Computes 66% and 6%; sends 97%; run queue 6%; steal 6%; 21 us per packet |
+| Why the last nodes were last | The last 1% ran on two machines. Without three slow ones the last copy came after 61 s. The last tenth had 18% of steal against 7%, and 37% symmetric NATs against 18% | Spread over 42 machines, with the others' steal |
+| Why the slowest requests were slowest | 95% met a stall, against 43% of all | 85% met a stall, against 10%. They no longer gather at three offices: those had 20% of them, and of all |
+
+1. The origin refuses no reader, and the offices refuse nothing in the three regimes. A cold start still refuses handshakes.
+2. `mass_failure` fails no stream that has a route.
+3. A home's daemon spends two thirds of 0.3.0's CPU time, not the third that was the target, and an office as much per packet as before. The homes' machines remain the limit.
+4. Where they have room, 90% of 1,500 homes finish in 1.76 times the links' bound. With 6,000 homes and a fifth of the uplinks, the median takes 1.64 times, and 95% 2.05 times.
+
+**Wrong guess.** The last changes to a home's packets saved a quarter of its CPU time on one machine, but at full size 444ac71a and f3284607 both gave 27 s and 29 us per packet, on different machines.
+A source that its throttle limits probably has too little to send for turns. That was not traced.
+
+**One request ended with a clean end of file** in the release. The only failure on its machine that was no refusal came 10 s after the last copy, when the load generators' servers exit before their clients.
+So the server had probably closed it. No log confirms that.
+
+### Other runs of this work
+
+| Commit, run | Result |
+|---|---|
+| b1dd1478, `cold_start` | Infinite at 0.73. 6% of the requests and 40,000 idle streams refused, nearly all at three offices |
+| b1dd1478, `mass_failure` | Infinite at 0.75. The checker found 245 streams that failed despite a route; the first 20 in the ramp's first seconds |
+| 444ac71a, the release | 27.1, 31.0, 44.1 s; first piece after 5.3 s; 1,194 attempts of `get` refused |
+| 444ac71a, `cold_start` | 15.4 at 0.83. 0.3% of the requests and 5,300 idle streams refused, up to 10 s late, which led to the limit of 2.2 s |
+| 444ac71a, `all_pull` | Infinite at 0.84. One office's machine lost 2.7 of its 4 cores; 1% of the lookups were refused, and pulls stalled for 4.9 s. Offloading from 0.4 cores cost 22 us per packet instead of 19, and was restricted |
+| 444ac71a, `mass_failure` | 2.28 at 0.80, and 7 streams failed despite a route |
+
+The last series had the least steal, so its absence of refusals is partly the machines'. In it, 0.3.0 refused 1,700 streams in `all_pull`. No run has repeated a starved office with f3284607.
+The results of a machine grow with a release's duration, to 0.4 MB, so plan their collection.
