@@ -52,6 +52,10 @@ Independent, model-run tests read each group of changes and ran it on real proce
 | Mirrors, adoptions, `put --delete` | A mirror behind an office refused a rollback (a regression); two incomplete fixes | Fixed, except M10 |
 | The share's server and the swarm | Served files took all connection slots; staged files had no limit; a stopping office reset new transfers. A lead showed that a denial missed the manifest's sources | All regressions, and fixed |
 | Transport, event loop and overload: 840 faults, 135,000 checked streams | Lookups to a former source left their best route (a regression). No wrong byte, truncation or crash | Fixed |
+| The fixes of those finds, except the manifest's denial | `--revoke-homes` just after a retirement ended complete adoptions in 5 of 30 runs (a regression). A moved `state_dir` hid an earlier restore from a mirror, which 0.3.0 rolls back even without the move | Open: A5 and M2 |
+
+A5 was not fixed. Waiting for the count of dependent changes to settle would let a stolen office's adoption finish, which is the bug that the rule had fixed, and it was not established whether an office lags or the last adoption is still in progress.
+`test_revocation_that_ends_no_change_keeps_the_adoptions` had been changed to wait for that count, which hid the race. Its earlier sequence is now A5's test.
 
 These changed tests were judged weaker, because each asserted a rule that was withdrawn: `ReadsOnEveryTick…` and one line of `OnTheBatchGrid…` now cover only relays, `LongStandingQueue…` lost its stall,
 the two handshake tests of `LoadShedder` have no equal, and `test_surge_of_requests_on_open_streams_fails_no_stream` no longer requires a refusal. The default deferral has since got its own test.
@@ -63,4 +67,4 @@ Leads:
 - Beside 2,112 idle downloads, a `get` of 100 MB took 1.2 s against 0.44 s, once.
 - A source that stops serving a manifest before it serves its version forgets a denial, until the grant expires.
 - While 6,000 homes first join, saving the membership log blocks the event loop for up to 25 ms.
-- A second restore, from a backup that was made after the first, hides the first from a mirror behind an office. A snapshot that is over 64 builds old escapes the rule of ancestors.
+- A snapshot that is over 64 builds old escapes the rule of ancestors.

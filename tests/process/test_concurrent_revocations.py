@@ -15,6 +15,7 @@ from bench.mesh import Mesh as EmulatedMesh
 from bench.network import EmulatedNetwork
 from cluster import TIMEOUT, VANTAGE, wait_until
 from emulation import make_node, make_path, make_scenario, requires_emulator
+from known_bugs import check_promise, mark_known_bug
 from members import open_stream, revoke, wait_until_voting
 from policies import get_policy_state
 from servers import echo
@@ -138,8 +139,20 @@ def test_revocation_that_ends_no_change_keeps_the_adoptions(cluster, office, hom
         result = office.run("ca", "publish", tmp_path / "file", "--revoke-homes")
     else:
         result = revoke(office, "paris", "--revoke-homes")
-    assert "also ends" not in result.stderr
+    assert "also ends" not in result.stderr and "ends too" not in result.stderr
     mesh.assert_changes_apply()
+
+
+@mark_known_bug("--revoke-homes acts on a transient count of changes", is_deterministic=False)
+def test_revocation_just_after_the_retirement_keeps_the_adoptions(cluster, office, home,
+                                                                  start_server):
+    Mesh(cluster, office, home, start_server(echo), ["rome"])
+    retire_paris(office)
+    wait_until(lambda: "signed by paris" not in home.run("policy", "show").stderr,
+               "the policy is adopted")
+    office.run("group", "add", "other", "home-17")
+    warning = revoke(office, "paris", "--revoke-homes").stderr
+    check_promise("ends too" not in warning, warning)
 
 
 @pytest.mark.parametrize("is_offline", [False, True], ids=["online", "offline"])

@@ -273,3 +273,22 @@ def test_confirmation_of_a_restored_build_passes_a_mirror_of_the_whole_share(stu
     # Several walks at both offices take this long.
     time.sleep(6)
     check_promise(read_texts(studio.copy) == {"a": "1"}, get_mirror(studio.home)["problem"])
+
+
+@mark_known_bug("the scan clock keeps only its last backup time", is_deterministic=False)
+def test_move_after_a_restore_rolls_no_mirror_back(studio):
+    studio.mirror_at_paris("")
+    studio.cluster.start()
+    studio.fail_over()
+    studio.deliver("1")
+    restore = back_up(studio.london, studio.share)
+    studio.deliver("2")
+    restore()
+    studio.london.start()
+    time.sleep(2)
+    studio.london.stop()
+    move_state_directory(studio.london)
+    studio.london.start()
+    write_texts(studio.share, {"2/a": "2", "3/a": "3"})
+    time.sleep(16)
+    check_promise(read_texts(studio.copy) == {"a": "2"}, "the home has gone back")
