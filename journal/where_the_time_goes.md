@@ -186,6 +186,9 @@ Brackets have 0.3.0, in the next run on the same machines. That is one pair, not
 **Wrong guess.** The last changes to a home's packets saved a quarter of its CPU time on one machine, but at full size 444ac71a and f3284607 both gave 27 s and 29 us per packet, on different machines.
 A source that its throttle limits probably has too little to send for turns. That was not traced.
 
+**A regression on one machine.** 1,003 daemons of `all_pull` on 32 cores give 1.64 to 1.71 against 0.3.0's 1.42 to 1.49, for 0.01 more goodput. The median rose from 1.07 to 1.11, and an office's wait for a core from 30% to 36%.
+It was not bisected. The first suspect is 1fb96084, whose [catch-up bursts](stall_buffer.md) trade a queue for goodput on a stalling host, and which also raised the p99 of one real office. The second is the offload threads, which a late loop starts.
+
 **One request ended with a clean end of file** in the release. The only failure on its machine that was no refusal came 10 s after the last copy, when the load generators' servers exit before their clients.
 So the server had probably closed it. No log confirms that.
 
