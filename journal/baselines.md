@@ -228,3 +228,51 @@ group ran side by side. Each cell has the p99 ratio and the goodput ratio of the
 `herd` and `relay_failure` each miss their goodput target in one run of 0.3.0, and the cause is not known. With its test bed, `region_degrades` needs six cores.
 
 Behind `tbf`, `shapers/first_transfer` has 1.4 (1.28-1.50) at 0.86 over six other seeds at 2746643.
+
+### Against 0.3.0
+
+`./dev bench NAME --seed 9741`, three times, with 0.3.0 (ee61632f) and f3284607 in turn, on a virtual machine with 32 AMD EPYC cores. The scenarios ran side by side.
+Steal was at most 0.02 cores per scenario, but 0.07 to 0.23 in the second run of 0.3.0. No request, stream or fetch failed.
+
+| Scenario | Cores | 0.3.0 | f3284607 | CPU s/GB, 0.3.0 | f3284607 |
+|---|---|---|---|---|---|
+| `bufferbloat` | 2 | 1.12 at 0.90, 1.18 at 0.90, 1.12 at 0.91 | 1.12 at 0.90, 1.12 at 0.90, 1.12 at 0.90 | 43, 46, 43 | 42, 42, 41 |
+| `head_of_line` | 2 | 1.05 at 0.89, 1.08 at 0.88, 1.05 at 0.88 | 1.05 at 0.89, 1.06 at 0.89, 1.06 at 0.88 | 27, 30, 28 | 27, 27, 27 |
+| `detour` | 2 | 1.14 at 0.89, 1.16 at 0.88, 1.11 at 0.88 | 1.12 at 0.89, 1.15 at 0.88, 1.11 at 0.89 | 48, 55, 48 | 46, 46, 45 |
+| `churn` | 2 | 1.38 at 0.88, 1.34 at 0.87, 1.30 at 0.87 | 1.30 at 0.87, 1.31 at 0.88, 1.31 at 0.88 | 34, 38, 34 | 33, 33, 31 |
+| `slow_link` | 2 | 1.24 at 0.90, 1.23 at 0.90, 1.25 at 0.90 | 1.24 at 0.90, 1.25 at 0.91, 1.23 at 0.90 | 84, 99, 89 | 86, 85, 86 |
+| `relay_failure` | 2 | 1.29 at 0.80, 2.66 at 0.72, 2.67 at 0.78 | 1.20 at 0.83, 1.29 at 0.85, 1.18 at 0.86 | 33, 42, 37 | 40, 39, 39 |
+| Its slowest request, ms | | 493, 496, 493 | 114, 308, 117 | | |
+| Its longest bulk stall, ms | | 579, 467, 521 | 343, 468, 634 | | |
+| `herd` | 4 | 1.36 at 0.83, 1.43 at 0.81, 1.37 at 0.80 | 1.38 at 0.87, 1.48 at 0.86, 1.39 at 0.82 | 40, 43, 40 | 37, 37, 37 |
+| `shared_cpu` | 1 + 3 | 1.91 at 0.49, 1.85 at 0.40, 1.76 at 0.50 | 1.39 at 0.58, 1.42 at 0.55, 1.41 at 0.57 | 21, 26, 21 | 17, 18, 17 |
+| `release_day`: last home / bound | 8 | 1.29, 1.31, 1.29 | 1.26, 1.24, 1.24 | | |
+| Its lookups | | 1.56, 1.58, 1.53 | 1.33, 1.33, 1.32 | | |
+| Its 40 homes' daemons: cores; CPU s until the last copy | | 4.33, 4.39, 4.20; 140, 144, 136 | 2.46, 2.51, 2.41; 77, 78, 75 | | |
+
+| `bench.throughput`, 16 cores, Gbit/s | 0.3.0 | f3284607 |
+|---|---|---|
+| Direct: total | 4.69, 2.60, 4.15 | 4.45, 3.80, 3.01 |
+| Direct: per core of the sender | 3.31, 3.01, 3.02 | 3.53, 2.92, 2.72 |
+| Direct: per core of the receiver | 4.90, 3.50, 4.50 | 4.52, 3.96, 3.11 |
+| Relayed: total | 2.98, 3.14, 3.92 | 3.56, 2.75, 2.91 |
+| Relayed: per core of the sender | 2.93, 2.52, 2.98 | 2.87, 2.40, 2.64 |
+| Relayed: per core of the relay | 4.22, 3.61, 4.74 | 4.24, 3.19, 3.64 |
+| Relayed: per core of the receiver | 4.03, 3.75, 4.37 | 3.97, 3.11, 3.07 |
+
+Every median of the unshaped rates is 3 to 23% lower, but the ranges overlap. On four cores, both commits miss the latency target of `herd`.
+
+`./dev bench --scale 0.166 studio/all_pull --seed 9742` had the whole machine:
+
+| `all_pull`, 1,003 daemons | 0.3.0 | f3284607 |
+|---|---|---|
+| p99 ratio at goodput ratio | 1.49 at 0.84, 1.46 at 0.83, 1.42 at 0.84 | 1.71 at 0.84, 1.64 at 0.85, 1.66 at 0.85 |
+| p99 ratio without a stall, worst label | 1.29, 1.37, 1.30 | 1.43, 1.35, 1.47 |
+| Median ratio of `lookup` | 1.07, 1.07, 1.06 | 1.11, 1.10, 1.11 |
+| Timing error p99, ms | 1.45, 0.86, 0.94 | 1.47, 1.38, 1.30 |
+| Steal, cores | 0.75, 0.31, 0.36 | 0.55, 0.61, 0.53 |
+| Cores of the median home | 0.008, 0.008, 0.008 | 0.009, 0.009, 0.009 |
+| Cores of the median office | 0.35, 0.36, 0.35 | 0.38, 0.38, 0.37 |
+| Run queue wait of the median office | 30%, 30%, 29% | 36%, 34%, 36% |
+
+Its latency is worse in every pair. Steal does not explain that, since the run of 0.3.0 with the most steal has 1.49. The cause is not known.
