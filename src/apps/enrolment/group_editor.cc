@@ -45,14 +45,17 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
     }
     // An answer that rests on the present groups must not be overtaken by an earlier command.
     const Registry& registry = log_.GetRegistry();
+    const uint32_t version = registry.GetGroupVersion(member, group);
     log_.Submit(change && registry.IsNew(GroupFact{*change})
                     ? Operation(ChangeGroup{{*change}, log_.GetHead().index})
-                    : ConfirmSetting{{member, group}, registry.GetGroupVersion(member, group)},
+                    : ConfirmSetting{{member, group}, version},
                 [=, this](const Result<>& committed) {
-                  // A concurrent command with the same effect is no conflict.
+                  // A concurrent command with the same effect is no conflict, nor is an adoption.
                   if (const Revocation* latest = log_.GetRegistry().FindGroupChange(member, group);
                       !committed && committed.error().code == ErrorCode::kDenied &&
-                      latest != nullptr && latest->group_change->is_addition == is_addition) {
+                      latest != nullptr &&
+                      (latest->group_change->is_addition == is_addition ||
+                       (latest->former_signer && latest->group_change->version == version + 1))) {
                     ChangeMembership(member, group, is_addition, has_client, callback);
                     return;
                   }
