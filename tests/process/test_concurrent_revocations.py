@@ -15,7 +15,6 @@ from bench.mesh import Mesh as EmulatedMesh
 from bench.network import EmulatedNetwork
 from cluster import TIMEOUT, VANTAGE, wait_until
 from emulation import make_node, make_path, make_scenario, requires_emulator
-from known_bugs import check_promise, mark_known_bug
 from members import open_stream, revoke, wait_until_voting
 from policies import get_policy_state
 from servers import echo
@@ -131,9 +130,7 @@ def test_revocation_that_ends_no_change_keeps_the_adoptions(cluster, office, hom
                                                             tmp_path, is_offline):
     mesh = Mesh(cluster, office, home, start_server(echo), ["rome"])
     retire_paris(office)
-    wait_until(lambda: "signed by paris" not in home.run("policy", "show").stderr,
-               "the policy is adopted")
-    wait_until(lambda: not has_dependent_changes(office, "paris"), "every office has the adoptions")
+    assert not has_dependent_changes(office, "paris")
     if is_offline:
         revoke(office, "paris", "--out", tmp_path / "file", "--revoke-homes")
         result = office.run("ca", "publish", tmp_path / "file", "--revoke-homes")
@@ -143,16 +140,10 @@ def test_revocation_that_ends_no_change_keeps_the_adoptions(cluster, office, hom
     mesh.assert_changes_apply()
 
 
-@mark_known_bug("--revoke-homes acts on a transient count of changes", is_deterministic=False)
-def test_revocation_just_after_the_retirement_keeps_the_adoptions(cluster, office, home,
-                                                                  start_server):
-    Mesh(cluster, office, home, start_server(echo), ["rome"])
-    retire_paris(office)
-    wait_until(lambda: "signed by paris" not in home.run("policy", "show").stderr,
-               "the policy is adopted")
-    office.run("group", "add", "other", "home-17")
-    warning = revoke(office, "paris", "--revoke-homes").stderr
-    check_promise("ends too" not in warning, warning)
+def test_retirement_warns_of_changes_that_are_not_adopted(cluster, office, home, start_server):
+    Mesh(cluster, office, home, start_server(echo), []).paris.stop(signal.SIGKILL)
+    result = office.run("ca", "retire", "--dir", cluster.ca_directory, "paris", expected_code=None)
+    assert "have yet to adopt" in result.stderr
 
 
 @pytest.mark.parametrize("is_offline", [False, True], ids=["online", "offline"])

@@ -183,13 +183,6 @@ Result<> CheckConsequences(const RevocationOptions& options, const Revocation& r
     return MakeConfirmationError(name, is_count_unknown ? std::nullopt : std::optional(home_count),
                                  revocation.keeps_changes && !options.directory.empty());
   }
-  if (is_office && !options.revokes_homes && inspection.at("retired") == true &&
-      IsSilent(inspection, name)) {
-    fmt::print(stderr,
-               "vantage: warning: {} does not answer. If it renewed a home while it was cut off "
-               "from the other offices, and that home has not run since, this revokes it too\n",
-               name);
-  }
   if (inspection.at("disconnects_node") == true && !options.directory.empty()) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "revoking {} revokes this node, to which no office could then confirm it. "
@@ -277,6 +270,19 @@ void RemoveVoter(const Config& config, const Revocation& revocation) {
       revocation.name);
 }
 
+// --revoke-homes ends every adoption if one is incomplete, so the outcome of the next command must
+// not depend on how soon it follows.
+void AwaitAdoption(const Config& config, const std::string& name) {
+  const Result<json::value> inspection = InspectTarget(config, name, /*awaits_adoption=*/true);
+  if (!inspection || CountDependentChanges(*inspection) > 0) {
+    fmt::print(stderr,
+               "vantage: warning: the other offices have yet to adopt the group additions or the "
+               "policy of {}. Unless it was stolen, do not revoke it with --revoke-homes, but with "
+               "--keep-changes\n",
+               name);
+  }
+}
+
 Result<> DistributeRevocation(const RevocationOptions& options, const Config& config,
                               const Revocation& revocation, const json::value& inspection) {
   if (inspection.at("retired") == true && MustEndAdoptions(options, revocation, inspection)) {
@@ -293,6 +299,9 @@ Result<> DistributeRevocation(const RevocationOptions& options, const Config& co
   }
   return CallDaemon(config.socket_path, "revoke", {{"revocation", EncodeHex(revocation.Encode())}})
       .and_then([&](const json::object& report) {
+        if (revocation.is_retirement && CountDependentChanges(inspection) > 0) {
+          AwaitAdoption(config, revocation.name);
+        }
         const bool needs_check = report.at("not_stored").as_array().empty();
         return (needs_check ? CheckCoverage(config, revocation, report, options.directory.empty())
                             : Result<>())
