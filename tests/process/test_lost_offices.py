@@ -3,10 +3,10 @@
 import json
 import signal
 import subprocess
+import time
 
 import pytest
 from cluster import format_address, wait_until
-from known_bugs import check_promise, mark_known_bug
 from members import (add_joined_node, copy_disk, invite, is_ready_after_startup, join, open_stream,
                      restart_with_disk, revoke, wait_until_voting)
 from servers import echo
@@ -19,15 +19,22 @@ def make_clock_wrapper(offset):
     return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
 
 
+def add_reserved_home(cluster, office, lifetime):
+    """Returns a home whose renewal is due, and whose certificate is in the log."""
+    home = cluster.add_node("home-17", "home", ["--lifetime", lifetime, "--renewable"])
+    office.run("ca", "publish", cluster.ca_directory / "issued/home-17")
+    return home
+
+
 def test_revocation_needs_confirmation_if_a_lost_office_may_have_renewed_a_home(cluster, office):
     paris, tokyo = (cluster.add_node(name, "office") for name in ("paris", "tokyo"))
     cluster.start()
     wait_until_voting(office, paris, tokyo)
     token = invite(office)
+    home = add_reserved_home(cluster, office, "10d")
     for node in (paris, tokyo):
         node.stop()
     assert "no quorum" in join(cluster, token, "member", expected_code=1)[1]
-    home = cluster.add_node("home-17", "home", ["--lifetime", "10d", "--renewable"])
     home.start()
     home.wait_for_log("certificate renewed")
     for node in (home, office):
@@ -44,26 +51,49 @@ def test_revocation_needs_confirmation_if_a_lost_office_may_have_renewed_a_home(
     wait_until(lambda: "revoked" in home.get_status()["health"], "the home is revoked with london")
 
 
-@mark_known_bug("the renewals of a retired office that does not answer count as known")
-def test_revocation_needs_confirmation_if_a_retired_office_renewed_a_home_alone(cluster, office):
-    others = [cluster.add_node(name, "office", ["--intermediate"]) for name in ("paris", "tokyo")]
+@pytest.mark.parametrize("lifetime", ["10d", "5s"], ids=["valid", "expired"])
+def test_home_that_a_retired_office_renewed_alone_stays_a_member(cluster, office, start_server,
+                                                                 lifetime):
+    paris, tokyo = (cluster.add_node(name, "office", ["--intermediate"])
+                    for name in ("paris", "tokyo"))
+    paris.add_service("echo", start_server(echo))
     cluster.start()
-    wait_until_voting(office, *others)
-    for node in others:
+    wait_until_voting(office, paris, tokyo)
+    home = add_reserved_home(cluster, office, lifetime)
+    for node in (paris, tokyo):
         node.stop()
-    home = cluster.add_node("home-17", "home", ["--lifetime", "10d", "--renewable"])
-    home.start()
+    home.start(waits_until_ready=False)
     home.wait_for_log("certificate renewed")
     for node in (home, office):
         node.stop(signal.SIGKILL)
-    for node in others:
+    for node in (paris, tokyo):
         node.start(waits_until_ready=False)
-    wait_until_voting(*others)
+    wait_until_voting(paris, tokyo)
 
-    others[0].run("ca", "retire", "--dir", cluster.ca_directory, "london", expected_code=None)
-    result = revoke(others[0], "london", expected_code=None)
-    assert "--revoke-homes" in result.stderr or "while it was cut off" in result.stderr
-    check_promise("Revoked" not in result.stdout, "home-17 is revoked without a confirmation")
+    paris.run("ca", "retire", "--dir", cluster.ca_directory, "london", expected_code=None)
+    revoke(paris, "london")
+    home.config["seeds"] = [format_address(paris.address)]
+    home.start(waits_until_ready=False)
+    wait_until(lambda: open_stream(home, "echo.paris").stdout == "ping", "the home is admitted")
+
+
+def test_first_renewal_of_a_home_that_the_log_lacks_waits_for_a_quorum(cluster, office):
+    paris, tokyo = (cluster.add_node(name, "office") for name in ("paris", "tokyo"))
+    cluster.start()
+    wait_until_voting(office, paris, tokyo)
+    known_home = add_reserved_home(cluster, office, "10d")
+    for node in (paris, tokyo):
+        node.stop()
+    new_home = cluster.add_node("home-18", "home", ["--lifetime", "10d", "--renewable"])
+    new_home.start()
+    # Each home asks within 2 s of its start.
+    time.sleep(2)
+    known_home.start()
+    known_home.wait_for_log("certificate renewed")
+    assert "renewed home-18" not in office.read_log()
+    for node in (paris, tokyo):
+        node.start(waits_until_ready=False)
+    new_home.wait_for_log("certificate renewed")
 
 
 def test_office_without_links_to_the_voters_reports_incomplete_lists(cluster, office):

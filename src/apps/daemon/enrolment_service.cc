@@ -198,13 +198,15 @@ void EnrolmentService::CallUnlinkedSigners(const Bytes& datagram) {
 }
 
 Result<Bytes> EnrolmentService::ServeRenewal(ByteView datagram) {
-  Result<Bytes> response = MakeError(ErrorCode::kUnreachable, "the renewal request was not served");
+  // If the reply waits for the log, the home's next request gets one at once.
+  const auto response = std::make_shared<Result<Bytes>>(
+      MakeError(ErrorCode::kUnreachable, "the renewal request was not served"));
   if (const auto request = OpenDatagram<RenewalRequest>(datagram); request && server_) {
-    server_->HandleRequest(*request, [&](const CertificateReply& reply) {
-      response = SealEnrolmentMessage(cipher_, reply);
+    server_->HandleRequest(*request, [this, response](const CertificateReply& reply) {
+      *response = SealEnrolmentMessage(cipher_, reply);
     });
   }
-  return response;
+  return *response;
 }
 
 void EnrolmentService::HandleRenewalResult(const Result<Certificate>& certificate) {

@@ -225,17 +225,23 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
   if (Result<> chain = certificate.VerifyChain(members_.GetCaKey(), members_.GetCache()); !chain) {
     return tl::unexpected(chain.error());
   }
-  if (members_.GetRevocations().IsRevoked(certificate)) {
-    // A restored home may have lost the certificate with which it left a retired office.
-    for (const Certificate& other : registry_.ListCertificates(certificate.name)) {
-      if (other.IsSameEnrolment(certificate) &&
-          members_.GetRevocations().HasRetiredSigner(certificate) &&
-          members_.CheckCertificate(other, runtime_.GetWallTime())) {
-        return other;
-      }
-    }
+  const RevocationSet& revocations = members_.GetRevocations();
+  if (!revocations.IsRevoked(certificate)) {
+    return RenewCertificate(certificate);
+  }
+  // A restored home may have lost the certificate with which it left a retired office, and that
+  // office may have renewed another signer's certificate while it was cut off.
+  std::vector<Certificate> others = registry_.ListCertificates(certificate.name);
+  std::erase_if(others, [&](const Certificate& other) {
+    return !other.IsSameEnrolment(certificate) || revocations.IsRevoked(other);
+  });
+  if (others.empty() || !revocations.HasRetiredSigner(certificate)) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked", certificate.name);
   }
+  return RenewCertificate(*std::ranges::max_element(others, {}, &Certificate::expires_at));
+}
+
+Result<Certificate> CertificateSigner::RenewCertificate(const Certificate& certificate) const {
   if (!certificate.is_renewable) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is not renewable",
                      certificate.name);

@@ -1,8 +1,20 @@
 #include "enrolment/enrolment_server.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace vantage {
+namespace {
+
+// An office enrols a home through the log, but the root issues certificates outside the mesh.
+bool IsUncommittedHome(const Certificate& certificate, const Registry& committed) {
+  return certificate.role == Role::kHome && !certificate.intermediate &&
+         std::ranges::none_of(
+             committed.ListCertificates(certificate.name),
+             [&](const Certificate& other) { return other.IsSameEnrolment(certificate); });
+}
+
+}  // namespace
 
 EnrolmentServer::EnrolmentServer(Runtime& runtime, const Identity& identity,
                                  const MemberStore& members, Directory& directory)
@@ -75,11 +87,23 @@ void EnrolmentServer::HandleRequest(const RenewalRequest& request, const ReplyCa
   // office cannot become ready, and its own renewal outlasts no revocation.
   if ((directory_.IsReady() || request.certificate == identity_.certificate) && !IsRetired() &&
       renewal_budget_.TryConsume(runtime_.GetNow())) {
-    const Result<Certificate> certificate = signer_.SignRenewal(request);
-    if (certificate) {
-      std::ignore = log_.Record(CertificateFact{*certificate});
+    const auto finish = [this, key = request.certificate.key,
+                         reply](const Result<Certificate>& renewed) {
+      if (renewed) {
+        std::ignore = log_.Record(CertificateFact{*renewed});
+      }
+      reply({key, renewed});
+    };
+    const Result<Certificate> renewed = signer_.SignRenewal(request);
+    if (!renewed || !IsUncommittedHome(request.certificate, log_.GetState().registry)) {
+      finish(renewed);
+      return;
     }
-    reply({request.certificate.key, certificate});
+    // If this office is lost with its renewal, the others need the root's certificate to repeat it.
+    std::ignore = log_.Record(CertificateFact{request.certificate});
+    log_.Submit(std::nullopt, [finish, renewed](const Result<>& committed) {
+      finish(committed ? renewed : tl::unexpected(committed.error()));
+    });
   }
 }
 

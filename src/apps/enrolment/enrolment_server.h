@@ -29,6 +29,7 @@ class EnrolmentServer {
   void CancelInvitation(uint64_t id, MemberLog::Callback callback);
 
   // `reply` does not run if the request is for another office, in progress or over the rate limit.
+  // It may run after the call has returned.
   void HandleRequest(const JoinRequest& request, ReplyCallback reply);
   void HandleRequest(const RenewalRequest& request, const ReplyCallback& reply);
   bool IsRetired() const;

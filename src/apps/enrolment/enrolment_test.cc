@@ -512,6 +512,7 @@ TEST_F(EnrolmentTest, RequestsAreRateLimited) {
   for (int count = 0; count < 100; ++count) {
     server->HandleRequest(request, [&](const CertificateReply&) { ++reply_count; });
   }
+  node->Poll();
   EXPECT_EQ(reply_count, 10);
 }
 
