@@ -88,6 +88,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Scale: control traffic at an office](scale.md)
 - [Deferring sessions in a cold start](cold_start.md)
 - [Serving a queue that drains](draining_queues.md)
+- [A deferred session delayed its streams' errors](bug_deferral_delayed_errors.md)
 - [Lost rejections made a running office unreachable](bug_lost_session_rejections.md)
 - [A queue at a large office blocked failovers](bug_input_queue_blocked_failover.md)
 

@@ -88,7 +88,7 @@ A slow office collapsed because it computed 50 handshakes a second on its full e
 - A deferred stream's refusal came up to 4.4 s late at such offices, because its last attempt can be lost or wait for a stall. This misses P2 and P5, and is new since b1dd1478:
   the attempt starts up to 2.2 s after the open, with a full timeout. `SessionRefusalTest.DeferralDoesNot*` shows `unreachable` at 4.8 s and a refusal at 3.5 s.
   Keeping the open time would leave 0.6 s for two handshakes, and give false errors. `overloaded` at 3 s would be wrong once the data has left. Holding the data until the
-  session exists would allow that refusal, but costs a round trip and needs routing for a session without streams. It was not built.
+  session exists would allow that refusal, but costs a round trip and needs routing for a session without streams. It was [built later](bug_deferral_delayed_errors.md).
 - **Pulls stall for up to 7 s at a full office.** `InteractiveShaper` allows at most 32 ms of its rate per turn and grows from what was delivered. With turns of 100 ms it stayed at
   32 of 66 Mbit/s for 5 s, behind 4 MB of replies, and the expedited packets of pulls waited with them. An allowance of 92 ms took the pulls that stalled for 3 s from 65 to 24, and the
   longest from 7.0 to 6.2 s, but refused more. It was not kept.

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <map>
 
@@ -122,22 +122,15 @@ StreamOutcome RunDeferredStream(Fault fault, Duration fault_duration) {
   return GetOutcome(harness, stream);
 }
 
-// Known bug: the timeouts of a deferred stream restart with its last attempt.
-TEST(SessionRefusalTest, DeferralDoesNotDelayUnreachable) {
-  const StreamOutcome outcome = RunDeferredStream(Fault::kCrash, 60s);
-  EXPECT_EQ(outcome.error, "unreachable");
-  const double failure_time_s = ToSeconds(outcome.duration);
-  EXPECT_LT(failure_time_s, 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failure_time_s, 3), "failure_time_s");
-}
-
-// Known bug: the last attempt of a deferred stream has its full timeout for a refusal too.
-TEST(SessionRefusalTest, DeferralDoesNotDelayTheRefusalOfAStalledPeer) {
-  const StreamOutcome outcome = RunDeferredStream(Fault::kPause, 1500ms);
-  EXPECT_EQ(outcome.error, "overloaded");
-  const double refusal_time_s = ToSeconds(outcome.duration);
-  EXPECT_LT(refusal_time_s, 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refusal_time_s, 3), "refusal_time_s");
+// The opener cannot tell a failed peer from a stalled one in that time. Its data has not left.
+TEST(SessionRefusalTest, DeferralDoesNotDelayTheErrorOfAFailedOrStalledPeer) {
+  for (const auto& [fault, duration] :
+       {std::pair(Fault::kCrash, 60'000ms), {Fault::kPause, 1500ms}}) {
+    const StreamOutcome outcome = RunDeferredStream(fault, duration);
+    EXPECT_EQ(outcome.error, "overloaded");
+    EXPECT_TRUE(outcome.is_retry_safe);
+    EXPECT_LT(ToSeconds(outcome.duration), 3);
+  }
 }
 
 }  // namespace

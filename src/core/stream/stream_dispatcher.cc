@@ -20,12 +20,14 @@ constexpr Duration kEarlyRetrySpacing = 20ms;
 // For a closed stream whose peer restarts slowly, or is overloaded by the streams that have waited
 // for it. No application awaits its error, so P2 does not apply.
 constexpr Duration kClosedRetryTimeout = 60s;
-// From the application's open to the last attempt, whose round trip and wait for its handshake must
-// fit into the 3 s of P2 too.
+// From the application's open to the last attempt.
 constexpr Duration kMaxDeferralTime = 2200ms;
 // Replaces it with Tuning::long_deferral. As long as a stream may stall by default.
 constexpr Duration kMaxLongDeferralTime = 10s;
-// Replaces it for a stream to a queued service, which also outlasts a refusal without a retry time.
+// Added to either: the time that the last attempt has to establish its session. With the
+// round trip of the peer's own refusal, it stays within the 3 s of P2.
+constexpr Duration kLastAttemptTime = 550ms;
+// For a stream to a queued service, which also outlasts a refusal without a retry time.
 constexpr Duration kMaxQueuedDeferralTime = 60s;
 constexpr size_t kMaxWaitingCount = 16'384;
 // A move costs a round trip. A refusal by this end of the session costs none.
@@ -82,7 +84,8 @@ StreamDispatcher::StreamDispatcher(StreamHost& host, DestinationPolicy& policy, 
       policy_(policy),
       max_deferral_time_(long_deferral ? kMaxLongDeferralTime : kMaxDeferralTime),
       waiting_(host, *this, StreamMultiplexer::Role::kOpener, NodeId{}, nullptr),
-      timer_(table_.GetRuntime(), [this] { DispatchWaitingStreams(); }) {
+      timer_(table_.GetRuntime(), [this] { DispatchWaitingStreams(); }),
+      deferral_timer_(table_.GetRuntime(), [this] { RefuseExpiredStreams(); }) {
   table_.SetDispatcher(this);
 }
 
@@ -116,6 +119,7 @@ Result<Stream*> StreamDispatcher::OpenStream(NodeId destination, const std::stri
   if (stream) {
     (*stream)->send.SetRetention(true);
     if (state) {
+      ScheduleRefusal(**stream, *state);
       states_[(*stream)->handle] = *std::move(state);
     }
   }
@@ -203,6 +207,7 @@ bool StreamDispatcher::TryRecover(Stream& stream, const Error& error, bool is_re
   const bool lacks_session = stream.id == 0 && error.code == ErrorCode::kOverloaded;
   if (CheckWaitingCount() && ((lacks_session && TryDefer(state, IsQueuedService(stream.service))) ||
                               (is_refusal && TryScheduleRetry(stream, error, state)))) {
+    ScheduleRefusal(stream, state);
     states_[stream.handle] = std::move(state);
     RequeueStream(stream, waiting_.GetNow());
     return true;
@@ -275,6 +280,45 @@ bool StreamDispatcher::TryDefer(DispatchState& state, bool is_queued) const {
   return true;
 }
 
+Instant StreamDispatcher::GetRefusalTime(const Stream& stream, const DispatchState& state) const {
+  // No application awaits the error of a closed stream.
+  if (!state.was_deferred || stream.is_released || IsQueuedService(stream.service)) {
+    return kDistantFuture;
+  }
+  return state.request.open_time +
+         std::max(max_deferral_time_ + kLastAttemptTime,
+                  GetMinWaitTime(state.restart_phase, /*is_closed=*/false));
+}
+
+void StreamDispatcher::ScheduleRefusal(const Stream& stream, const DispatchState& state) {
+  if (const Instant time = GetRefusalTime(stream, state); time != kDistantFuture) {
+    refusal_times_.emplace(time, stream.handle);
+    deferral_timer_.ArmNoLaterThan(time);
+  }
+}
+
+// A stream that has sent no frame is safe to retry, whether its peer is slow or has failed.
+void StreamDispatcher::RefuseExpiredStreams() {
+  const Instant now = waiting_.GetNow();
+  while (!refusal_times_.empty() && refusal_times_.begin()->first <= now) {
+    const auto state = states_.find(refusal_times_.extract(refusal_times_.begin()).value().second);
+    Stream* stream = state != states_.end() ? table_.FindStream(state->first) : nullptr;
+    if (stream == nullptr || stream->multiplexer == nullptr || stream->id != 0) {
+      continue;
+    }
+    if (now < GetRefusalTime(*stream, state->second)) {
+      ScheduleRefusal(*stream, state->second);
+      continue;
+    }
+    table_.Fail(*stream,
+                {ErrorCode::kOverloaded,
+                 fmt::format("session refused: the peer has deferred it for {:.1f} s",
+                             ToSeconds(now - state->second.request.open_time))},
+                StreamTable::Notification::kNone);
+  }
+  deferral_timer_.ArmAt(refusal_times_.empty() ? kDistantFuture : refusal_times_.begin()->first);
+}
+
 void StreamDispatcher::ReselectPeer(Stream& stream) {
   const auto entry = states_.find(stream.handle);
   if (entry == states_.end() || !CheckWaitingCount()) {
@@ -339,6 +383,7 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
   }
   if ((lacks_session && TryDefer(state, !opened && IsQueuedService(stream.service))) ||
       (refusal && TryScheduleRetry(stream, *refusal, state))) {
+    ScheduleRefusal(stream, state);
     return false;
   }
   const Duration wait_time = waiting_.GetNow() - state.request.open_time;
@@ -360,6 +405,9 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
     table_.Fail(stream, {opened.error().code, opened.error().message},
                 StreamTable::Notification::kNone);
   } else if (Stream* target = *opened) {
+    if (GetRefusalTime(stream, state) != kDistantFuture) {
+      target->multiplexer->delegate_.HoldEarlyData();
+    }
     CopyOutput(stream, *target, table_);
     target->send.SetRetention(true);
     // Either wait can leave less than the round trips that the new session needs.

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "stream/destination_policy.h"
@@ -64,6 +66,10 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   // The same if the stream's destination, or a peer that has refused it, has deferred its session.
   // `is_queued`: the stream is to a queued service, and was refused for lack of a session.
   bool TryDefer(DispatchState& state, bool is_queued) const;
+  // Returns when a deferred stream is refused unless it has sent a frame, or kDistantFuture.
+  Instant GetRefusalTime(const Stream& stream, const DispatchState& state) const;
+  void ScheduleRefusal(const Stream& stream, const DispatchState& state);
+  void RefuseExpiredStreams();
   void RequeueStream(Stream& stream, Instant open_time);
   void DispatchWaitingStreams();
   // Returns false if the stream was refused and waits for a retry.
@@ -74,11 +80,14 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   DestinationPolicy& policy_;
   Duration max_deferral_time_;
   std::map<StreamHandle, DispatchState> states_;
+  // An entry remains until its time, also if the stream has ended.
+  std::set<std::pair<Instant, StreamHandle>> refusal_times_;
   // The latest that a stream which awaits a listener has been given.
   Instant listener_retry_time_ = kDistantPast;
   // Belongs to no session, so its streams take writes and send nothing.
   StreamMultiplexer waiting_;
   Timer timer_;
+  Timer deferral_timer_;
 };
 
 }  // namespace vantage

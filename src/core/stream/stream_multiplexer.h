@@ -58,6 +58,8 @@ class StreamMultiplexer {
     virtual Result<> AdmitStream() { return {}; }
     // An idle stream has begun to wait. Has the constraints of HandlePriorityReady().
     virtual void HandleIdleEnd() {}
+    // No stream frame may leave before the peer has accepted the session.
+    virtual void HoldEarlyData() {}
     // A request is leaving. Called from WriteFrames().
     virtual void HandleReplyPrediction(const ReplyPredictor::Prediction& /*prediction*/) {}
     // What one more bulk stream would get on the route of large messages, or Bandwidth::Unlimited()

@@ -155,7 +155,7 @@ bool Session::HasWaitingData() const {
 // no circuit works, an opener sends only the first flight of a session ahead of its circuit's
 // probe.
 bool Session::CarriesOnlyProbes(const Circuit& circuit) const {
-  return circuit.IsFailingOutbound() ||
+  return circuit.IsFailingOutbound() || holds_early_data_ ||
          (IsStalled() && keys_.final_secret && !circuit.IsConfirmed() &&
           (is_opener_ || circuit.NeedsLargeAck()));
 }
@@ -285,6 +285,9 @@ Duration Session::GetAlternativeRtt(const Circuit& circuit, Priority priority) c
 void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) {
   const Instant now = runtime_.GetNow();
   last_receive_time_ = now;
+  if (std::exchange(holds_early_data_, false)) {
+    ActivatePriorities();
+  }
   // If only small packets pass, the circuits fail one after another, and each answers until then.
   if (!IsStalled() &&
       (circuit.GetLargeReceiveTime() == now || (now >= failover_end_ && !circuit.IsSuspected()))) {

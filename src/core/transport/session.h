@@ -135,6 +135,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   // Refuses new streams while interactive demand exceeds a link.
   Result<> AdmitStream() override;
   Bandwidth GetFairRate() const override;
+  void HoldEarlyData() override { holds_early_data_ = !keys_.final_secret; }
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
@@ -167,6 +168,8 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   std::shared_ptr<Neighbor> peer_ = context_.links.AcquireNeighbor(GetPeerId());
   bool is_closed_ = false;
   bool is_dormant_ = false;
+  // Until the responder's first packet.
+  bool holds_early_data_ = false;
   // The interactive circuit has a home as relay, and the standby is usable.
   bool can_overflow_ = false;
   Error close_reason_;
