@@ -6,7 +6,9 @@ import json
 import shutil
 import signal
 import subprocess
+from typing import Any
 
+import vantage
 from cluster import TIMEOUT, VANTAGE, Address, Cluster, Node, format_address, wait_until
 
 TOKEN_PREFIX = "vantage1-"
@@ -75,6 +77,12 @@ def revoke(node: Node, name: str, *options: object,
            expected_code: int | None = 0) -> subprocess.CompletedProcess[str]:
     return node.run("ca", "revoke", "--dir", node.cluster.ca_directory, name, *options,
                     expected_code=expected_code)
+
+
+def inspect_name(node: Node, name: str) -> dict[str, Any]:
+    """Returns what the offices know about `name`."""
+    with vantage.Client(node.socket_path) as client:
+        return client.call("inspect_name", {"name": name, "quick": True}, TIMEOUT)
 
 
 def wait_until_voting(*offices: Node) -> None:

@@ -10,12 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-import vantage
 from bench.mesh import Mesh as EmulatedMesh
 from bench.network import EmulatedNetwork
 from cluster import TIMEOUT, VANTAGE, wait_until
 from emulation import make_node, make_path, make_scenario, requires_emulator
-from members import open_stream, revoke, wait_until_voting
+from members import inspect_name, open_stream, revoke, wait_until_voting
 from policies import get_policy_state
 from servers import echo
 from test_confirmed_changes import Mesh, retire_paris
@@ -35,8 +34,7 @@ def is_policy_adopted(node):
 
 
 def has_dependent_changes(office, name):
-    with vantage.Client(office.socket_path) as client:
-        report = client.call("inspect_name", {"name": name}, TIMEOUT)
+    report = inspect_name(office, name)
     return report["dependent_addition_count"] > 0 or report["dependent_policy"]
 
 
@@ -138,6 +136,20 @@ def test_revocation_that_ends_no_change_keeps_the_adoptions(cluster, office, hom
         result = revoke(office, "paris", "--revoke-homes")
     assert "also ends" not in result.stderr and "ends too" not in result.stderr
     mesh.assert_changes_apply()
+
+
+def test_removal_waits_until_many_adoptions_have_spread(cluster, office, home, start_server):
+    mesh = Mesh(cluster, office, home, start_server(echo), [])
+    groups = [f"group-{index}" for index in range(40)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda group: mesh.paris.run("group", "add", group, "home-17"), groups))
+    wait_until(lambda: not inspect_name(office, "paris")["spreading_changes"], "they have spread")
+    with ThreadPoolExecutor() as pool:
+        retirement = pool.submit(retire_paris, office)
+        wait_until(lambda: inspect_name(office, "paris")["spreading_changes"], "they are adopted")
+        revoke(office, "paris")
+        assert not inspect_name(office, "paris")["spreading_changes"]
+        retirement.result()
 
 
 def test_retirement_warns_of_changes_that_are_not_adopted(cluster, office, home, start_server):

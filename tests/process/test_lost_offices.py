@@ -1,14 +1,16 @@
 """The manual's procedures for offices that are stolen, or lost for good."""
 
 import json
+import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import format_address, wait_until
-from members import (add_joined_node, copy_disk, invite, is_ready_after_startup, join, open_stream,
-                     restart_with_disk, revoke, wait_until_voting)
+from members import (add_joined_node, copy_disk, inspect_name, invite, is_ready_after_startup, join,
+                     open_stream, restart_with_disk, revoke, wait_until_voting)
 from servers import echo
 
 
@@ -94,6 +96,56 @@ def test_first_renewal_of_a_home_that_the_log_lacks_waits_for_a_quorum(cluster, 
     for node in (paris, tokyo):
         node.start(waits_until_ready=False)
     new_home.wait_for_log("certificate renewed")
+
+
+def test_override_at_an_office_that_does_not_vote_names_the_voters(cluster, office):
+    offices = [office, *(cluster.add_node(f"office-{index}", "office") for index in range(1, 5))]
+    cluster.start()
+    wait_until_voting(*offices)
+    wait_until(lambda: all(inspect_name(office, node.name)["voter"] for node in offices),
+               "five offices vote")
+    spare = cluster.add_node("spare", "office")
+    spare.start()
+    wait_until_voting(spare)
+    for node in offices[2:]:
+        node.stop(signal.SIGKILL)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda node: revoke(spare, node.name, "--revoke-homes", expected_code=None),
+                      offices[2:]))
+    assert "at london or office-1" in spare.run("force-ready", expected_code=1).stderr
+    office.run("force-ready")
+    join(cluster, invite(office), "member")
+
+
+def test_office_that_is_issued_again_votes_at_once(cluster, office):
+    paris = cluster.add_node("paris", "office")
+    cluster.start()
+    wait_until_voting(office, paris)
+    wait_until(lambda: inspect_name(office, "paris")["voter"], "paris votes")
+    revoke(office, "paris")
+    paris.stop()
+    cluster.nodes.remove(paris)
+    shutil.rmtree(paris.state_directory)
+    paris = cluster.add_node("paris", "office")
+    paris.start()
+    # The entry that confirms an office also makes it a voter.
+    wait_until_voting(paris)
+    assert inspect_name(office, "paris")["voter"]
+
+
+def test_restored_office_cancels_a_token_that_its_backup_holds_only_as_a_vote(cluster, office,
+                                                                              tmp_path):
+    office.start()
+    wait_until_voting(office)
+    invitation = json.loads(office.run("ca", "invite", "--json").stdout)
+    office.stop(signal.SIGKILL)
+    subprocess.run(["cp", "-a", office.state_directory, tmp_path / "backup"], check=True)
+    shutil.rmtree(office.state_directory)
+    (tmp_path / "backup").rename(office.state_directory)
+    office.start(waits_until_ready=False)
+    office.run("ca", "cancel", invitation["id"], expected_code=1)
+    office.run("force-ready")
+    assert "cancelled" in join(cluster, invitation["token"], "member", expected_code=1)[1]
 
 
 def test_office_without_links_to_the_voters_reports_incomplete_lists(cluster, office):

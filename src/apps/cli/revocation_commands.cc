@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/name_reservation.h"
 #include "cli/report_format.h"
+#include "directory/reports.h"
 #include "identity/ca_directory.h"
 #include "io/durable_file.h"
 #include "io/system.h"
@@ -57,7 +58,8 @@ double CountDependentChanges(const json::value& inspection) {
          (inspection.at("dependent_policy") == true ? 1 : 0);
 }
 
-// If `awaits_adoption`, waits while the other offices adopt the changes of a retired one.
+// If `awaits_adoption`, waits while the other offices adopt the changes of a retired one, and while
+// the adoptions spread, because a member that gets the revocation first ends their streams.
 Result<json::value> InspectTarget(const Config& config, const std::string& name,
                                   bool awaits_adoption) {
   double least_count = HUGE_VAL;
@@ -69,9 +71,10 @@ Result<json::value> InspectTarget(const Config& config, const std::string& name,
     const double change_count = CountDependentChanges(*inspection);
     if (change_count < least_count) {
       least_count = change_count;
-      deadline = ReadMonotonicClock() + kAdoptionTimeout;
+      deadline = ReadMonotonicClock() + (change_count == 0 ? kMaxSpreadingTime : kAdoptionTimeout);
     }
-    if (change_count == 0 || ReadMonotonicClock() >= deadline) {
+    if ((change_count == 0 && inspection->at("spreading_changes") != true) ||
+        ReadMonotonicClock() >= deadline) {
       return inspection;
     }
   }
@@ -132,8 +135,20 @@ Result<> CheckDependentChanges(const RevocationOptions& options, const Revocatio
       GetNumber(inspection, "dependent_addition_count"),
       inspection.at("dependent_policy") == true ? " and the policy" : "", revocation.name);
   const bool is_adoptable = revocation.keeps_changes && inspection.at("retired") == true;
-  // The revocation of an office that is down may be what restores the quorum for the adoption.
-  if (is_adoptable && (IsSilent(inspection, revocation.name) || options.revokes_homes)) {
+  // Each adoption is a further change.
+  const double excess_count = GetNumber(inspection, "group_change_count") +
+                              GetNumber(inspection, "dependent_addition_count") -
+                              RevocationSet::kMaxGroupChangeCount;
+  if (is_adoptable && excess_count > 0) {
+    const std::string loss = fmt::format(
+        "this ends {} group addition(s) of {}, because a mesh stores at most {} changes of groups",
+        excess_count, revocation.name, RevocationSet::kMaxGroupChangeCount);
+    if (!options.revokes_homes) {
+      return MakeError(ErrorCode::kOverloaded, "{}. Confirm with --keep-changes", loss);
+    }
+    fmt::print(stderr, "vantage: warning: {}\n", loss);
+  } else if (is_adoptable && (IsSilent(inspection, revocation.name) || options.revokes_homes)) {
+    // The revocation of an office that is down may be what restores the quorum for the adoption.
     fmt::print(stderr,
                "vantage: warning: another signing office adopts {} once it has a quorum. Until "
                "then the additions do not apply\n",

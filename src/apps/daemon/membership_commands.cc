@@ -46,6 +46,8 @@ json::object DescribeName(const DaemonView& daemon, const std::string& name,
           {"dependent_home_count", report.dependent_home_count},
           {"dependent_addition_count", report.dependent_addition_count},
           {"dependent_policy", report.has_dependent_policy},
+          {"group_change_count", report.group_change_count},
+          {"spreading_changes", report.is_spreading_changes},
           {"voter", report.is_voter},
           {"retired", report.is_retired},
           {"open_token",
@@ -180,7 +182,14 @@ void AddMembershipCommands(LocalApiServer& server, const DaemonView& daemon) {
       [&router](const json::object&, const ControlReply& reply) {
         spdlog::warn("an administrator declared this node's revocations and invitations complete");
         router.GetDirectory().GetCatchUpMonitor().ForceReady();
-        reply(json::object());
+        reply(router.GetDirectory()
+                  .GetLog()
+                  .CheckOverride()
+                  .map([] { return json::object(); })
+                  .map_error([](Error error) {
+                    error.message = "this node is ready, but does not vote: " + error.message;
+                    return error;
+                  }));
       },
       Privilege::kAdministrator);
 }

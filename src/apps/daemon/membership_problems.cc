@@ -143,7 +143,7 @@ std::optional<MembershipProblem> FindCatchUpProblem(const DaemonView& daemon) {
             "{}: most of the voting offices that it knows are revoked or expired",
             catch_up.GetHealth().is_ready ? "nobody can join" : "this office refuses streams"),
         "Make any office reachable that was added meanwhile. If there is none, start all remaining "
-        "offices, and run \"vantage force-ready\" at one."};
+        "offices, and run \"vantage force-ready\" at one that votes. Any other names those."};
   }
   if (!catch_up.IsReady()) {
     return (is_office ? FindOfficeCatchUpProblem(directory, certificate.GetId()) : std::nullopt)

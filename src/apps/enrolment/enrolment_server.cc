@@ -47,7 +47,7 @@ void EnrolmentServer::CancelInvitation(uint64_t id, MemberLog::Callback callback
     return;
   }
   // An office that has not caught up stores the cancellation too, for its repair.
-  if (const std::optional<Invitation> invitation = log_.GetRegistry().FindInvitation(id)) {
+  if (const std::optional<Invitation> invitation = log_.FindProposedInvitation(id)) {
     RecordCancellation(*invitation);
     log_.Submit(std::nullopt, std::move(callback));
     return;

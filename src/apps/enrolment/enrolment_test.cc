@@ -224,6 +224,42 @@ TEST_F(EnrolmentTest, CommandThatChangesNothingIsNotOvertakenByAnEarlierOne) {
   EXPECT_EQ(log.GetRegistry().GetGroupVersion("home", "artists"), version);
 }
 
+TEST_F(EnrolmentTest, AdoptionIsNoConflictForAPolicyCommand) {
+  PolicyEditor policies(runtime, office, node->GetRouter().GetContext().members, GetDirectory());
+  MemberLog& log = GetDirectory().GetLog();
+  bool is_adopted = false;
+  // This runs just before the command decides.
+  const ClientCheck has_client = [&] {
+    if (!std::exchange(is_adopted, true)) {
+      const SignedPolicy adoption =
+          SignedPolicy::Sign(office.issuer.value(), 1, kStartTime, "# old",
+                             FormerSigner{GetNodeId("paris"), kStartTime})
+              .value();
+      log.Submit(
+          ChangePolicy{{std::make_shared<const SignedPolicy>(adoption)}, log.GetHead().index},
+          [](const Result<>& committed) { EXPECT_TRUE(committed); });
+    }
+    return true;
+  };
+  policies.CommitDocument("# new", has_client,
+                          [](const Result<SignedPolicy>& policy) { EXPECT_TRUE(policy); });
+  for (int count = 0; count < 5; ++count) {
+    AdvanceTime(1s);
+  }
+  EXPECT_EQ(log.GetRegistry().FindPolicy()->document, "# new");
+}
+
+TEST_F(EnrolmentTest, LogGetsAnAdditionThatOnlyAMemberHasKept) {
+  const Revocation addition =
+      Revocation::Sign(
+          office.issuer.value(),
+          {.name = "home", .issued_until = kStartTime, .group_change = {{"leads", 1, true}}})
+          .value();
+  ASSERT_TRUE(GetDirectory().AddRevocation(addition.Encode()));
+  AdvanceTime(3s);
+  EXPECT_EQ(GetDirectory().GetLog().GetState().registry.GetGroupVersion("home", "leads"), 1);
+}
+
 TEST_F(EnrolmentTest, RefusesUnknownAlteredAndExpiredTokens) {
   const Secret secret = Invite({.name = "Home-17"});
   EXPECT_THAT(GetRefusal(Join(Secret{}, "home-17")), HasSubstr("unknown"));

@@ -28,18 +28,20 @@ void PolicyEditor::CommitDocument(std::string document, ClientCheck has_client, 
   auto decide = [this, document = std::move(document), has_client,
                  callback = std::move(callback)](const Result<>& current) {
     MemberLog& log = directory_.GetLog();
-    // A concurrent command with the same document is no conflict.
-    const Callback finish = [this, &log, head = log.GetHead(), document, has_client,
-                             callback](const Result<SignedPolicy>& policy) {
+    const SignedPolicy* latest = log.GetRegistry().FindPolicy();
+    // A concurrent command with the same document is no conflict, nor is an adoption.
+    const Callback finish = [this, &log, head = log.GetHead(), document, has_client, callback,
+                             version = latest != nullptr ? latest->version
+                                                         : 0](const Result<SignedPolicy>& policy) {
       if (const SignedPolicy* held = log.GetRegistry().FindPolicy();
           !policy && policy.error().code == ErrorCode::kDenied && log.GetHead() != head &&
-          held != nullptr && held->document == document) {
+          held != nullptr &&
+          (held->document == document || (held->former_signer && held->version == version + 1))) {
         CommitDocument(document, has_client, callback);
       } else {
         callback(policy);
       }
     };
-    const SignedPolicy* latest = log.GetRegistry().FindPolicy();
     if (!current) {
       callback(tl::unexpected(current.error()));
     } else if (latest != nullptr && latest->document == document &&

@@ -222,7 +222,9 @@ NameResponse Administration::Respond(const NameRequest& request) const {
   NameResponse response{
       .has_intact_log = !log.HasLostDisk() && (log.GetHead().index > 0 || is_only_founder),
       .may_predate_log =
-          std::ranges::any_of(certificates, std::bind_front(&Administration::MayPredateLog, this))};
+          std::ranges::any_of(certificates, std::bind_front(&Administration::MayPredateLog, this)),
+      .group_change_count = static_cast<uint32_t>(log.GetRegistry().GetGroupChanges().size()),
+      .is_spreading_changes = directory_.IsSpreadingChanges()};
   if (const MemberRecordPtr record = context_.members.FindRecord(request.name)) {
     certificates.push_back(record->GetCertificate());
   }
@@ -316,6 +318,9 @@ void Administration::MergeNameResponse(const std::shared_ptr<NameJob>& job,
       std::max<size_t>(report.dependent_home_count, response.dependent_home_count);
   report.dependent_addition_count =
       std::max<size_t>(report.dependent_addition_count, response.dependent_addition_count);
+  report.group_change_count =
+      std::max<size_t>(report.group_change_count, response.group_change_count);
+  report.is_spreading_changes |= response.is_spreading_changes;
   report.is_voter |= response.is_voter;
   report.has_dependent_policy |= response.has_dependent_policy;
   const MemberStore& members = context_.members;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "directory/join_address.h"
+#include "directory/reports.h"
 
 namespace vantage {
 namespace {
@@ -77,6 +78,16 @@ void Directory::Start(std::function<void()> startup_callback) {
     log_transport_.Serve(log_);
     log_.AddChangeCallback([this] { PublishGroupChanges(); });
     PublishGroupChanges();
+    // A repaired log lacks the additions that only members have kept, so none would be adopted.
+    const auto record_addition = [this](const Revocation& entry) {
+      if (entry.group_change && entry.group_change->is_addition) {
+        std::ignore = log_.Record(GroupFact{entry});
+      }
+    };
+    for (const auto& [fingerprint, entry] : context_.members.GetRevocations().GetEntries()) {
+      record_addition(entry);
+    }
+    context_.members.AddRevocationCallback(record_addition);
   }
   clone_prober_.Start();
   own_record_.Start();
@@ -212,10 +223,14 @@ void Directory::PublishGroupChanges() {
       continue;
     }
     const Bytes encoded = fact.change.Encode();
-    if (context_.members.AddRevocation(encoded, RevocationSet::Source::kOfficeOrDisk)
-            .value_or(false) &&
-        new_count <= kMaxFloodedChangeCount) {
+    if (!context_.members.AddRevocation(encoded, RevocationSet::Source::kOfficeOrDisk)
+             .value_or(false)) {
+      continue;
+    }
+    if (new_count <= kMaxFloodedChangeCount) {
       broadcaster_.SendFirst(context_.neighbors.ListNeighbors(), RevocationMessage{encoded});
+    } else {
+      spreading_end_time_ = context_.GetNow() + kMaxSpreadingTime;
     }
   }
 }

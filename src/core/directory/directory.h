@@ -32,6 +32,8 @@ class Directory {
   // True at an office that is ready, and whose log has everything that was committed before its
   // start.
   bool IsLogCurrent() const { return IsReady() && log_.IsCurrent(); }
+  // True while members may still be fetching changes of groups that were too many to flood.
+  bool IsSpreadingChanges() const { return context_.GetNow() < spreading_end_time_; }
   // True if this office is also linked to half of the voters, and so learns of every later entry.
   bool IsLogComplete() const;
   // True if the public records are known to include every change that was made before `time`.
@@ -117,6 +119,7 @@ class Directory {
   size_t reported_member_count_ = 0;
   // Of the log's group changes, at the latest PublishGroupChanges().
   size_t published_change_count_ = 0;
+  Instant spreading_end_time_ = kDistantPast;
   Instant start_time_ = context_.GetNow();
   // When another office last reported the same public records.
   Instant record_match_time_ = kDistantPast;

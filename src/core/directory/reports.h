@@ -32,6 +32,9 @@ struct RevocationReport {
   std::vector<std::string> not_stored;
 };
 
+// A revocation or a change of a group reaches every connected member within this time.
+inline constexpr Duration kMaxSpreadingTime = 10s;
+
 // What the offices know about the certificates of one name.
 struct NameReport {
   bool is_office = false;
@@ -49,6 +52,10 @@ struct NameReport {
   // The additions to groups, and the policy, that it would end.
   size_t dependent_addition_count = 0;
   bool has_dependent_policy = false;
+  // All changes of groups in the log.
+  size_t group_change_count = 0;
+  // See Directory::IsSpreadingChanges().
+  bool is_spreading_changes = false;
   // The latest certificate of the name is retired.
   bool is_retired = false;
   // No office that did not answer can know a further such home.

@@ -278,6 +278,25 @@ Result<Vote> LocalLog::CastVote(const VoteRequest& request) {
   return vote_.HandleRequest(request);
 }
 
+std::optional<Invitation> LocalLog::FindProposedInvitation(uint64_t id) const {
+  if (std::optional<Invitation> invitation = registry_.FindInvitation(id)) {
+    return invitation;
+  }
+  const Result<LogEntry> entry = LogEntry::Verify(vote_.value, context_.members);
+  if (!entry) {
+    return std::nullopt;
+  }
+  for (const Batch& batch : entry->body.batches) {
+    for (const Operation& operation : batch.operations) {
+      if (const auto* addition = std::get_if<AddInvitation>(&operation);
+          addition != nullptr && addition->invitation.id == id) {
+        return addition->invitation;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 void LocalLog::CommitAcceptedEntry(const LogHead& head) {
   if (head.index != GetHead().index + 1 || vote_.value.empty()) {
     return;

@@ -54,6 +54,8 @@ class LocalLog {
 
   // Fails if the request's entry is invalid. The caller must await Save() before it uses the vote.
   Result<Vote> CastVote(const VoteRequest& request);
+  // Searches GetRegistry(), and then the accepted entry.
+  std::optional<Invitation> FindProposedInvitation(uint64_t id) const;
   // Commits the entry that this office has accepted, if `head` shows that it was chosen.
   void CommitAcceptedEntry(const LogHead& head);
   // `encoded` is chosen. Does nothing unless it follows the head.

@@ -77,6 +77,11 @@ std::vector<Voter> MemberLog::GetVoters() const {
   return voters;
 }
 
+Result<> MemberLog::CheckOverride() const {
+  return HasLostMajority() && !log_.IsVoter() ? tl::unexpected(DescribeMissingQuorum())
+                                              : Result<>();
+}
+
 bool MemberLog::RemoveVoter(NodeId office) {
   coordinator_.ExcludeVoter(office);
   const bool is_pending = is_active_ && log_.GetElectorate().valid_voters.contains(office) &&
@@ -126,12 +131,6 @@ Error MemberLog::DescribeMissingQuorum() const {
         "has not caught up since it started; start the other offices, or run "
         "\"vantage force-ready\" there");
   }
-  if (HasLostMajority()) {
-    return describe(fmt::format(
-        "has no quorum, because {} revoked or expired; make any office reachable that was added "
-        "meanwhile or, if there is none, start the rest and run \"vantage force-ready\" at one",
-        GetVoters().empty() ? "every voting office is" : "most voting offices are"));
-  }
   std::vector<std::string> voters;
   std::vector<std::string> missing;
   for (const Voter& voter : GetVoters()) {
@@ -139,6 +138,13 @@ Error MemberLog::DescribeMissingQuorum() const {
     if (!peers_.IsUp(voter.GetId())) {
       missing.push_back(voter.name);
     }
+  }
+  if (HasLostMajority()) {
+    return describe(fmt::format(
+        "has no quorum, because {} revoked or expired; make any office reachable that was added "
+        "meanwhile or, if there is none, start the rest and run \"vantage force-ready\" at {}",
+        voters.empty() ? "every voting office is" : "most voting offices are",
+        voters.empty() ? "one" : fmt::to_string(fmt::join(voters, " or "))));
   }
   if (log_.IsConfirmed() && !GetState().importing_founders.empty()) {
     return describe(fmt::format(
@@ -149,10 +155,10 @@ Error MemberLog::DescribeMissingQuorum() const {
   const std::string remedy =
       missing.empty()
           ? "some cannot write to their disks, or have lost them; run \"vantage doctor\" at each, "
-            "and after a repair \"vantage force-ready\" at one"
+            "and after a repair \"vantage force-ready\" at one of them"
           : fmt::format(
                 "no answer from {}; start those that are down, revoke those that are gone or, if "
-                "most voters are up, run \"vantage force-ready\" at one",
+                "most voters are up, run \"vantage force-ready\" at one of them",
                 fmt::join(missing, ", "));
   return describe(
       fmt::format("has no quorum of the voting offices ({}): {}", fmt::join(voters, ", "), remedy));

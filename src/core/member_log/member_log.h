@@ -38,6 +38,8 @@ class MemberLog {
   // The administrator's statement that the reachable voters' disks are current. A majority is
   // still needed. If no valid voter is known, founds a log of the offices known to have run.
   void ForceCurrent();
+  // Call after ForceCurrent(). Fails, and names the voters, if the log needs the override of one.
+  Result<> CheckOverride() const;
 
   // True once this process has seen a change of its own committed, and the imports are complete.
   // The registry then has everything that was committed before the process started.
@@ -55,6 +57,10 @@ class MemberLog {
   // True from the loss or restore of the stored log until it is confirmed, also across restarts.
   bool HasIncarnationInLog() const { return log_.HasIncarnationInLog(); }
   bool HasLostDisk() const { return log_.GetTrust() == DiskTrust::kLost; }
+  // Also finds one in the entry that this office has accepted, and may yet commit.
+  std::optional<Invitation> FindProposedInvitation(uint64_t id) const {
+    return log_.FindProposedInvitation(id);
+  }
   // The committed facts, and those that this office has yet to commit.
   const Registry& GetRegistry() const { return log_.GetRegistry(); }
   const LogState& GetState() const { return log_.GetState(); }

@@ -24,6 +24,14 @@ struct Candidate {
 
 }  // namespace
 
+void VoterSelector::ExcludeVoter(NodeId office) {
+  for (const Voter& voter : log_.GetState().voters) {
+    if (voter.GetId() == office) {
+      exclusion_deadlines_[{office, voter.issued_at}] = context_.GetNow() + kExclusionTime;
+    }
+  }
+}
+
 std::vector<Voter> VoterSelector::SelectVoters(const std::vector<Batch>& batches) {
   const std::vector<Voter>& voters = log_.GetState().voters;
   const RevocationSet& revocations = context_.members.GetRevocations();
@@ -44,7 +52,8 @@ std::vector<Voter> VoterSelector::SelectVoters(const std::vector<Batch>& batches
                         .is_voter = std::ranges::count(voters, office) > 0,
                         .is_up = peers_.IsUp(id),
                         .is_retired = revocations.IsRetired(FormerSigner{id, office.issued_at})};
-    if ((!candidate.is_voter && !candidate.is_up) || exclusion_deadlines_.contains(id) ||
+    if ((!candidate.is_voter && !candidate.is_up) ||
+        exclusion_deadlines_.contains({id, office.issued_at}) ||
         !office.IsValid(revocations, context_.runtime.GetWallTime()) ||
         !candidate_ids.insert(id).second) {
       continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "member_log/log_peers.h"
@@ -21,10 +22,9 @@ class VoterSelector {
   // Returns the voters for an entry of `batches`, or nothing if they should stay. Call it at least
   // every few seconds, because it also notes which voters are up.
   std::vector<Voter> SelectVoters(const std::vector<Batch>& batches);
-  // Treats `office` as revoked for kExclusionTime, in which its revocation follows.
-  void ExcludeVoter(NodeId office) {
-    exclusion_deadlines_[office] = context_.GetNow() + kExclusionTime;
-  }
+  // Treats the voter `office` as revoked for kExclusionTime, in which its revocation follows. A
+  // later office of its name is not affected.
+  void ExcludeVoter(NodeId office);
 
  private:
   static constexpr Duration kExclusionTime = 30s;
@@ -34,8 +34,8 @@ class VoterSelector {
   const LogPeers& peers_;
   // Since when each voter that is down has been so.
   std::map<NodeId, Instant> failure_times_;
-  // The office, and the end of its exclusion.
-  std::map<NodeId, Instant> exclusion_deadlines_;
+  // The office with its `issued_at`, and the end of its exclusion.
+  std::map<std::pair<NodeId, WallTime>, Instant> exclusion_deadlines_;
 };
 
 }  // namespace vantage

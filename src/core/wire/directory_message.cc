@@ -77,7 +77,8 @@ struct FieldList<NameResponse> {
     codec(response.has_intact_log, response.has_unrevoked_certificate, response.latest_issued_at,
           response.dependent_home_count, response.offices, response.is_issued_by_ca,
           response.may_predate_log, response.open_invitation_id, response.dependent_addition_count,
-          response.has_dependent_policy, response.is_voter);
+          response.has_dependent_policy, response.is_voter, response.group_change_count,
+          response.is_spreading_changes);
   }
 };
 

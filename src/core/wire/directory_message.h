@@ -143,6 +143,10 @@ struct NameResponse {
   bool has_dependent_policy = false;
   // The name is a voter of the log. After a `revocation`: one that the log is about to remove.
   bool is_voter = false;
+  // Of the responder's log.
+  uint32_t group_change_count = 0;
+  // Members may still be fetching the responder's latest changes of groups.
+  bool is_spreading_changes = false;
 
   bool operator==(const NameResponse&) const = default;
 };
