@@ -229,13 +229,13 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
   if (!revocations.IsRevoked(certificate)) {
     return RenewCertificate(certificate);
   }
-  // A restored home may have lost the certificate with which it left a retired office, and that
-  // office may have renewed another signer's certificate while it was cut off.
+  // The log may hold one that does not depend on the revoked office: an earlier one, or another
+  // office's answer to the same request. A revocation of the name covers them all.
   std::vector<Certificate> others = registry_.ListCertificates(certificate.name);
   std::erase_if(others, [&](const Certificate& other) {
     return !other.IsSameEnrolment(certificate) || revocations.IsRevoked(other);
   });
-  if (others.empty() || !revocations.HasRetiredSigner(certificate)) {
+  if (others.empty()) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked", certificate.name);
   }
   return RenewCertificate(*std::ranges::max_element(others, {}, &Certificate::expires_at));

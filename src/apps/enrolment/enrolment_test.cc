@@ -435,6 +435,22 @@ TEST_F(EnrolmentTest, RenewalDoesNotOutlastTheRevocationOfAFormerSigner) {
   EXPECT_FALSE(node->GetMembers().FindRecord("home-17"));
 }
 
+TEST_F(EnrolmentTest, HomeOfAStolenOfficeIsRenewedOnlyFromAnIndependentCertificate) {
+  const Issuer paris = authority.CreateIntermediate("paris");
+  Identity renewed = CreateHome("renewed");
+  PublishRecord(renewed);
+  Identity enrolled = CreateHome("enrolled");
+  for (Identity* home : {&renewed, &enrolled}) {
+    home->certificate = IssueCertificate(paris, home->certificate).value();
+    ASSERT_TRUE(Renew(*home));
+  }
+  Revoke("paris");
+  EXPECT_THAT(GetRefusal(Renew(enrolled)), HasSubstr("revoked"));
+  EXPECT_TRUE(node->GetMembers().CheckCertificate(Renew(renewed).value(), runtime.GetWallTime()));
+  Revoke("renewed");
+  EXPECT_THAT(GetRefusal(Renew(renewed)), HasSubstr("revoked"));
+}
+
 TEST_F(EnrolmentTest, LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun) {
   const Identity home = CreateHome("home");
   const Identity later = CreateLaterHome(home);
