@@ -66,6 +66,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Two overload tests that a redraw failed](marginal_overload_tests.md)
 - [Admission by queueing time](queue_time_admission.md)
 - [Overloads that admission could not see or stop](open_stream_limit.md)
+- [A fair share for each member](fair_share.md)
 - [The collapse of a large office](office_collapse.md)
 - [A surge of requests on open streams](surge_on_open_streams.md) (0.3.0)
 - [Uploads to one office, and what else an office spends](uploads_to_one_office.md) (0.3.0)
@@ -90,6 +91,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Serving a queue that drains](draining_queues.md)
 - [A deferred session delayed its streams' errors](bug_deferral_delayed_errors.md)
 - [Lost rejections made a running office unreachable](bug_lost_session_rejections.md)
+- [One member's load got another's requests refused](bug_one_member_got_others_refused.md)
 - [A queue at a large office blocked failovers](bug_input_queue_blocked_failover.md)
 
 ## Membership, transfers and operation

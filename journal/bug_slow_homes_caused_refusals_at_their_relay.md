@@ -1,4 +1,4 @@
-# Slow homes caused refusals at another home of their relay (partly fixed)
+# Slow homes caused refusals at another home of their relay
 
 **Found by** the independent, model-run review of [the fix for overloaded relays](bug_many_homes_overload_one_relay.md), which caused it.
 
@@ -29,4 +29,6 @@ only acknowledgments of bulk carry it, and the round trip left out outliers. It 
 without a delay before an exemption brought back 6-54 refusals.
 
 `test_healthy_home_is_exempt_from_the_limit_of_many_slow_homes` shows the fix.
-`test_many_slow_homes_cause_no_refusal_at_another_home_of_their_relay` is an expected failure.
+
+The remaining refusals came before the healthy home had become exempt. It is [within its share](fair_share.md) then, and none of 48 runs refuses it:
+`test_many_slow_homes_cause_no_refusal_at_another_home_of_their_relay`.

@@ -407,7 +407,6 @@ def test_healthy_home_is_exempt_from_the_limit_of_many_slow_homes(seed: int) -> 
     assert requests["failed_count"] < requests["time_ms"]["count"] / 2
 
 
-@mark_known_bug("many slow homes cause some refusals at their relay", is_deterministic=False)
 def test_many_slow_homes_cause_no_refusal_at_another_home_of_their_relay() -> None:
     for seed in range(1, 13):
         failed_count = measure_healthy_home(41, seed)["failed_count"]

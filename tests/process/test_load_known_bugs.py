@@ -74,7 +74,6 @@ def test_session_stays_on_a_home_relay_that_carries_its_load(simulate):
     check_accepted_time(metrics, "p95", max_ratio=10)
 
 
-@mark_known_bug("small uploads get another member's lookups refused", is_deterministic=False)
 def test_small_uploads_cause_no_refusal_at_another_home(simulate):
     homes = ("home", "other", "pusher")
     check_few_refusals(simulate(
@@ -86,7 +85,6 @@ def test_small_uploads_cause_no_refusal_at_another_home(simulate):
         make_lookups(rate_per_s=10), duration_s=30))
 
 
-@mark_known_bug("small downloads get another member's lookups refused", is_deterministic=False)
 def test_small_downloads_cause_no_refusal_at_another_home_of_their_relay(simulate):
     check_few_refusals(simulate(
         *make_relayed_mesh(20), make_file_copies(64, rate_per_s=150, response_bytes=30_000),

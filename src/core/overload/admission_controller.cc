@@ -487,9 +487,9 @@ void AdmissionController::RaiseLimit(double growth, const Sample& sample,
 }
 
 // A stream is charged when it is admitted, since its application may write much later.
-bool AdmissionController::TryAdmit(Instant now, const Sample& sample) {
+bool AdmissionController::TryAdmit(Instant now, const Sample& sample, bool is_within_share) {
   if (state_ == State::kOpen) {
-    return now - busy_start_time_ < kMinBusyTime ||
+    return is_within_share || now - busy_start_time_ < kMinBusyTime ||
            GetCarriedRate().GetTransferTime(sample.queued_bytes) < kMaxWait;
   }
   const Duration stream_time = limit_.GetTransferTime(GetMeanStreamSize());
@@ -501,10 +501,11 @@ bool AdmissionController::TryAdmit(Instant now, const Sample& sample) {
   const Parameters& parameters = GetParameters(bottleneck_);
   const bool is_late = limit_ > capacity_ * parameters.min_limit &&
                        sample.delay > parameters.late_factor * GetTargetDelay(sample.rtt);
-  if (has_queue || is_late || finish_time_ - now > max_wait + parameters.burst_duration) {
+  const Instant max_start_time = now + max_wait + parameters.burst_duration;
+  if (!is_within_share && (has_queue || is_late || finish_time_ > max_start_time)) {
     return false;
   }
-  finish_time_ = std::max(finish_time_, now) + stream_time;
+  finish_time_ = std::clamp(finish_time_, now, max_start_time + stream_time) + stream_time;
   return true;
 }
 
@@ -513,8 +514,9 @@ bool AdmissionController::IsOverloaded(Instant now) const {
 }
 
 OpenLimitFrame AdmissionController::GetOpenLimit(Instant now) const {
-  OpenLimitFrame limit{.bottleneck = bottleneck_,
-                       .capacity = state_ == State::kOpen ? GetCarriedRate() : capacity_};
+  OpenLimitFrame limit{
+      .bottleneck = bottleneck_,
+      .capacity = state_ == State::kOpen ? GetCarriedRate() : capacity_ + open_stream_rate_};
   if (IsOverloaded(now)) {
     const Bandwidth open_rate = limit_ * GetParameters(bottleneck_).open_margin;
     limit.open_fraction = open_rate / std::max(open_rate, GetOfferedRate(now));

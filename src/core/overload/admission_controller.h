@@ -70,7 +70,9 @@ class AdmissionController {
   // Call once for each new stream, also outside an overload.
   void AddArrival(Instant now, const Arrival& arrival, const Sample& sample);
   // May follow AddArrival(). Returns false if the stream exceeds the limit or would meet a queue.
-  bool TryAdmit(Instant now, const Sample& sample);
+  // One that `is_within_share` (see FairShare) is admitted regardless, at the expense of later
+  // ones.
+  bool TryAdmit(Instant now, const Sample& sample, bool is_within_share = false);
 
   bool IsOverloaded(Instant now) const;
   bool IsDraining(Instant now) const { return now < drain_end_time_; }

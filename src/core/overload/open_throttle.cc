@@ -1,6 +1,7 @@
 #include "overload/open_throttle.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace vantage {
 namespace {
@@ -27,6 +28,9 @@ void OpenThrottle::SetLimit(Instant now, const std::optional<OpenLimitFrame>& li
 }
 
 double OpenThrottle::GetOpenFraction(Instant now, Duration rtt) const {
+  if (IsWithinShare(now)) {
+    return 1;
+  }
   const Duration silence = now - unanswered_since_ - rtt;
   if (now < limit_time_ + limit_.pause || (silence > kMinSilence && silence < kMaxSilence)) {
     return 0;
@@ -41,9 +45,11 @@ double OpenThrottle::GetOpenFraction(Instant now, Duration rtt) const {
 bool OpenThrottle::AdmitStream(Instant now, Duration rtt, RandomSource& random) {
   const double fraction = GetOpenFraction(now, rtt);
   if (fraction == 0) {
+    demand_.AddRefusals(now, 1);
     return false;
   }
-  const bool has_gap = limit_.open_gap > Duration::zero() && now < limit_time_ + kLimitLifetime;
+  const bool has_gap = limit_.open_gap > Duration::zero() && now < limit_time_ + kLimitLifetime &&
+                       !IsWithinShare(now);
   if (has_gap ? !TryStartGap(now, random) : fraction < 1 && !TryConsumeCredit(fraction, random)) {
     RecordRefusal();
     return false;
@@ -51,6 +57,7 @@ bool OpenThrottle::AdmitStream(Instant now, Duration rtt, RandomSource& random) 
   if (limit_.IsLimiting()) {
     unanswered_since_ = std::min(unanswered_since_, now);
   }
+  demand_.AddAdmission(now);
   report_end_time_ = std::min(report_end_time_, now + kReportDuration);
   return true;
 }
@@ -58,6 +65,11 @@ bool OpenThrottle::AdmitStream(Instant now, Duration rtt, RandomSource& random) 
 void OpenThrottle::RecordRefusal() {
   ++refusal_count_;
   report_end_time_ = kDistantFuture;
+}
+
+bool OpenThrottle::IsWithinShare(Instant now) const {
+  return static_cast<double>(open_count_) + std::floor(demand_.GetChargedRefusalCount(now)) <
+         static_cast<double>(limit_.share_open_count);
 }
 
 bool OpenThrottle::TryConsumeCredit(double fraction, RandomSource& random) {

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "base/units.h"
+#include "overload/demand_meter.h"
 #include "wire/circuit_frames.h"
 
 namespace vantage {
@@ -16,6 +17,10 @@ class OpenThrottle {
   // Call for each packet that could carry a limit. One without a limit ends the previous limit.
   void SetLimit(Instant now, const std::optional<OpenLimitFrame>& limit);
   const OpenLimitFrame& GetLimit() const { return limit_; }
+  // Call before AdmitStream(), with the session's DemandFrame::open_count.
+  void SetOpenCount(uint64_t open_count) { open_count_ = open_count; }
+  // The responder is overloaded, but has room for another stream within this member's FairShare.
+  bool IsWithinShare(Instant now) const;
   // The part of its streams that the opener may send at `now`, on a route with a round trip of
   // `rtt`. It is 0 during a pause, and while an overloaded responder has stopped answering.
   double GetOpenFraction(Instant now, Duration rtt) const;
@@ -42,6 +47,9 @@ class OpenThrottle {
   std::optional<double> credit_;
   // Nothing until the first stream after a pause.
   std::optional<Instant> gap_start_time_;
+  uint64_t open_count_ = 0;
+  // Has only the refusals of pauses. The responder learns of the others.
+  DemandMeter demand_;
   uint64_t refusal_count_ = 0;
   Instant report_end_time_ = kDistantPast;
 };

@@ -73,6 +73,14 @@ TEST_F(OpenThrottleTest, CpuLimitAwaitsItsRenewalOnlyJustAfterItsExpiry) {
   EXPECT_EQ(CountAdmissions(100ms), 10);
 }
 
+TEST_F(OpenThrottleTest, StreamsWithinTheShareIgnoreTheLimit) {
+  throttle_.SetLimit(now_, OpenLimitFrame{.pause = 1s, .open_gap = 1s, .share_open_count = 7});
+  throttle_.SetOpenCount(6);
+  EXPECT_EQ(CountAdmissions(10ms), 1);
+  throttle_.SetOpenCount(7);
+  EXPECT_EQ(CountAdmissions(100ms), 0);
+}
+
 TEST_F(OpenThrottleTest, GapReplacesTheFraction) {
   throttle_.SetLimit(now_, OpenLimitFrame{.open_fraction = 0.5, .open_gap = 100ms});
   EXPECT_EQ(CountAdmissions(410ms), 4);

@@ -34,7 +34,7 @@ size_t RecentOpeners::RenewLimits(Instant now, const OpenLimitFrame& limit) cons
     }
     ++opener_count;
     if (std::max(now, opener.pause_end_time) < now + min_pause ||
-        now - opener.limit_time > max_age) {
+        now - opener.limit_time > max_age || opener.has_regained_share()) {
       opener.send_limit();
     }
   }

@@ -24,6 +24,8 @@ class RecentOpeners {
 
     // Must only schedule the frame.
     std::function<void()> send_limit;
+    // The opener has used up the share that it was last sent, and has room in it again.
+    std::function<bool()> has_regained_share = [] { return false; };
     Instant open_time = kDistantPast;
     Instant limit_time = kDistantPast;
     Instant pause_end_time = kDistantPast;
@@ -31,8 +33,8 @@ class RecentOpeners {
 
   // Call for each stream that arrives.
   void AddStream(Instant now, Opener& opener);
-  // Sends `limit` to the recent openers whose copy is missing or about to expire. Returns the
-  // number of recent openers.
+  // Sends `limit` to the recent openers whose copy is missing, outdated or about to expire. Returns
+  // the number of recent openers.
   size_t RenewLimits(Instant now, const OpenLimitFrame& limit) const;
 
  private:

@@ -94,18 +94,18 @@ AdmissionController::Sample RelayAdmission::SampleQueue(const LinkState& link) {
 }
 
 bool RelayAdmission::TryAdmit(const AdmissionController::Arrival& arrival, Duration rtt,
-                              const LinkState& link, RecentOpeners::Opener* opener) {
+                              const LinkState& link, Sender& sender, bool is_own_stream) {
   const Instant now = runtime_.GetNow();
   mean_rtt_ += (rtt - mean_rtt_) / (admitted_count_ > 0 ? 16 : 1);
-  if (opener != nullptr) {
-    openers_.AddStream(now, *opener);
+  if (!is_own_stream) {
+    openers_.AddStream(now, sender.opener);
   }
   const AdmissionController::Sample sample = SampleQueue(link);
   controller_.AddArrival(now, arrival, sample);
   if (controller_.IsDraining(now) && !update_timer_.IsArmed()) {
     update_timer_.ArmAt(now);
   }
-  const bool is_admitted = controller_.TryAdmit(now, sample);
+  const bool is_admitted = share_.TryAdmit(now, sender.usage, controller_, sample);
   admitted_count_ += is_admitted ? 1 : 0;
   return is_admitted;
 }

@@ -5,6 +5,7 @@
 
 #include "base/timer.h"
 #include "overload/admission_controller.h"
+#include "overload/fair_share.h"
 #include "overload/recent_openers.h"
 #include "overload/service_rate_meter.h"
 
@@ -18,6 +19,7 @@ class RelayAdmission {
   // The state for one session, owned by that session.
   struct Sender {
     RecentOpeners::Opener opener;
+    FairShare::Member usage;
     // The last window in which the session reported a delay.
     uint64_t window_number = 0;
     // Its data has passed while that of most sessions waited, and has not waited since. Their
@@ -49,13 +51,13 @@ class RelayAdmission {
   // `delay` is the excess of the data's round trip over the base, whoever has caused that.
   void HandleAck(Sender& sender, double delivered_bytes, Duration delay);
 
-  // Call once for each new stream. Returns false to refuse it. `opener` is null for the node's own
-  // stream.
+  // Call once for each new stream. Returns false to refuse it.
   bool TryAdmit(const AdmissionController::Arrival& arrival, Duration rtt, const LinkState& link,
-                RecentOpeners::Opener* opener);
+                Sender& sender, bool is_own_stream);
   // Replaces TryAdmit() for a stream of an exempt Sender.
   void AddExemptStream() { ++admitted_count_; }
   const AdmissionController& GetController() const { return controller_; }
+  FairShare& GetShare() { return share_; }
 
  private:
   void FinishWindowIfDue();
@@ -84,6 +86,7 @@ class RelayAdmission {
 
   ServiceRateMeter delivery_meter_;
   AdmissionController controller_;
+  FairShare share_;
   RecentOpeners openers_;
   Timer update_timer_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <utility>
 
 namespace vantage {
@@ -160,10 +161,11 @@ NodeAdmission::Sample NodeAdmission::SampleCpu(const Sample& uplink) {
   return sample;
 }
 
-bool NodeAdmission::TryPassShedder(const Arrival& arrival) {
+bool NodeAdmission::TryPassShedder(const Arrival& arrival, const Usage& usage) {
   const bool has_backlog =
       context_.load.HasManyLinks() && backlog_bytes_ - route_backlog_bytes_ > kMaxCpuBacklogBytes;
-  const bool is_admitted = context_.shedder.AdmitRequest(GetNow(), has_backlog);
+  const bool is_admitted = context_.shedder.AdmitRequest(GetNow(), has_backlog) ||
+                           cpu_share_.CountSpareStreams(GetNow(), usage.cpu) > 0;
   context_.shedder.CountStream(GetNow(), arrival.opened_count + arrival.refused_count, is_admitted);
   return is_admitted;
 }
@@ -180,7 +182,8 @@ OpenLimitFrame NodeAdmission::GetCpuLimit() const {
   return limit;
 }
 
-Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt) {
+Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt,
+                                    const Usage& usage) {
   const Instant now = GetNow();
   mean_rtt_ += (rtt - mean_rtt_) / 16;
   own_stream_fraction_ += ((is_own_stream ? 1 : 0) - own_stream_fraction_) / 16;
@@ -206,21 +209,21 @@ Result<> NodeAdmission::AdmitStream(const Arrival& arrival, bool is_own_stream, 
   if (uplink_.IsOverloaded(now)) {
     context_.uplink.GetInteractiveShaper(now).HandleRefusals(now);
   }
-  if (!TryPassShedder(arrival)) {
+  if (!TryPassShedder(arrival, usage)) {
     return MakeRefusal(GetCpuLimit());
   }
   if (!is_own_stream && (cpu_.IsInGracePeriod(now) || uplink_.IsInGracePeriod(now))) {
     ++admitted_count_;
     return {};
   }
-  if (!cpu_.TryAdmit(now, cpu)) {
+  if (!cpu_share_.TryAdmit(now, usage.cpu, cpu_, cpu)) {
     return MakeRefusal(cpu_.GetOpenLimit(now));
   }
-  if (!uplink_.TryAdmit(now, uplink)) {
+  if (!uplink_share_.TryAdmit(now, usage.uplink, uplink_, uplink)) {
     return MakeRefusal(uplink_.GetOpenLimit(now));
   }
   // A peer's request has crossed the downlink already, so only its opener can spare that.
-  if (is_own_stream && !downlink_.TryAdmit(now, downlink)) {
+  if (is_own_stream && !downlink_share_.TryAdmit(now, usage.downlink, downlink_, downlink)) {
     return MakeRefusal(downlink_.GetOpenLimit(now));
   }
   ++admitted_count_;
@@ -287,6 +290,7 @@ void SessionAdmission::SetRelay(std::optional<NodeId> relay_id) {
   if (relay_id == relay_id_) {
     return;
   }
+  relay_sender_.usage.unlink();
   if (relay_id_) {
     relay_->ChangeBacklog(backlog_bytes_, 0);
     if (std::exchange(relay_, nullptr).use_count() == 1) {
@@ -326,6 +330,8 @@ void SessionAdmission::SetBacklog(uint64_t backlog_bytes) {
   if (relay_ != nullptr) {
     relay_->ChangeBacklog(backlog_bytes_, byte_count);
   }
+  usage_.uplink.SetBacklog(byte_count);
+  relay_sender_.usage.SetBacklog(byte_count);
   node_.backlog_bytes_ += byte_count - std::exchange(backlog_bytes_, byte_count);
 }
 
@@ -334,8 +340,11 @@ void SessionAdmission::AddSentBytes(size_t size) {
   send_rate_.Add(GetNow(), byte_count);
   sent_bytes_ += byte_count;
   node_.sent_bytes_ += byte_count;
+  node_.uplink_share_.AddBytes(GetNow(), usage_.uplink, byte_count);
+  node_.cpu_share_.AddBytes(GetNow(), usage_.cpu, byte_count);
   if (relay_ != nullptr) {
     relay_->AddSentBytes(byte_count);
+    relay_->GetShare().AddBytes(GetNow(), relay_sender_.usage, byte_count);
   }
 }
 
@@ -355,6 +364,13 @@ void SessionAdmission::AddReceivedData(const StreamGrowth& growth) {
   node_.later_data_rate_.Add(GetNow(), static_cast<double>(growth.later_bytes));
   node_.context_.downlink.GetIncastMonitor().AddOpenStreamBytes(
       GetNow(), static_cast<double>(growth.repeated_bytes));
+  const auto byte_count = static_cast<double>(growth.initial_bytes + growth.later_bytes);
+  node_.downlink_share_.AddBytes(GetNow(), usage_.downlink, byte_count);
+  node_.cpu_share_.AddBytes(GetNow(), usage_.cpu, byte_count);
+  // Both directions cross the relay's uplink and its downlink.
+  if (relay_ != nullptr) {
+    relay_->GetShare().AddBytes(GetNow(), relay_sender_.usage, byte_count);
+  }
 }
 
 AdmissionController::Arrival SessionAdmission::CountDemand(uint64_t open_count) {
@@ -390,8 +406,11 @@ void SessionAdmission::HandleRefusalReport() {
 void SessionAdmission::HandleFrames(const PacketFrames& frames) {
   if (!is_opener_) {
     const bool has_new_refusal = frames.demand.refusal_count > reported_demand_.refusal_count;
-    reported_demand_ = {std::max(reported_demand_.open_count, frames.demand.open_count),
-                        std::max(reported_demand_.refusal_count, frames.demand.refusal_count)};
+    if (has_new_refusal) {
+      usage_.demand.AddRefusals(
+          GetNow(), AdvanceCount(reported_demand_.refusal_count, frames.demand.refusal_count));
+    }
+    reported_demand_.open_count = std::max(reported_demand_.open_count, frames.demand.open_count);
     if (has_new_refusal && !IsOverloaded()) {
       HandleRefusalReport();
     }
@@ -423,9 +442,12 @@ void SessionAdmission::WriteFrame(const StreamMultiplexer::OpenCounts& counts, B
     limit.open_gap = std::min(open_gap_, 2 * limit.open_gap);
   }
   open_gap_ = limit.open_gap;
+  const uint64_t spare_count = limit.IsLimiting() ? CountSpareStreams() : 0;
+  is_share_exhausted_ = limit.IsLimiting() && spare_count == 0;
+  limit.share_open_count = spare_count > 0 ? counts.total_count + spare_count : 0;
   limit.lateness = std::max(
       {node_.context_.load.GetLateness(now),
-       limit.bottleneck == Bottleneck::kRoute ? Duration() : limit.pause,
+       limit.bottleneck == Bottleneck::kRoute || spare_count > 0 ? Duration() : limit.pause,
        limit.incast_delay > AdmissionController::kLongQueueWait ? limit.incast_delay : Duration()});
   if (limit.IsLimiting() || std::max(limit.lateness, limit.incast_delay) > Duration::zero()) {
     WriteOpenLimitFrame(limit, writer);
@@ -499,9 +521,10 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
                                  route.backlog_bytes > 0 &&
                                  now - backlog_start_time_ >= kMaxFirstHopWait &&
                                  outstanding_bytes > UploadWindow::kMinUploadBytes;
-  if (!is_relay_full && !is_first_hop_full &&
-      (route.is_relay_overdue ||
-       upload_window_.TryAdmit(now, outstanding_bytes, route.delivery_rate))) {
+  if ((!is_relay_full && !is_first_hop_full &&
+       (route.is_relay_overdue ||
+        upload_window_.TryAdmit(now, outstanding_bytes, route.delivery_rate))) ||
+      throttle_.IsWithinShare(now)) {
     return {};
   }
   if (is_first_hop_full) {
@@ -522,13 +545,24 @@ Result<> SessionAdmission::ApplyResponderLimits(const RouteState& route) {
 
 Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& counts,
                                        const RouteState& route) {
+  throttle_.SetOpenCount(counts.total_count);
+  Result<> result = is_opener_ ? ApplyResponderLimits(route) : Result<>();
+  if (result) {
+    result = ApplyOwnLimits(counts, route);
+  }
+  if (result) {
+    AddAdmittedStream();
+  } else {
+    usage_.demand.AddRefusals(GetNow(), 1);
+  }
+  return result;
+}
+
+Result<> SessionAdmission::ApplyOwnLimits(const StreamMultiplexer::OpenCounts& counts,
+                                          const RouteState& route) {
   const Instant now = GetNow();
   AdmissionController::Arrival arrival;
-  if (is_opener_) {
-    if (Result<> result = ApplyResponderLimits(route); !result) {
-      return result;
-    }
-  } else {
+  if (!is_opener_) {
     node_.openers_.AddStream(now, opener_);
     open_gap_ = node_.AssignGap();
     internal_count_ = counts.internal_count;
@@ -548,12 +582,50 @@ Result<> SessionAdmission::AdmitStream(const StreamMultiplexer::OpenCounts& coun
   link.is_relay_full = route.relay_incast_delay > Duration::zero();
   if (relay_ != nullptr && relay_sender_.is_exempt && backlog_bytes_ <= kMaxFlightBytes) {
     relay_->AddExemptStream();
-  } else if (relay_ != nullptr && !relay_->TryAdmit(arrival, route.base_rtt, link,
-                                                    is_opener_ ? nullptr : &relay_sender_.opener)) {
+  } else if (relay_ != nullptr &&
+             !relay_->TryAdmit(arrival, route.base_rtt, link, relay_sender_, is_opener_)) {
     return MakeRefusal(relay_->GetController().GetOpenLimit(now));
   }
   arrival.refused_count = IsOverloaded() ? 0 : arrival.refused_count;
-  return node_.AdmitStream(arrival, is_opener_, route.base_rtt).map([this] { ++admitted_count_; });
+  return node_.AdmitStream(arrival, is_opener_, route.base_rtt, usage_);
+}
+
+void SessionAdmission::AddAdmittedStream() {
+  const Instant now = GetNow();
+  ++admitted_count_;
+  usage_.demand.AddAdmission(now);
+  node_.uplink_share_.AddStream(now, usage_.uplink);
+  node_.downlink_share_.AddStream(now, usage_.downlink);
+  node_.cpu_share_.AddStream(now, usage_.cpu);
+  node_.cpu_share_.AddBytes(now, usage_.cpu, kCpuStreamSize);
+  if (relay_ != nullptr) {
+    relay_->GetShare().AddStream(now, relay_sender_.usage);
+  }
+}
+
+RecentOpeners::Opener SessionAdmission::CreateOpener() {
+  return {.send_limit = send_frame_,
+          .has_regained_share = [this] { return is_share_exhausted_ && CountSpareStreams() > 0; }};
+}
+
+uint64_t SessionAdmission::CountSpareStreams() const {
+  const Instant now = GetNow();
+  // The route has no other member.
+  if (route_.GetOpenLimit(now).IsLimiting()) {
+    return 0;
+  }
+  uint64_t count = std::numeric_limits<uint32_t>::max();
+  const auto apply_share = [&](bool is_overloaded, FairShare& share,
+                               const FairShare::Member& usage) {
+    count = is_overloaded ? std::min(count, share.CountSpareStreams(now, usage)) : count;
+  };
+  apply_share(node_.uplink_.IsOverloaded(now), node_.uplink_share_, usage_.uplink);
+  apply_share(node_.downlink_.IsOverloaded(now), node_.downlink_share_, usage_.downlink);
+  apply_share(node_.GetCpuLimit().IsLimiting(), node_.cpu_share_, usage_.cpu);
+  if (relay_ != nullptr) {
+    apply_share(IsLimitedByRelay(), relay_->GetShare(), relay_sender_.usage);
+  }
+  return count;
 }
 
 Duration SessionAdmission::GetUploadWait() const {
@@ -566,7 +638,9 @@ bool SessionAdmission::IsLimitedByRelay() const {
 }
 
 bool SessionAdmission::IsOverloaded() const {
-  return route_.IsOverloaded(GetNow()) || IsLimitedByRelay();
+  return route_.IsOverloaded(GetNow()) ||
+         (IsLimitedByRelay() &&
+          relay_->GetShare().CountSpareStreams(GetNow(), relay_sender_.usage) == 0);
 }
 
 bool SessionAdmission::IsGapped() const {

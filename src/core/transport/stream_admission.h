@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "link/link_context.h"
 #include "overload/admission_controller.h"
+#include "overload/fair_share.h"
 #include "overload/gap_controller.h"
 #include "overload/open_throttle.h"
 #include "overload/recent_openers.h"
@@ -33,10 +34,19 @@ class NodeAdmission {
   using Arrival = AdmissionController::Arrival;
   using Sample = AdmissionController::Sample;
 
+  // One session's part of each bottleneck.
+  struct Usage {
+    DemandMeter demand;
+    FairShare::Member uplink{demand};
+    FairShare::Member downlink{demand};
+    FairShare::Member cpu{demand};
+  };
+
   AdmissionController CreateController(Bottleneck bottleneck) const {
     return AdmissionController(bottleneck, context_.tuning.queue_time_admission);
   }
-  Result<> AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt);
+  Result<> AdmitStream(const Arrival& arrival, bool is_own_stream, Duration rtt,
+                       const Usage& usage);
   // The strictest of the three.
   OpenLimitFrame GetOpenLimit() const;
   Duration GetAnnouncedIncastDelay() const;
@@ -50,7 +60,7 @@ class NodeAdmission {
   Sample SampleDownlink() const;
   Sample SampleCpu(const Sample& uplink);
   // Returns false if the LoadShedder, or the backlog of replies, refuses the stream.
-  bool TryPassShedder(const Arrival& arrival);
+  bool TryPassShedder(const Arrival& arrival, const Usage& usage);
   OpenLimitFrame GetCpuLimit() const;
   double GetUplinkQueuedBytes() const;
   Instant GetNow() const { return context_.runtime.GetNow(); }
@@ -74,6 +84,9 @@ class NodeAdmission {
   AdmissionController uplink_ = CreateController(Bottleneck::kUplink);
   AdmissionController downlink_ = CreateController(Bottleneck::kDownlink);
   AdmissionController cpu_ = CreateController(Bottleneck::kCpu);
+  FairShare uplink_share_;
+  FairShare downlink_share_;
+  FairShare cpu_share_;
   GapController downlink_gap_;
   // Counts the streams that openers have refused for their UploadWindow.
   ExponentialMovingSum window_refusals_;
@@ -189,6 +202,11 @@ class SessionAdmission {
   void RecordUploadWait(Duration wait);
   void ReportRefusals(Duration min_interval);
   bool IsLimitedByRelay() const;
+  // Returns how many further streams are within this session's share of each limiting bottleneck.
+  uint64_t CountSpareStreams() const;
+  Result<> ApplyOwnLimits(const StreamMultiplexer::OpenCounts& counts, const RouteState& route);
+  void AddAdmittedStream();
+  RecentOpeners::Opener CreateOpener();
   Result<> ApplyResponderLimits(const RouteState& route);
 
   NodeAdmission& node_;
@@ -199,6 +217,7 @@ class SessionAdmission {
   double requeued_bytes_ = 0;
   double sent_bytes_ = 0;
   RateMeter send_rate_{300ms};
+  NodeAdmission::Usage usage_;
   Instant backlog_start_time_;
   Instant route_change_time_ = kDistantPast;
   // At the opener.
@@ -212,14 +231,17 @@ class SessionAdmission {
   DemandFrame reported_demand_;
   DemandFrame counted_demand_;
   uint64_t internal_count_ = 0;
-  RecentOpeners::Opener opener_{.send_limit = send_frame_};
+  // The last frame had a limit, and no room in the share.
+  bool is_share_exhausted_ = false;
+  RecentOpeners::Opener opener_ = CreateOpener();
   Duration open_gap_{};
   ServiceRateMeter send_meter_;
   AdmissionController route_ = node_.CreateController(Bottleneck::kRoute);
   std::optional<NodeId> relay_id_;
   // Null on the direct path.
   std::shared_ptr<RelayAdmission> relay_;
-  RelayAdmission::Sender relay_sender_{.opener = {.send_limit = send_frame_}};
+  RelayAdmission::Sender relay_sender_{.opener = CreateOpener(),
+                                       .usage = FairShare::Member(usage_.demand)};
   std::optional<Delivery> last_delivery_;
 };
 

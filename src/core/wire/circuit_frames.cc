@@ -32,6 +32,8 @@ constexpr uint8_t kMirrorFlag = 8;
 
 constexpr Duration kAckDelayUnit = 64us;
 constexpr uint64_t kMaxAckDelayUnits = 1 << 20;
+// In an open limit's bottleneck byte. A late node adds that frame to most packets, without a share.
+constexpr uint8_t kHasShareFlag = 0x80;
 constexpr Duration kOpenGapUnit = 100us;
 constexpr double kOpenFractionUnit = 1.0 / 255;
 
@@ -118,15 +120,18 @@ RepairFrame ReadRepairFrame(uint64_t packet_number, ByteReader& reader) {
 
 OpenLimitFrame ReadOpenLimitFrame(ByteReader& reader) {
   const double open_fraction = reader.ReadU8() * kOpenFractionUnit;
+  const uint8_t code = reader.ReadU8();
   // A bottleneck of a later release counts as kCpu, which all sessions share.
-  const Bottleneck bottleneck = std::min(Bottleneck{reader.ReadU8()}, Bottleneck::kCpu);
+  const Bottleneck bottleneck =
+      std::min(static_cast<Bottleneck>(code & ~kHasShareFlag), Bottleneck::kCpu);
   return {open_fraction,
           bottleneck,
           DecodeRate(reader.ReadU16()),
           DecodeDelay(reader.ReadU8()),
           DecodeDelay(reader.ReadU8()),
           reader.ReadU16() * kOpenGapUnit,
-          DecodeDelay(reader.ReadU8())};
+          DecodeDelay(reader.ReadU8()),
+          (code & kHasShareFlag) != 0 ? reader.ReadVarint() : 0};
 }
 
 }  // namespace
@@ -189,12 +194,16 @@ void WriteOpenLimitFrame(const OpenLimitFrame& limit, ByteWriter& writer) {
   writer.WriteU8(kOpenLimit);
   writer.WriteU8(
       static_cast<uint8_t>(std::max(1.0, std::round(limit.open_fraction / kOpenFractionUnit))));
-  writer.WriteU8(static_cast<uint8_t>(limit.bottleneck));
+  const bool has_share = limit.share_open_count > 0;
+  writer.WriteU8(static_cast<uint8_t>(limit.bottleneck) | (has_share ? kHasShareFlag : 0));
   writer.WriteU16(EncodeRate(limit.capacity));
   writer.WriteU8(EncodeDelay(limit.pause));
   writer.WriteU8(EncodeDelay(limit.lateness));
   writer.WriteU16(static_cast<uint16_t>(std::min<int64_t>(limit.open_gap / kOpenGapUnit, 0xffff)));
   writer.WriteU8(EncodeDelay(limit.incast_delay));
+  if (has_share) {
+    writer.WriteVarint(limit.share_open_count);
+  }
 }
 
 void WriteDemandFrame(const DemandFrame& demand, ByteWriter& writer) {

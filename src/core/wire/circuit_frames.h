@@ -108,6 +108,9 @@ struct OpenLimitFrame {
   Duration open_gap{};
   // The queue of a long incast at the responder, or zero. See IncastMonitor.
   Duration incast_delay{};
+  // The limit does not apply until the opener's DemandFrame::open_count reaches this. See
+  // FairShare.
+  uint64_t share_open_count = 0;
 
   bool IsLimiting() const {
     return open_fraction < 1 || std::max(pause, open_gap) > Duration::zero();

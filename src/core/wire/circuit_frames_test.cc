@@ -108,6 +108,16 @@ TEST(CircuitFramesTest, AdmissionFramesRoundTrip) {
   EXPECT_EQ(Parse(plaintext).value().open_limit.value().bottleneck, Bottleneck::kCpu);
 }
 
+TEST(CircuitFramesTest, OpenLimitCarriesAShare) {
+  Bytes plaintext;
+  ByteWriter writer(plaintext);
+  WriteOpenLimitFrame({.bottleneck = Bottleneck::kDownlink, .share_open_count = 900}, writer);
+
+  const OpenLimitFrame limit = Parse(plaintext).value().open_limit.value();
+  EXPECT_EQ(limit.bottleneck, Bottleneck::kDownlink);
+  EXPECT_EQ(limit.share_open_count, 900);
+}
+
 TEST(CircuitFramesTest, AckKeepsItsHighestRangesWithinTheSizeLimit) {
   CheckProperty([](TestValues& values) {
     AckFrame ack = DrawAck(values, Priority::kBulk);
