@@ -8,7 +8,6 @@
 
 **Fix.** A record of 0.3.0 follows the office that it names, if that forwards another origin. Equal file times suffice if the copy's origin forwards the offer, or no longer offers the share and all offices agree.
 
-**Cost.** In those cases, a late upload of an old build with fixed times passes for a new one, as in 0.3.0. A rollback after a move is still refused, also as in 0.3.0:
-a restarted home may not yet know all offices, so an origin's absence from the list is too weak a reason to take a build that the copy has replaced.
+**Cost.** In those cases, a late upload of an old build with fixed times passes for a new one, as in 0.3.0. A rollback after a move was [fixed later](bug_restored_share_published_by_any_change.md).
 
-**Test.** `test_build_with_fixed_times_follows_a_move_of_the_origin` and `test_record_of_release_0_3_0_follows_the_office_that_it_took_for_the_origin`. `test_rollback_follows_a_move_of_the_origin` is an expected failure.
+**Test.** `test_build_with_fixed_times_follows_a_move_of_the_origin` and `test_record_of_release_0_3_0_follows_the_office_that_it_took_for_the_origin`.

@@ -14,9 +14,7 @@ a home that mirrored an office stayed on a withdrawn build, with `paris lags`.
 
 **Cost.** Eight bytes in each publication and in the scan clock's file. Only the last backup time is kept: a second restore, from a backup made after the first, hides the first loss from a mirror of a path inside an office's copy.
 
-**Open.** If the copy's build was really lost, a mirror of a path inside an office's copy still refuses older files, even if they were published on purpose. The origin has a history of the whole share only,
-and the office rewrites no equal entry, so a confirmation of `latest` looks like an upload elsewhere. Undoing the rule would let any upload roll those mirrors back silently. That is worse than a refusal which
-fails the health check and ends with the next build. `test_confirmation_of_a_restored_build_passes_a_mirror_of_the_whole_share` is an expected failure.
+**Later.** A mirror of a path inside an office's copy still refused a confirmation. [Epochs](mirror_epochs.md) fixed that, and replaced the backup time.
 
 **Tests.** `test_filtered_chain_follows_the_confirmation_of_a_restored_build`, `test_filtered_chain_follows_a_rollback_after_a_moved_state_dir`,
 `test_put_of_an_older_build_passes_an_office_after_a_moved_state_dir` and `PublicationOrderTest.NewStorageIsTrustedIfItsBackupIsAsRecentAsTheCopy`.

@@ -86,10 +86,7 @@ The survey was not measured at scale.
   Both histories leave the same bytes, times and lists at all three nodes, so no rule is both safe and live for files that are placed without the daemon. Going back is not forced: waiting would be safe, and taking Y is our choice.
   Waiting would stop every `any:` mirror whose offices get their builds by `cp` or an unpacked archive, for as long as the office of its copy is down, to guard against an old build that is copied in later than a new one.
 - **A rollback that nobody watched** is invisible to every design only if its changes cancel out while the daemon is stopped and leave no stamp. We first claimed more, and a review refuted that: a `put` passes through the daemon,
-  a moved symlink has a new time, and a daemon could scan without a subscriber. Within one origin, the scan clock now orders such a rollback. **Open:** at a new or independent origin, it passes for a late upload.
+  a moved symlink has a new time, and a daemon could scan without a subscriber. Within one origin, the scan clock now orders such a rollback. At an independent origin, it passes for a late upload.
 - **A share that is restored without its `state_dir`** is, for its daemon, the same as a rollback that keeps the old times.
-- [Five restores](bug_restored_state_got_a_new_scan_time.md) that we had listed here were fixed at the mirror. These parts of them remain:
-  - **A mirror of a whole share** follows any change in a restored share, and so gets its old `latest`. The origin's state is the same as if its owner had changed one path and moved the other back with its old times, and
-    a copy must equal one version. Refusing every update from new storage that makes an entry older would be safe; that was not built.
-  - **After a snapshot,** a mirror whose copy came from another history, as through such an office, has only the scan times. So has one whose origin had not yet scanned the restored state.
-  - **A rolled-back record** goes unnoticed for a lone file, and where the copy has no extended attributes.
+- **A rolled-back record** goes unnoticed for a lone file, and where the copy has no extended attributes.
+- The rules for restored origins, and the open case of a new origin, have been [replaced by epochs](mirror_epochs.md).

@@ -1,6 +1,6 @@
 """`any:` mirrors under random builds, rollbacks, restores, reloads and failovers.
 
-VANTAGE_MIRROR_SEEDS=N runs N seeds. A seed selects the steps, but not their interleaving.
+VANTAGE_MIRROR_SEEDS=FIRST:END selects other seeds. They select the steps, not their interleaving.
 """
 
 import contextlib
@@ -10,13 +10,16 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cluster import wait_until
 from shares import add_share, update_share, write_texts
+from test_mirror_restore import move_state_directory
 from test_mirrors import format_hours, get_mirror, set_mirror
 
 STEP_COUNT = 40
+SEEDS = range(*map(int, os.environ.get("VANTAGE_MIRROR_SEEDS", "0:1").split(":")))
 
 
 def find_regression(events):
@@ -55,7 +58,7 @@ class Campaign:
             set_mirror(node, self.shares[node] / path, f"london:builds/{path}", delete=True)
         self.copies = {home: set_mirror(home, cluster.directory / home.name, "any:builds/latest",
                                         delete=True) for home in self.homes}
-        for build in range(1, STEP_COUNT + 3):
+        for build in range(1, STEP_COUNT + 4):
             write_texts(self.shares[london] / str(build),
                         dict.fromkeys(("a", "logs", "saves"), str(build)))
         self.events = []
@@ -73,7 +76,6 @@ class Campaign:
     def publish(self, build):
         self.events.append((None, build))
         self.is_origin_restored = False
-        # Any other change would publish the whole state of a restored share.
         link = self.shares[self.london].with_name("next")
         link.symlink_to(build)
         link.replace(self.shares[self.london] / "latest")
@@ -157,9 +159,63 @@ class Campaign:
                                for node in self.offices[1:] + self.homes), "all are current")
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("VANTAGE_MIRROR_SEEDS", 1))))
-def test_mirrors_keep_the_order_of_publication_and_converge(cluster, office, seed):
-    campaign = Campaign(cluster, office, seed)
+class RestoreCampaign(Campaign):
+    """Adds restores, snapshots and moves of the publisher, and uploads beside `latest`."""
+
+    def __init__(self, cluster, london, seed):
+        super().__init__(cluster, london, seed)
+        self.upload_count = 0
+
+    def upload_notes(self):
+        self.upload_count += 1
+        write_texts(self.shares[self.london], {"notes": str(self.upload_count)})
+
+    def restore_origin(self):
+        """A snapshot keeps the storage ID, and the trailer that tells a clock from its copy."""
+        is_snapshot = self.random.random() < 0.5
+        self.is_origin_restored = True
+        self.london.stop(signal.SIGKILL)
+        state, share = self.list_directories(self.london)
+        clock = state / "share-publications/clocks/builds"
+        for path in [share] if is_snapshot else [state, share]:
+            shutil.rmtree(path)
+            subprocess.run(["cp", "-a", f"{path}.backup", path], check=True)
+        for path in state.glob("share-publications/**/*") if is_snapshot else []:
+            old_path = Path(f"{state}.backup", path.relative_to(state))
+            if path == clock:
+                path.write_bytes(old_path.read_bytes()[:-16] + path.read_bytes()[-16:])
+            elif path.is_file():
+                path.write_bytes(old_path.read_bytes() if old_path.exists() else b"")
+        self.london.start()
+
+    def renew_backup(self):
+        for path in self.list_directories(self.london):
+            shutil.rmtree(f"{path}.backup")
+        self.back_up(self.london)
+
+    def move_state_directory(self):
+        self.london.stop()
+        move_state_directory(self.london)
+        self.london.start()
+
+    def run_step(self):
+        if self.random.random() < 0.6:
+            self.random.choice([self.upload_notes, self.upload_notes, self.restore_origin,
+                                self.restore_origin, self.renew_backup,
+                                self.move_state_directory])()
+        super().run_step()
+
+    def converge(self):
+        # A mirror of the whole share also waits for this file, if a restore has lost it.
+        self.upload_notes()
+        self.is_origin_restored = True
+        super().converge()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("campaign_class", [Campaign, RestoreCampaign])
+def test_mirrors_keep_the_order_of_publication_and_converge(cluster, office, campaign_class, seed):
+    campaign = campaign_class(cluster, office, seed)
     cluster.start()
     campaign.converge()
     for node in cluster.nodes:

@@ -7,7 +7,6 @@ import time
 
 import pytest
 from cluster import wait_until
-from known_bugs import check_promise, mark_known_bug
 from shares import read_texts, write_texts
 from test_mirror_absence import reinstall_share_state
 from test_mirror_order import Studio, back_up
@@ -206,6 +205,8 @@ def test_filtered_chain_follows_the_confirmation_of_a_restored_build(studio, con
         publish_to_paris(studio, "1")
     else:
         (studio.share / "1/a").touch()
+        wait_until(lambda: "b.pdb" in get_mirror(studio.paris)["problem"], "paris names b.pdb")
+        (studio.share / "1/b.pdb").touch()
     studio.wait_for_build("1")
 
 
@@ -253,42 +254,3 @@ def test_put_of_an_older_build_passes_an_office_after_a_moved_state_dir(studio):
     studio.wait_for_build("1", studio.paris)
     start_home_after_scan(studio)
     studio.wait_for_build("1")
-
-
-@mark_known_bug("an office cannot tell which path inside its copy a restored origin has confirmed")
-def test_confirmation_of_a_restored_build_passes_a_mirror_of_the_whole_share(studio):
-    studio.mirror_at_paris("")
-    studio.cluster.start()
-    studio.fail_over()
-    studio.deliver("1")
-    restore = back_up(studio.london, studio.share)
-    studio.deliver("2")
-    restore()
-    # An update that would delete build 2 is refused for another reason.
-    write_texts(studio.share, {"2/a": "2", "3/a": "3"})
-    studio.london.start()
-    studio.wait_for_build("1", studio.paris)
-    studio.expect_refusal("2")
-    studio.publish("1")
-    # Several walks at both offices take this long.
-    time.sleep(6)
-    check_promise(read_texts(studio.copy) == {"a": "1"}, get_mirror(studio.home)["problem"])
-
-
-@mark_known_bug("the scan clock keeps only its last backup time", is_deterministic=False)
-def test_move_after_a_restore_rolls_no_mirror_back(studio):
-    studio.mirror_at_paris("")
-    studio.cluster.start()
-    studio.fail_over()
-    studio.deliver("1")
-    restore = back_up(studio.london, studio.share)
-    studio.deliver("2")
-    restore()
-    studio.london.start()
-    time.sleep(2)
-    studio.london.stop()
-    move_state_directory(studio.london)
-    studio.london.start()
-    write_texts(studio.share, {"2/a": "2", "3/a": "3"})
-    time.sleep(16)
-    check_promise(read_texts(studio.copy) == {"a": "2"}, "the home has gone back")

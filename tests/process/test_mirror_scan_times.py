@@ -3,13 +3,11 @@
 import os
 import shutil
 import signal
-import struct
 import subprocess
 import time
 
 import pytest
 from cluster import wait_until
-from known_bugs import check_promise, mark_known_bug
 from shares import write_texts
 from test_mirror_order import ANY_SOURCE, Studio, back_up
 from test_mirror_updates import wait_for_running_update
@@ -46,19 +44,16 @@ def test_removed_exclude_pattern_fetches_its_files(studio):
 
 def test_history_from_a_clock_that_was_ahead_outranks_no_later_build(studio):
     studio.mirror_at_paris("")
+    # The program `faketime` would stay between the test and the daemon.
+    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
+                                      text=True).strip()
+    studio.london.start(["env", f"LD_PRELOAD={library}", "FAKETIME=+240",
+                         "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"],
+                        waits_until_ready=False)
     studio.cluster.start()
     studio.deliver("1")
     studio.wait_for_build("1", studio.paris)
     studio.london.stop()
-    [history] = [path for path in studio.london.state_directory.glob("share-publications/*")
-                 if path.is_file() and b"builds/latest" not in path.read_bytes()]
-    content = bytearray(history.read_bytes())
-    # The scan time is the first of the five numbers at the end.
-    offset = len(content) - 5 * 8
-    [scan_time_ns] = struct.unpack_from(">Q", content, offset)
-    assert abs(scan_time_ns - history.stat().st_mtime_ns) < 600e9
-    struct.pack_into(">Q", content, offset, scan_time_ns + 240 * 10**9)
-    history.write_bytes(content)
     studio.london.start()
     studio.deliver("2")
     studio.wait_for_build("2", studio.paris)
@@ -183,14 +178,36 @@ def test_build_with_fixed_times_follows_a_move_of_the_origin(studio):
     studio.wait_for_build("3")
 
 
-@mark_known_bug("an unwatched rollback at a new origin passes for a late upload")
 def test_rollback_follows_a_move_of_the_origin(studio):
     move_origin(studio)
     publish_build(studio.paris_share, "1", {})
     studio.home.start()
-    wait_until(lambda: "paris lags" in get_mirror(studio.home)["problem"]
-               or (studio.copy / "a").read_text() == "1", "the mirror has asked paris")
-    check_promise((studio.copy / "a").read_text() == "1", "the mirror refuses the rollback")
+    studio.wait_for_build("1")
+
+
+def test_rollback_follows_the_revocation_of_the_origin(studio):
+    studio.cluster.start()
+    studio.deliver("12")
+    studio.home.stop()
+    subprocess.run(["cp", "-aT", studio.share, studio.paris_share], check=True)
+    studio.open_paris()
+    studio.paris.run("ca", "revoke", "london", "--revoke-homes", "--dir",
+                     studio.cluster.ca_directory)
+    publish_build(studio.paris_share, "1", {})
+    studio.home.config["seeds"] = [studio.paris.config["listen"]]
+    studio.home.start()
+    studio.wait_for_build("1")
+
+
+def test_late_upload_is_no_rollback_while_the_origin_is_only_down(studio):
+    studio.cluster.start()
+    studio.deliver("12")
+    studio.home.stop()
+    studio.london.stop()
+    publish_build(studio.paris_share, "1", {"a": "1"})
+    studio.open_paris()
+    studio.home.start()
+    studio.expect_refusal("2")
 
 
 def test_record_of_release_0_3_0_follows_the_office_that_it_took_for_the_origin(studio):

@@ -1,6 +1,7 @@
 #include "daemon/transfer_commands.h"
 
 #include "daemon/json_values.h"
+#include "directory/directory.h"
 #include "node/node.h"
 #include "routing/router.h"
 
@@ -13,7 +14,10 @@ void AddTransferControlCommands(LocalApiServer& server, Node& node, transfer::Tr
     const auto get_name = [&](NodeId office) { return node.GetRouter().GetMemberName(office); };
     reply(NormalizeName(GetString(request, "service")).map([&](const std::string& service) {
       const OfficeRanking ranking = node.RankOffices(service);
-      json::object response{{"offices", ToJsonArray(ranking.offices, get_name)}};
+      json::object response{
+          {"offices", ToJsonArray(ranking.offices, get_name)},
+          {"known_offices",
+           ToJsonArray(node.GetRouter().GetDirectory().GetReplica().GetOffices(), get_name)}};
       if (!ranking.absence_status) {
         response["problem"] = ranking.absence_status.error().message;
       }

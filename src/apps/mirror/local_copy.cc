@@ -181,6 +181,13 @@ bool LocalCopy::Matches(const SourceIdentity& identity, EmptinessMarkers markers
           (*actual == *stored || StoreRecord(*actual)));
 }
 
+Result<Manifest> LocalCopy::ListEntries() {
+  Record record;
+  return IsMissingPath(mirror_.path) || IsCopyEmpty(mirror_) == true
+             ? Manifest()
+             : HashCopy(record, EmptinessMarkers::kIgnore);
+}
+
 std::optional<Publication> LocalCopy::DescribeContent() {
   if (IsMissingPath(mirror_.path) || IsCopyEmpty(mirror_) == true) {
     return std::nullopt;
@@ -265,19 +272,34 @@ bool LocalCopy::HasRecordedVersion(const Version& version) const {
 
 Result<> LocalCopy::RecordReplacement(const SourceStorage& storage) const {
   ASSIGN_OR_RETURN(const bool is_new_storage, IsNewStorage(storage));
-  ASSIGN_OR_RETURN(std::optional<FillRecord> record, FillRecord::Load(mirror_, state_directory_));
-  const uint64_t id = storage.id | SourceStorage::kVerifiedBit;
-  return is_new_storage && record && std::exchange(record->replacement_id, id) != id
-             ? record->Store(mirror_, state_directory_)
-             : Result<>();
+  ASSIGN_OR_RETURN(const std::optional<FillRecord> stored,
+                   FillRecord::Load(mirror_, state_directory_));
+  if (!stored) {
+    return {};
+  }
+  FillRecord record = *stored;
+  if (is_new_storage) {
+    record.replacement_id = storage.id | SourceStorage::kVerifiedBit;
+  }
+  // RecordFill() draws the next ID.
+  if (mirror_.deletes_extra_entries || !CheckCopyIsFilled(mirror_, state_directory_, "")) {
+    record.accumulation_id = 0;
+  }
+  return record == stored ? Result<>() : record.Store(mirror_, state_directory_);
 }
 
 Result<DeletionGuard> LocalCopy::SelectDeletionGuard(const SourceStorage& storage) const {
   ASSIGN_OR_RETURN(const bool is_new_storage, IsNewStorage(storage));
+  ASSIGN_OR_RETURN(const std::optional<FillRecord> record,
+                   FillRecord::Load(mirror_, state_directory_));
   if (mirror_.allows_empty_source) {
     return DeletionGuard::kNone;
   }
-  return is_new_storage ? DeletionGuard::kNewStorage : DeletionGuard::kEmptySource;
+  // No loss at the origin removes a file from a copy without `delete`.
+  const bool has_had_files =
+      record && storage.copy_id != 0 && record->source_copy_id == storage.copy_id;
+  return is_new_storage && !has_had_files ? DeletionGuard::kNewStorage
+                                          : DeletionGuard::kEmptySource;
 }
 
 Result<> LocalCopy::RecordFill(const SourceStorage& storage, FillKind kind) const {
@@ -288,7 +310,7 @@ Result<> LocalCopy::RecordFill(const SourceStorage& storage, FillKind kind) cons
   const SourceStorage verified{storage.name, storage.id | SourceStorage::kVerifiedBit};
   if (storage.id != 0 &&
       (std::ranges::count(record.storages, storage.name, &SourceStorage::name) == 0 ||
-       (storage == verified && kind != FillKind::kDeletionsPending) ||
+       (storage.id == verified.id && kind != FillKind::kDeletionsPending) ||
        mirror_.allows_empty_source)) {
     std::erase_if(record.storages, [&](const SourceStorage& known) {
       return kind != FillKind::kUnchanged && known.name == storage.name && known != verified;
@@ -301,6 +323,14 @@ Result<> LocalCopy::RecordFill(const SourceStorage& storage, FillKind kind) cons
       record.storages.push_back(verified);
     }
   }
+  if (kind == FillKind::kDeletionsPending) {
+    record.source_copy_id = record.source_copy_id == storage.copy_id ? storage.copy_id : 0;
+  } else if (kind == FillKind::kUpdated || storage.copy_id != 0) {
+    record.source_copy_id = storage.copy_id;
+  }
+  if (!mirror_.deletes_extra_entries && record.accumulation_id == 0) {
+    record.accumulation_id = GetNativeFileSystem().DrawRandom() | 1;
+  }
   return record == stored ? Result<>() : record.Store(mirror_, state_directory_);
 }
 
@@ -312,7 +342,11 @@ PublicationRecord LocalCopy::LoadAttachedRecord() const {
       .value_or(PublicationRecord());
 }
 
-void LocalCopy::AttachRecord(const PublicationRecord& record) const {
+void LocalCopy::AttachRecord(PublicationRecord record) const {
+  // ext4 has one block for all attributes.
+  if (record.publication) {
+    record.publication->changes.clear();
+  }
   if (const Result<DirectoryPointer> root = OpenRoot()) {
     (*root)->WriteAttribute(kRecordAttributeName, record.Encode());
   }

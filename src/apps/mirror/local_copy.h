@@ -38,6 +38,8 @@ class LocalCopy {
   bool MayMatch(const SourceIdentity& identity) const;
   bool Matches(const SourceIdentity& identity,
                EmptinessMarkers markers = EmptinessMarkers::kRefuse);
+  // Hashes the copy. The result is empty if that is missing.
+  Result<Manifest> ListEntries();
   // Returns the version and the times of a copy whose origin is unknown, or nothing if it is empty.
   std::optional<Publication> DescribeContent();
   // Call it after a transfer has committed `manifest` without failures. Records nothing if another
@@ -45,7 +47,8 @@ class LocalCopy {
   Result<> RecordMatch(const SourceIdentity& identity, const Manifest& manifest);
   // True if the copy had `version`, and thus no extra entry, when it was last hashed.
   bool HasRecordedVersion(const Version& version) const;
-  // Sets FillRecord::replacement_id if `storage` is new.
+  // Call it before an update. It sets FillRecord::replacement_id if `storage` is new, and
+  // FillRecord::accumulation_id.
   Result<> RecordReplacement(const SourceStorage& storage) const;
   // True if the copy has followed another storage of the origin of `storage`.
   Result<bool> IsNewStorage(const SourceStorage& storage) const;
@@ -57,7 +60,7 @@ class LocalCopy {
   // The record of the last update is also an attribute of the copy's root, which a rollback of
   // `state_dir` does not reach. It is empty for a lone file, and without extended attributes.
   PublicationRecord LoadAttachedRecord() const;
-  void AttachRecord(const PublicationRecord& record) const;
+  void AttachRecord(PublicationRecord record) const;
   // Needs no source. A copy that has been restored or moved whole becomes filled and unmarked
   // again. Otherwise its empty parts are marked as incomplete, for the readers that cannot see the
   // fill record: a `put`, and the shares of other daemons.

@@ -13,7 +13,6 @@
 #include "transfer/interruptible_sleep.h"
 #include "transfer/office_selection.h"
 #include "transfer/result_macros.h"
-#include "transfer/transfer_client.h"
 
 namespace vantage::transfer {
 namespace {
@@ -36,12 +35,6 @@ Duration DrawRetryDelay(int failure_count, Duration maximum) {
   std::random_device random;
   return Scale(std::min<Duration>(500ms * (1 << failure_count), maximum),
                std::uniform_real_distribution(0.5)(random));
-}
-
-SourceStorage GetStorage(const Publication& publication) {
-  const std::string& path = publication.origin_path;
-  return {fmt::format("{}:{}", publication.origin_node, path.substr(0, path.find('/'))),
-          publication.storage_id};
 }
 
 }  // namespace
@@ -116,6 +109,11 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
   const auto list_nodes = [&] {
     return ListSourceNodes(client, mirror_.from).value_or(std::vector{node});
   };
+  const PublicationTracker::Queries queries{
+      .list_nodes = list_nodes,
+      .has_retired = std::bind_front(&Mirror::HasRetired, this, std::ref(client)),
+      .get_other_offers = [this] { return survey_.GetPastOffers(); },
+      .fetch_manifest = std::bind_front(&Mirror::FetchManifest, this, node)};
   // An outage of the stream has replaced the status, but must not shorten the delay of an update.
   if (checked_identity_ && copy_.MayMatch(*checked_identity_)) {
     checked_identity_.reset();
@@ -129,7 +127,7 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
     if (!state.publication && state.problem.empty()) {
       continue;
     }
-    const Result<Publication> next = SelectPublication(watch, list_nodes);
+    const Result<Publication> next = SelectPublication(watch, queries);
     if (!next) {
       RETURN_IF_ERROR(list_nodes() != std::vector{node} ? tl::unexpected(next.error())
                                                         : Result<>());
@@ -137,8 +135,8 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
       checked_identity_.reset();
       RETURN_IF_ERROR(tracker_.Load());
     } else if (next->identity != checked_identity_ || ReadMonotonicClock() >= check_time_ ||
-               GetStorage(*state.publication) != checked_storage_) {
-      checked_storage_ = GetStorage(*state.publication);
+               state.publication->GetStorage() != checked_storage_) {
+      checked_storage_ = state.publication->GetStorage();
       const Result<> status = CheckCopy(watch, *next);
       if (!status && IsSourceError(status.error()) &&
           (update_failure_count_ <= kMaxFailoverCount || !IsPermanentError(status.error())) &&
@@ -152,20 +150,29 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
   }
 }
 
+bool Mirror::HasRetired(client::Client& client, const std::string& office) const {
+  if (HasOfficeWithdrawnShare(client, office, mirror_.from.share)) {
+    return true;
+  }
+  // Just after a start, an office can be unknown although it exists.
+  const Result<> status = SourceWatch::Run(client, office, mirror_, stop_.get_token(),
+                                           [](SourceWatch&) { return Result<>(); });
+  return !status && status.error().code == ErrorCode::kUnknownNode;
+}
+
 Result<Publication> Mirror::SelectPublication(const SourceWatch& watch,
-                                              const PublicationTracker::NodeLister& list_nodes) {
+                                              const PublicationTracker::Queries& queries) {
   const std::string& node = watch.GetNode();
   const SourceState& state = watch.GetState();
   if (!state.problem.empty()) {
     return MakeError(ErrorCode::kIo, "{}: {}", node, MaskUnprintable(state.problem));
   }
-  ASSIGN_OR_RETURN(Publication next,
-                   tracker_.SelectSuccessor(node, *state.publication, list_nodes));
-  const SourceStorage storage = GetStorage(*state.publication);
+  ASSIGN_OR_RETURN(Publication next, tracker_.SelectSuccessor(node, *state.publication, queries));
+  const SourceStorage storage = state.publication->GetStorage();
   // The update reports a damaged record.
   const bool is_new_storage = copy_.IsNewStorage(storage).value_or(true);
   // The mirrors of this copy get that ID, and the copy may have files that the storage lacks.
-  if (GetStorage(next).name == storage.name) {
+  if (next.GetStorage().name == storage.name) {
     const Version& version = next.identity.version;
     const bool may_have_extra_entries =
         !mirror_.deletes_extra_entries &&
@@ -173,6 +180,7 @@ Result<Publication> Mirror::SelectPublication(const SourceWatch& watch,
     next.storage_id = is_new_storage || may_have_extra_entries
                           ? storage.id & ~SourceStorage::kVerifiedBit
                           : storage.id;
+    next.accumulating_copy_id = storage.copy_id;
   }
   const bool is_stuck = state.is_stale || (is_new_storage && update_failure_count_ > 0);
   survey_.SetFollowedNode(node, is_stuck);
@@ -181,7 +189,7 @@ Result<Publication> Mirror::SelectPublication(const SourceWatch& watch,
   if (is_stuck) {
     for (const auto& [other_node, offer] : survey_.GetOffers()) {
       if (other_node != node && IsStrictlyLater(offer, next, ReadWallClockNs()) &&
-          std::ranges::count(list_nodes(), other_node) != 0) {
+          std::ranges::count(queries.list_nodes(), other_node) != 0) {
         return MakeError(ErrorCode::kIo, "{} lags behind {}, because {}", node, other_node,
                          state.is_stale ? "its mirror is failing" : "its source is on new storage");
       }
@@ -223,7 +231,7 @@ Result<> Mirror::CheckCopy(SourceWatch& watch, const Publication& next) {
 
 Result<> Mirror::AcceptPublication(SourceWatch& watch, const Publication& next) {
   ASSIGN_OR_RETURN(const DirectoryPointer volume, copy_.PinVolume());
-  const SourceStorage storage = GetStorage(*watch.GetState().publication);
+  const SourceStorage storage = watch.GetState().publication->GetStorage();
   RETURN_IF_ERROR(copy_.RecordReplacement(storage));
   if (copy_.Matches(next.identity)) {
     RETURN_IF_ERROR(tracker_.RecordCopy(next));
@@ -249,11 +257,35 @@ bool Mirror::IsSuperseded(const Publication& next, const SourceState& state) con
          std::ranges::count(next.ancestors, state.publication->identity.version) != 0;
 }
 
+TransferOptions Mirror::CreateTransferOptions(const std::string& node) const {
+  return {.socket_path = config_.socket_path,
+          .cache_directory = config_.state_directory,
+          .remote = {node, mirror_.from.share, mirror_.from.path},
+          .local_path = copy_.GetTransferPath(),
+          .confinement_directory = mirror_.confinement_directory,
+          .exclude_patterns = mirror_.exclude_patterns,
+          .retry_timeout = 0s,
+          .max_rate = mirror_.max_rate,
+          .stop_token = stop_.get_token(),
+          .is_volume_permanent = true,
+          .may_go_inside = false,
+          .retry_callback = [](const Error&) {}};
+}
+
+Result<Manifest> Mirror::FetchManifest(const std::string& node, const Version& version) const {
+  TransferOptions options = CreateTransferOptions(node);
+  options.is_dry_run = true;
+  options.source_version = version;
+  Progress progress;
+  ASSIGN_OR_RETURN(TransferResult result, RunTransfer(options, progress));
+  return std::move(result.manifest).value_or(Manifest());
+}
+
 Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   RETURN_IF_ERROR(CheckPath());
   const std::string& node = watch.GetNode();
   const SourceIdentity& identity = next.identity;
-  const SourceStorage storage = GetStorage(*watch.GetState().publication);
+  const SourceStorage storage = watch.GetState().publication->GetStorage();
   // The guard of an office that passes a publication on covers only the files that it had.
   ASSIGN_OR_RETURN(const DeletionGuard deletion_guard, copy_.SelectDeletionGuard(storage));
   // A repeated update keeps its problem until it makes progress.
@@ -280,44 +312,36 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   });
   const auto entry = log_->Begin(
       {"mirror", "get", node, JoinPath(mirror_.from.share, mirror_.from.path)}, progress);
-  const TransferOptions options{
-      .socket_path = config_.socket_path,
-      .cache_directory = config_.state_directory,
-      .remote = {node, mirror_.from.share, mirror_.from.path},
-      .local_path = copy_.GetTransferPath(),
-      .confinement_directory = mirror_.confinement_directory,
-      .exclude_patterns = mirror_.exclude_patterns,
-      .deletes_extra_entries = mirror_.deletes_extra_entries,
-      .deletion_guard = deletion_guard,
-      // The order of another version would be unknown.
-      .source_version = mirror_.from.IsAnycast() ? std::optional(identity.version) : std::nullopt,
-      // With any:, this failure lets another office continue.
-      .retry_timeout = mirror_.from.IsAnycast() ? 0s : 1h,
-      .max_rate = mirror_.max_rate,
-      .stop_token = stop.get_token(),
-      .is_volume_permanent = true,
-      .may_go_inside = false,
-      .retry_callback = [&](const Error& error) {
-        RecordFailure(error.ToString());
-        // Until a version is pinned, a retry could reach a node that has been restored meanwhile.
-        if (progress.total_file_count == 0) {
-          stop.request_stop();
-        }
-      }};
+  TransferOptions options = CreateTransferOptions(node);
+  options.deletes_extra_entries = mirror_.deletes_extra_entries;
+  options.deletion_guard = deletion_guard;
+  // The order of another version would be unknown, and so would the age of its entries.
+  if (mirror_.from.IsAnycast() || tracker_.HasDivergedUpdate()) {
+    options.source_version = identity.version;
+  }
+  // With any:, a failure lets another office continue.
+  options.retry_timeout = mirror_.from.IsAnycast() ? 0s : 1h;
+  options.stop_token = stop.get_token();
+  options.retry_callback = [&](const Error& error) {
+    RecordFailure(error.ToString());
+    // Until a version is pinned, a retry could reach a node that has been restored meanwhile.
+    if (progress.total_file_count == 0) {
+      stop.request_stop();
+    }
+  };
   const Result<TransferResult> result = RunTransfer(options, progress);
   monitor = {};
   superseded_count_ += !result && is_superseded ? 1 : 0;
   const Result<> status = result.and_then([&](const TransferResult& transferred) -> Result<> {
     const Result<> failures = CheckFailures(transferred.summary);
-    RETURN_IF_ERROR(tracker_.RecordCommit(/*has_failures=*/!failures));
+    // The source can have changed since `identity` was sent. Its next state then differs too.
+    const SourceIdentity committed{transferred.version, identity.attribute_digest};
+    RETURN_IF_ERROR(tracker_.RecordCommit(committed, /*has_failures=*/!failures));
     RETURN_IF_ERROR(RecordFill(storage, transferred.manifest.value().GetUnavailablePath()
                                             ? FillKind::kDeletionsPending
                                             : FillKind::kUpdated));
-    return failures.and_then([&] {
-      // The source can have changed since `identity` was sent. Its next state then differs too.
-      return copy_.RecordMatch({transferred.version, identity.attribute_digest},
-                               transferred.manifest.value());
-    });
+    return failures.and_then(
+        [&] { return copy_.RecordMatch(committed, transferred.manifest.value()); });
   });
   entry->Finish(status);
   return status.map([&] {

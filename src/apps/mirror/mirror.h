@@ -10,6 +10,7 @@
 #include "mirror/publication_tracker.h"
 #include "mirror/source_watch.h"
 #include "mirror/work_pacer.h"
+#include "transfer/transfer_client.h"
 #include "transfer/transfer_log.h"
 
 namespace vantage::transfer {
@@ -52,12 +53,17 @@ class Mirror {
   Error FollowAnyNode();
   // Returns when the stream fails, or when another node should be tried.
   Result<> FollowNode(client::Client& client, SourceWatch& watch);
+  // True if `office` is known to have removed the share, or to have left the mesh.
+  bool HasRetired(client::Client& client, const std::string& office) const;
   // Returns what to record for the state of `watch`, or why another node would be better.
   Result<Publication> SelectPublication(const SourceWatch& watch,
-                                        const PublicationTracker::NodeLister& list_nodes);
+                                        const PublicationTracker::Queries& queries);
   // Updates the copy if necessary. Sets `check_time_` and the status.
   Result<> CheckCopy(SourceWatch& watch, const Publication& next);
   Result<> AcceptPublication(SourceWatch& watch, const Publication& next);
+  // Those of every transfer from `node`. They delete nothing, and permit no retry.
+  TransferOptions CreateTransferOptions(const std::string& node) const;
+  Result<Manifest> FetchManifest(const std::string& node, const Version& version) const;
   Result<> UpdateCopy(SourceWatch& watch, const Publication& next);
   // True if the running update to `next` should yield to the present `state` of its source.
   bool IsSuperseded(const Publication& next, const SourceState& state) const;

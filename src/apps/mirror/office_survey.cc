@@ -55,6 +55,7 @@ void OfficeSurvey::QueryOffices(const std::string& followed_node, const std::sto
     if (state.publication) {
       const std::lock_guard lock(mutex_);
       offers_[watch.GetNode()] = *state.publication;
+      forgotten_nodes_.erase(watch.GetNode());
     }
     return {};
   };
@@ -74,10 +75,17 @@ void OfficeSurvey::SetFollowedNode(const std::string& node, bool is_stale) {
 
 void OfficeSurvey::ForgetOffer(const std::string& node) {
   const std::lock_guard lock(mutex_);
-  offers_.erase(node);
+  forgotten_nodes_.insert(node);
 }
 
 std::map<std::string, Publication> OfficeSurvey::GetOffers() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, Publication> offers = offers_;
+  std::erase_if(offers, [this](const auto& item) { return forgotten_nodes_.contains(item.first); });
+  return offers;
+}
+
+std::map<std::string, Publication> OfficeSurvey::GetPastOffers() const {
   const std::lock_guard lock(mutex_);
   return offers_;
 }

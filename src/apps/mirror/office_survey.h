@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <stop_token>
 
 #include "config/config.h"
@@ -25,6 +26,8 @@ class OfficeSurvey {
   void ForgetOffer(const std::string& node);
   // The latest publications, by node.
   std::map<std::string, Publication> GetOffers() const;
+  // As that, with the forgotten ones.
+  std::map<std::string, Publication> GetPastOffers() const;
 
  private:
   void QueryOffices(const std::string& followed_node, const std::stop_token& stop);
@@ -34,6 +37,7 @@ class OfficeSurvey {
   mutable std::mutex mutex_;
   std::pair<std::string, bool> followed_;
   std::map<std::string, Publication> offers_;
+  std::set<std::string> forgotten_nodes_;
 };
 
 }  // namespace vantage::transfer

@@ -85,10 +85,11 @@ Publication AppendPublication(const std::optional<Publication>& latest, Publicat
   if (scanned.identity == latest->identity && scanned.change_time_ns <= latest->change_time_ns) {
     Publication unchanged = *latest;
     unchanged.storage_id = scanned.storage_id;
-    unchanged.backup_time_ns = scanned.backup_time_ns;
+    unchanged.reset_time_ns = std::max(latest->reset_time_ns, scanned.reset_time_ns);
     return unchanged;
   }
-  scanned.scan_time_ns = std::max(scanned.scan_time_ns, latest->scan_time_ns + 1);
+  scanned.changes = MergeChanges(std::move(scanned.changes), latest->changes);
+  scanned.reset_time_ns = std::max(latest->reset_time_ns, scanned.reset_time_ns);
   scanned.ancestors = latest->ancestors;
   // Repetitions of one version must not displace the others.
   if (scanned.ancestors.empty() || scanned.ancestors.back() != latest->identity.version) {

@@ -39,7 +39,8 @@ class PublicationHistory {
 };
 
 // Returns the publication that follows `latest` once a scan has found `scanned`, which has no
-// ancestors. That is `latest` itself unless the content has changed or has been published again.
+// ancestors and only its own changes. That is `latest` itself unless the content has changed or has
+// been published again.
 Publication AppendPublication(const std::optional<Publication>& latest, Publication scanned);
 
 }  // namespace vantage::transfer

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/units.h"
-#include "transfer/fill_record.h"
 
 namespace vantage::transfer {
 namespace {
@@ -43,48 +42,51 @@ bool HasSameOrigin(const Publication& first, const Publication& second) {
   return first.origin_node == second.origin_node && first.origin_path == second.origin_path;
 }
 
-// True if one clock has set both scan times.
-bool HasComparableScanTimes(const Publication& first, const Publication& second, uint64_t now_ns) {
+// True if the origin of both has lost one of them, and one wall clock has set their times.
+bool HaveDiverged(const Publication& first, const Publication& second, uint64_t now_ns) {
   const uint64_t limit_ns = now_ns + kMaxClockError.count();
-  return HasSameOrigin(first, second) && (first.scan_time_ns != 0 || second.scan_time_ns != 0) &&
+  return HasSameOrigin(first, second) && !first.Follows(second) && !second.Follows(first) &&
          (first.scan_time_ns > limit_ns) == (second.scan_time_ns > limit_ns);
 }
 
-// A restored or reinstalled origin gives new scan times to states that nobody has published again.
-// True if `offered`, from the origin of `current`, may be such a state.
-bool MayBeRestoredState(const Publication& current, const Publication& offered,
-                        const OrderContext& context) {
+// What `offered` has from before this time can be from a backup that is older than `current`.
+uint64_t GetDivergenceTime(const Publication& current, const Publication& offered) {
+  return std::max(current.scan_time_ns, offered.reset_time_ns);
+}
+
+// True if anything in `offered`, whose origin has lost `current`, is more recent than that.
+bool HasLaterWrite(const Publication& current, const Publication& offered,
+                   const OrderContext& context) {
+  const uint64_t time_ns = GetDivergenceTime(current, offered);
+  const auto is_later = [&](const PathChange& change) { return change.time_ns > time_ns; };
+  // A deletion leaves no time, and a reinstalled origin discovers an old build anew.
+  const bool may_have_deletion =
+      offered.discovery_time_ns > time_ns &&
+      (!offered.ancestors.empty() || CountAlternations(current, offered.identity.version) == 1);
+  return offered.change_time_ns > time_ns || std::ranges::any_of(offered.changes, is_later) ||
+         (context.trusts_restored_origin && may_have_deletion);
+}
+
+// A process that is resumed from a snapshot of its memory continues its epoch if no clock shows
+// that. True if the history that has made `current` now lacks it.
+bool HasForgotten(const Publication& current, const Publication& offered) {
   const size_t current_count = CountAlternations(current, offered.identity.version);
-  const bool is_ancestor = current_count > 1;
-  // The history that has made `current` has lost it, as in a rollback to a snapshot.
-  if (offered.history_id != 0 && offered.history_id == current.history_id && is_ancestor &&
-      CountAlternations(offered, current.identity.version) <= current_count &&
-      offered.discovery_time_ns < current.discovery_time_ns) {
-    return true;
-  }
-  // The backup is at least as recent as `current`, as after a move of the state directory.
-  if (offered.backup_time_ns != 0 && current.scan_time_ns <= offered.backup_time_ns) {
-    return false;
-  }
-  // On new storage, only the origin's own history of the path can show a change since the restore.
-  const bool is_new_storage =
-      current.storage_id != 0 && offered.storage_id != 0 &&
-      (offered.storage_id ^ current.storage_id) > SourceStorage::kVerifiedBit;
-  const bool is_first = offered.ancestors.empty();
-  const bool lacks_history = is_first || offered.history_id == 0;
-  return is_new_storage &&
-         ((is_first && is_ancestor) || (lacks_history && !context.trusts_new_storage &&
-                                        offered.change_time_ns < current.change_time_ns));
+  return offered.history_id != 0 && offered.history_id == current.history_id && current_count > 1 &&
+         CountAlternations(offered, current.identity.version) <= current_count &&
+         offered.discovery_time_ns < current.discovery_time_ns;
 }
 
 bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
                        const OrderContext& context) {
+  if (HaveDiverged(current, offered, context.now_ns)) {
+    return HasLaterWrite(current, offered, context);
+  }
+  if (HasSameOrigin(current, offered) && (current.epoch_id != 0 || offered.epoch_id != 0) &&
+      (offered.Follows(current) || current.Follows(offered))) {
+    return offered.Follows(current) && !HasForgotten(current, offered);
+  }
   const size_t current_count = CountAlternations(current, offered.identity.version);
   const size_t offered_count = CountAlternations(offered, current.identity.version);
-  if (HasComparableScanTimes(current, offered, context.now_ns)) {
-    return offered.scan_time_ns >= current.scan_time_ns &&
-           !MayBeRestoredState(current, offered, context);
-  }
   if (context.has_named_source) {
     return !HasSameOrigin(current, offered) || offered_count > current_count || current_count == 1;
   }
@@ -97,13 +99,17 @@ bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
     return (!current.ancestors.empty() && !IsRepeated(current)) ||
            std::max(offered.discovery_time_ns, offered.change_time_ns) > current.change_time_ns;
   }
+  if (offered.change_time_ns <= current.change_time_ns) {
+    return false;
+  }
   // If neither origin has had the other's version, only the files can tell.
-  return current_count == 1 && offered.change_time_ns > current.change_time_ns &&
-         (offered.file_time_ns > current.file_time_ns ||
-          (offered.file_time_ns == current.file_time_ns && context.has_origin_retired));
+  return context.has_origin_retired ||
+         (current_count == 1 && !context.has_witness_of_reverse_order &&
+          offered.file_time_ns > current.file_time_ns);
 }
 
-// Adds the versions of `current` that the origin of `successor` has missed or forgotten.
+// Adds the versions and the epochs of `current` that the origin of `successor` has missed or
+// forgotten.
 Publication InheritAncestors(Publication successor, const Publication& current) {
   const std::vector<Version> known_versions = ListVersions(successor);
   std::vector<Version> ancestors = ListVersions(current);
@@ -112,6 +118,12 @@ Publication InheritAncestors(Publication successor, const Publication& current) 
   });
   successor.ancestors.insert(successor.ancestors.begin(), ancestors.begin(), ancestors.end());
   successor.DropOldestAncestors();
+  if (HasSameOrigin(successor, current)) {
+    std::vector<Epoch> epochs = current.earlier_epochs;
+    epochs.push_back({current.epoch_id, current.scan_time_ns});
+    std::erase_if(epochs, [&](const Epoch& epoch) { return epoch.id == successor.epoch_id; });
+    successor.earlier_epochs = MergeEpochs(std::move(epochs), successor.earlier_epochs);
+  }
   return successor;
 }
 
@@ -125,8 +137,9 @@ std::optional<Publication> ComputeSuccessor(const Publication& current, const Pu
                : std::nullopt;
   }
   if (HasSameOrigin(current, offered)) {
-    return offered.scan_time_ns > current.scan_time_ns ? InheritAncestors(offered, current)
-                                                       : current;
+    const bool is_later = !current.Follows(offered) &&
+                          (offered.Follows(current) || offered.scan_time_ns > current.scan_time_ns);
+    return is_later ? InheritAncestors(offered, current) : current;
   }
   // That origin may have yet to get the build that was rolled back.
   if (!context.has_named_source && IsRollback(current) && !IsRollback(offered)) {
@@ -138,6 +151,22 @@ std::optional<Publication> ComputeSuccessor(const Publication& current, const Pu
   successor.change_time_ns =
       current.origin_node.empty() ? offered.change_time_ns : current.change_time_ns;
   return successor;
+}
+
+std::optional<uint64_t> GetRequiredWriteTime(const Publication& current, const Publication& offered,
+                                             const OrderContext& context) {
+  const uint64_t time_ns = GetDivergenceTime(current, offered);
+  return offered.identity != current.identity && HaveDiverged(current, offered, context.now_ns) &&
+                 !context.trusts_restored_origin && FindChangeTime(offered.changes, "") <= time_ns
+             ? std::optional(time_ns)
+             : std::nullopt;
+}
+
+bool HasSeenInOrder(const Publication& witness, const Version& earlier, const Version& later) {
+  std::vector<Version> versions = ListVersions(witness);
+  std::erase_if(versions,
+                [&](const Version& version) { return version != earlier && version != later; });
+  return std::ranges::count(versions, earlier) != 0 && versions.back() != earlier;
 }
 
 bool IsStrictlyLater(const Publication& offered, const Publication& current, uint64_t now_ns) {

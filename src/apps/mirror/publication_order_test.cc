@@ -19,12 +19,21 @@ Publication Publish(const std::string& origin, std::string_view builds, uint64_t
     ++time_ns;
     latest = AppendPublication(latest, {.identity = {Version{static_cast<uint8_t>(build)}},
                                         .origin_node = origin,
+                                        .changes = {{"", time_ns}},
+                                        .epoch_id = 1,
                                         .scan_time_ns = time_ns,
                                         .discovery_time_ns = time_ns,
                                         .change_time_ns = time_ns,
                                         .storage_id = 1});
   }
   return latest.value_or(Publication());
+}
+
+// Returns `publication` from a later process, whose clock had reached `backup_time_ns`.
+Publication Restart(Publication publication, uint64_t backup_time_ns, uint64_t time_ns = kNowNs) {
+  publication.earlier_epochs.push_back({publication.epoch_id++, backup_time_ns});
+  publication.scan_time_ns = time_ns;
+  return publication;
 }
 
 Publication Follow(const Publication& current, const Publication& offered) {
@@ -61,31 +70,55 @@ TEST(PublicationOrderTest, RenewedStateIsRefusedOnlyIfItsOwnHistoryHasLostTheCop
   EXPECT_TRUE(IsTaken(current, renewed));
 }
 
-TEST(PublicationOrderTest, OlderFilesOnNewStorageNeedTheHistoryOfTheOriginOrConsent) {
+TEST(PublicationOrderTest, LaterEpochFollowsOnlyWhatItsClockHasKept) {
   const Publication current = Publish("london", "2");
-  Publication offered = Publish("london", "31", /*time_ns=*/10);
-  offered.scan_time_ns = kNowNs;
-  EXPECT_TRUE(IsTaken(current, offered));
-  offered.storage_id = 3;
-  EXPECT_FALSE(IsTaken(current, offered));
-  EXPECT_TRUE(ComputeSuccessor(current, offered, {.trusts_new_storage = true, .now_ns = kNowNs}));
-  offered.history_id = 1;
-  EXPECT_TRUE(IsTaken(current, offered));
-  offered.ancestors.clear();
-  EXPECT_FALSE(IsTaken(current, offered));
-  offered.change_time_ns = current.change_time_ns;
-  EXPECT_TRUE(IsTaken(current, offered));
+  const Publication old = Publish("london", "31", /*time_ns=*/10);
+  EXPECT_TRUE(IsTaken(current, Restart(old, current.scan_time_ns)));
+  EXPECT_TRUE(IsTaken(current, Restart(old, current.scan_time_ns, /*time_ns=*/1)));
+  EXPECT_FALSE(IsTaken(Restart(old, current.scan_time_ns, /*time_ns=*/1), current));
+  const Publication restored = Restart(old, current.scan_time_ns - 1);
+  EXPECT_FALSE(IsTaken(current, restored));
+  EXPECT_FALSE(IsTaken(current, Restart(restored, kNowNs)));
+  EXPECT_FALSE(
+      ComputeSuccessor(current, restored, {.trusts_restored_origin = true, .now_ns = kNowNs}));
 }
 
-TEST(PublicationOrderTest, NewStorageIsTrustedIfItsBackupIsAsRecentAsTheCopy) {
+TEST(PublicationOrderTest, OriginThatHasLostTheCopyNeedsLaterWrites) {
   const Publication current = Publish("london", "2");
-  Publication offered = Publish("london", "21", /*time_ns=*/10);
-  offered.scan_time_ns = kNowNs;
-  offered.storage_id = 3;
-  offered.backup_time_ns = current.scan_time_ns - 1;
-  EXPECT_FALSE(IsTaken(current, offered));
-  offered.backup_time_ns = current.scan_time_ns;
+  Publication offered = Restart(Publish("london", "1", /*time_ns=*/10), /*backup_time_ns=*/11);
+  offered.changes = {{"tools", 200}};
+  EXPECT_EQ(GetRequiredWriteTime(current, offered, {.now_ns = kNowNs}), current.scan_time_ns);
+  EXPECT_FALSE(
+      GetRequiredWriteTime(current, offered, {.trusts_restored_origin = true, .now_ns = kNowNs}));
+  offered.changes = {{"", 200}};
   EXPECT_TRUE(IsTaken(current, offered));
+  EXPECT_FALSE(GetRequiredWriteTime(current, offered, {.now_ns = kNowNs}));
+  // The lost state, from an office that still has it.
+  EXPECT_FALSE(IsTaken(offered, current));
+  offered.reset_time_ns = 200;
+  EXPECT_FALSE(IsTaken(current, offered));
+}
+
+TEST(PublicationOrderTest, OfficeVouchesForTheLostStatesUpToItsOwn) {
+  Publication offered = Restart(Publish("london", "1"), /*backup_time_ns=*/101);
+  offered.changes = {{"", 200}};
+  Publication forwarded = Follow(Publish("london", "123"), offered);
+  forwarded.changes.clear();
+  EXPECT_TRUE(IsTaken(Publish("london", "12"), forwarded));
+  EXPECT_FALSE(IsTaken(Publish("london", "1234"), forwarded));
+}
+
+TEST(PublicationOrderTest, CopyFromBeforeAllListedEpochsTakesOnlyALaterDiscovery) {
+  Publication offered = Publish("london", "3", /*time_ns=*/200);
+  offered.changes.clear();
+  offered.change_time_ns = 0;
+  offered.epoch_id = 2;
+  for (size_t index = 0; index < Epoch::kMaxCount; ++index) {
+    offered = Restart(offered, offered.scan_time_ns, offered.scan_time_ns + 1);
+  }
+  EXPECT_TRUE(IsTaken(Publish("london", "2"), offered));
+  offered.discovery_time_ns = 1;
+  EXPECT_FALSE(IsTaken(Publish("london", "2"), offered));
 }
 
 TEST(PublicationOrderTest, IndependentOriginsAreOrderedByTheirAncestors) {
@@ -116,6 +149,8 @@ TEST(PublicationOrderTest, UnrelatedVersionNeedsNewerFilesAndALaterPublication) 
   EXPECT_TRUE(IsTaken(Publish("london", "2"), offered));
   EXPECT_FALSE(IsTaken(Publish("london", "2", 300), offered));
   EXPECT_FALSE(IsTaken(Publish("london", "32"), offered));
+  EXPECT_FALSE(ComputeSuccessor(Publish("london", "2"), offered,
+                                {.has_witness_of_reverse_order = true, .now_ns = kNowNs}));
 }
 
 TEST(PublicationOrderTest, OriginWithTheSameVersionTakesOverUnlessItLacksARollback) {
@@ -128,7 +163,8 @@ TEST(PublicationOrderTest, OriginWithTheSameVersionTakesOverUnlessItLacksARollba
 
 TEST(PublicationOrderTest, WrongClockAtAnOriginBarsNoLaterBuild) {
   const Publication wrong = Publish("london", "12", kFutureNs);
-  const Publication later = Publish("london", "23");
+  Publication later = Publish("london", "23");
+  later.epoch_id = 2;
   const OrderContext context{.has_named_source = true, .now_ns = kNowNs};
   EXPECT_TRUE(ComputeSuccessor(wrong, later, context));
   EXPECT_TRUE(IsTaken(wrong, later));
@@ -137,9 +173,12 @@ TEST(PublicationOrderTest, WrongClockAtAnOriginBarsNoLaterBuild) {
 }
 
 TEST(PublicationOrderTest, OldBuildAtAReinstalledOriginIsNoRollback) {
-  Publication restored = Publish("london", "1", 200);
+  Publication restored = Publish("london", "1");
   Publication republished = Publish("london", "11", 200);
-  restored.storage_id = republished.storage_id = 2;
+  restored.epoch_id = republished.epoch_id = 2;
+  restored.scan_time_ns = restored.discovery_time_ns = 201;
+  EXPECT_FALSE(ComputeSuccessor(Publish("london", "12"), restored,
+                                {.trusts_restored_origin = true, .now_ns = kNowNs}));
   EXPECT_FALSE(IsTaken(Publish("london", "12"), restored));
   EXPECT_TRUE(IsTaken(Publish("london", "12"), republished));
 }
@@ -149,7 +188,34 @@ TEST(PublicationOrderTest, RetiredOriginYieldsToALaterPublicationWithFixedTimes)
   const Publication current = Publish("london", "12");
   EXPECT_TRUE(ComputeSuccessor(current, Publish("paris", "3", 200), context));
   EXPECT_FALSE(ComputeSuccessor(current, Publish("paris", "3"), context));
-  EXPECT_FALSE(ComputeSuccessor(current, Publish("paris", "1", 200), context));
+  EXPECT_TRUE(ComputeSuccessor(current, Publish("paris", "1", 200), context));
+  EXPECT_FALSE(ComputeSuccessor(current, Publish("paris", "1"), context));
+}
+
+TEST(ScanClockTest, RestartAndClockStepFollowOnlyTheTimesBeforeThem) {
+  constexpr uint64_t kHourNs = 1h / 1ns;
+  const std::filesystem::path directory =
+      std::filesystem::temp_directory_path() / fmt::format("scan-clock-{}", ReadWallClockNs());
+  const auto scan = [](ScanClock& clock, uint64_t wall_time_ns) {
+    Publication publication;
+    clock.SetScanTime(clock.ReserveTime(wall_time_ns, Instant()), publication);
+    clock.CommitTime(publication.scan_time_ns);
+    return publication;
+  };
+  ScanClock clock(directory / "share");
+  const Publication first = scan(clock, kHourNs);
+  // What the process announced after a snapshot of its memory.
+  Publication lost = first;
+  ++lost.scan_time_ns;
+  const Publication resumed = scan(clock, 2 * kHourNs);
+  ScanClock next_clock(directory / "share");
+  const Publication restarted = scan(next_clock, /*wall_time_ns=*/1);
+  EXPECT_TRUE(resumed.Follows(first) && restarted.Follows(first) && restarted.Follows(resumed));
+  EXPECT_FALSE(resumed.Follows(lost) || restarted.Follows(lost) || resumed.Follows(restarted));
+  Publication unchanged;
+  clock.SetScanTime(first.scan_time_ns, unchanged);
+  EXPECT_EQ(unchanged, first);
+  std::filesystem::remove_all(directory);
 }
 
 TEST(PublicationRecordTest, DetectsEachChangedByte) {

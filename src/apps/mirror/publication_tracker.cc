@@ -3,12 +3,24 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "io/system.h"
 #include "mirror/publication_order.h"
+#include "mirror/restore_check.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
+namespace {
+
+// A check of the entries makes the source send its manifest. Unless the offer changes, only an edit
+// of the copy can give it another result.
+constexpr int kEntryCheckIntervalFactor = 100;
+constexpr Duration kMinEntryCheckInterval = 1min;
+constexpr Duration kEntryCheckRetryDelay = 5s;
+
+}  // namespace
 
 Result<> PublicationTracker::Load() {
+  overtaken_update_.reset();
   ASSIGN_OR_RETURN(const PublicationRecord stored,
                    PublicationRecord::Load(mirror_, state_directory_));
   if (stored == record_ && stored.source_path == source_path_ && !stored.is_restored) {
@@ -42,27 +54,46 @@ Result<> PublicationTracker::Load() {
 
 Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
                                                         const Publication& offered,
-                                                        const NodeLister& list_nodes) {
-  offered_versions_[node] = offered.identity.version;
+                                                        const Queries& queries) {
+  const Version& version = offered.identity.version;
+  offered_versions_[node] = version;
   const Publication* current = record_.GetUpperBound();
   if (current == nullptr) {
     return offered;
   }
+  if (overtaken_update_ && overtaken_update_->identity == offered.identity &&
+      overtaken_update_->Follows(offered) && offered.Follows(*overtaken_update_)) {
+    return *overtaken_update_;
+  }
   const bool is_forwarded_by_origin = node == current->origin_node && node != offered.origin_node;
   // Release 0.3.0 took an office for the origin of a part of its mirror, and followed its changes.
   const bool has_wrong_origin = is_forwarded_by_origin && current->scan_time_ns == 0;
+  const auto has_seen_reverse_order = [&](const auto& item) {
+    return HasSeenInOrder(item.second, version, current->identity.version);
+  };
   OrderContext context{.has_named_source = !mirror_.from.IsAnycast() || has_wrong_origin,
                        .has_origin_retired = is_forwarded_by_origin,
-                       .trusts_new_storage = mirror_.allows_empty_source,
+                       .trusts_restored_origin = mirror_.allows_empty_source,
+                       .has_witness_of_reverse_order =
+                           offered.origin_node != current->origin_node &&
+                           std::ranges::any_of(queries.get_other_offers(), has_seen_reverse_order),
                        .now_ns = ReadWallClockNs()};
   if (std::optional<Publication> successor = ComputeSuccessor(*current, offered, context)) {
+    const std::optional<uint64_t> time_ns = GetRequiredWriteTime(*current, offered, context);
+    has_diverged_update_ = time_ns.has_value();
+    RETURN_IF_ERROR(time_ns ? CheckEntries(node, offered, *time_ns, queries) : Result<>());
     return *std::move(successor);
   }
-  const std::vector<std::string> nodes = list_nodes();
-  const bool is_unanimous = IsUnanimous(offered.identity.version, nodes);
-  context.has_origin_retired = is_unanimous && std::ranges::count(nodes, current->origin_node) == 0;
-  if (std::optional<Publication> successor = ComputeSuccessor(*current, offered, context)) {
-    return *std::move(successor);
+  const std::vector<std::string> nodes = queries.list_nodes();
+  const bool is_unanimous = IsUnanimous(version, nodes);
+  context.has_origin_retired = is_unanimous && !current->origin_node.empty() &&
+                               offered.origin_node != current->origin_node &&
+                               std::ranges::count(nodes, current->origin_node) == 0 &&
+                               queries.has_retired(current->origin_node);
+  if (context.has_origin_retired) {
+    if (std::optional<Publication> successor = ComputeSuccessor(*current, offered, context)) {
+      return *std::move(successor);
+    }
   }
   if (!current->origin_node.empty()) {
     return MakeError(ErrorCode::kConflict,
@@ -78,6 +109,42 @@ Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
       "{} lags, or the copy has been edited: the copy has no record, and may be newer; "
       "wait for every office, or name one in `from`",
       node);
+}
+
+Result<> PublicationTracker::CheckEntries(const std::string& node, const Publication& offered,
+                                          uint64_t time_ns, const Queries& queries) {
+  EntryCheck& check = entry_checks_[node];
+  const Instant start_time = ReadMonotonicClock();
+  if (start_time < check.expiry_time && check.identity == offered.identity &&
+      check.changes == offered.changes && check.time_ns == time_ns) {
+    return check.status;
+  }
+  const auto find_entry = [&]() -> Result<std::optional<std::string>> {
+    ASSIGN_OR_RETURN(const DeletionGuard guard, copy_.SelectDeletionGuard(offered.GetStorage()));
+    ASSIGN_OR_RETURN(const Manifest source, queries.fetch_manifest(offered.identity.version));
+    ASSIGN_OR_RETURN(const Manifest entries, copy_.ListEntries());
+    // The update itself refuses the deletions of new storage.
+    return FindUnpublishedEntry(
+        entries, source, offered, time_ns,
+        mirror_.deletes_extra_entries && guard != DeletionGuard::kNewStorage);
+  };
+  const Result<std::optional<std::string>> path = find_entry();
+  const Result<> status = path.and_then([&](const std::optional<std::string>& found) -> Result<> {
+    if (!found) {
+      return {};
+    }
+    return MakeError(ErrorCode::kConflict,
+                     "{} lags: {} has been restored to a state before the copy's, and has not "
+                     "published {} since; write or touch it there, or set allow_empty_source",
+                     node, MaskUnprintable(offered.origin_node),
+                     QuoteText(JoinPath(offered.origin_path, *found), kMaxPathSize));
+  });
+  const Instant now = ReadMonotonicClock();
+  const Duration lifetime =
+      path ? std::max(kEntryCheckIntervalFactor * (now - start_time), kMinEntryCheckInterval)
+           : kEntryCheckRetryDelay;
+  check = {offered.identity, offered.changes, time_ns, status, now + lifetime};
+  return status;
 }
 
 bool PublicationTracker::IsUnanimous(const Version& version,
@@ -108,11 +175,20 @@ Result<> PublicationTracker::RecordRepetition(const Publication& next) {
              : Result<>();
 }
 
-Result<> PublicationTracker::RecordCommit(bool has_failures) {
+Result<> PublicationTracker::RecordCommit(const SourceIdentity& identity, bool has_failures) {
   RETURN_IF_ERROR(has_failures ? DiscardUnappliedUpdate() : Result<>());
-  return record_.update
-             ? RecordCopy(record_.update->publication).map([this] { copy_.AttachRecord(record_); })
-             : Result<>();
+  if (!record_.update) {
+    return {};
+  }
+  Publication committed = record_.update->publication;
+  overtaken_update_.reset();
+  if (identity.version != committed.identity.version && committed.epoch_id != 0) {
+    overtaken_update_ = committed;
+    committed.ancestors.push_back(std::exchange(committed.identity, identity).version);
+    committed.DropOldestAncestors();
+    ++committed.scan_time_ns;
+  }
+  return RecordCopy(committed).map([this] { copy_.AttachRecord(record_); });
 }
 
 Result<> PublicationTracker::DiscardUnappliedUpdate() {

@@ -12,7 +12,17 @@ namespace vantage::transfer {
 // publications that may be older. It belongs to the mirror's thread.
 class PublicationTracker {
  public:
-  using NodeLister = std::function<std::vector<std::string>()>;
+  // What the tracker asks of other nodes, only if the publications alone do not decide.
+  struct Queries {
+    // Returns all nodes of the source.
+    std::function<std::vector<std::string>()> list_nodes;
+    // True if a node is known to offer the share no longer.
+    std::function<bool(const std::string& node)> has_retired;
+    // Returns the latest publications of the other offices, by node.
+    std::function<std::map<std::string, Publication>()> get_other_offers;
+    // Returns the manifest of a version at the offering node.
+    std::function<Result<Manifest>(const Version& version)> fetch_manifest;
+  };
 
   // `mirror` and `copy` must outlive it.
   PublicationTracker(const MirrorConfig& mirror, std::filesystem::path state_directory,
@@ -23,10 +33,9 @@ class PublicationTracker {
   // hashes its copy.
   Result<> Load();
 
-  // Returns what to record if the copy gets `offered`, or why it must not. `list_nodes` returns all
-  // nodes of the source.
+  // Returns what to record if the copy gets `offered`, or why it must not.
   Result<Publication> SelectSuccessor(const std::string& node, const Publication& offered,
-                                      const NodeLister& list_nodes);
+                                      const Queries& queries);
 
   // These take a result of SelectSuccessor().
   Result<> BeginUpdate(const Publication& next);
@@ -34,13 +43,28 @@ class PublicationTracker {
   // Records `next` if the copy has its identity already.
   Result<> RecordRepetition(const Publication& next);
 
-  // Ends an update that has committed. With `has_failures`, it may have changed nothing.
-  Result<> RecordCommit(bool has_failures);
+  // True if the last result of SelectSuccessor() has needed a check of its entries.
+  bool HasDivergedUpdate() const { return has_diverged_update_; }
+
+  // Ends an update that has committed `identity`. With `has_failures`, it may have changed nothing.
+  // The version is later than the update's if the source has changed since it announced that.
+  Result<> RecordCommit(const SourceIdentity& identity, bool has_failures);
   // Forgets an update that has not changed the copy. Otherwise an office that fails while it sends
   // the newest build would bar the second newest.
   Result<> DiscardUnappliedUpdate();
 
  private:
+  struct EntryCheck {
+    SourceIdentity identity;
+    ChangeList changes;
+    uint64_t time_ns = 0;
+    Result<> status;
+    Instant expiry_time = kDistantPast;
+  };
+
+  // Fails if an update to `offered` would change an entry that `node` has from before `time_ns`.
+  Result<> CheckEntries(const std::string& node, const Publication& offered, uint64_t time_ns,
+                        const Queries& queries);
   // True if the latest offer of each of `nodes` was `version`.
   bool IsUnanimous(const Version& version, const std::vector<std::string>& nodes) const;
   Result<> StoreRecord(const PublicationRecord& record);
@@ -50,8 +74,13 @@ class PublicationTracker {
   LocalCopy& copy_;
   const std::string source_path_ = JoinPath(mirror_.from.share, NormalizePath(mirror_.from.path));
   PublicationRecord record_;
+  bool has_diverged_update_ = false;
+  // That of an update which has got a later version. Its node announces it until the next scan,
+  // without lagging.
+  std::optional<Publication> overtaken_update_;
   // By node.
   std::map<std::string, Version> offered_versions_;
+  std::map<std::string, EntryCheck> entry_checks_;
 };
 
 }  // namespace vantage::transfer

@@ -3,53 +3,82 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "file_system/native_file_system.h"
 #include "io/copy_detection.h"
-#include "mirror/source_state.h"
 #include "transfer/field_codec.h"
 
 namespace vantage::transfer {
 namespace {
 
-Bytes EncodeTimes(uint64_t committed_time_ns, uint64_t restore_time_ns, uint64_t backup_time_ns) {
-  constexpr uint8_t kFormatVersion = 1;
-  return EncodeFields(
-      kFormatVersion, committed_time_ns, restore_time_ns, backup_time_ns,
-      ComputeFingerprint(EncodeFields(committed_time_ns, restore_time_ns, backup_time_ns)));
-}
+constexpr Duration kMinClockStep = 10s;
+
+// A resumed process can draw the same numbers again.
+uint64_t DrawEpochId() { return (GetNativeFileSystem().DrawRandom() ^ ReadWallClockNs()) | 1; }
+
+struct StoredState {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::vector<Epoch> earlier_epochs;
+  Epoch epoch;
+  uint64_t restore_time_ns = 0;
+
+  Bytes Encode() const {
+    return EncodeFields(kFormatVersion, *this, ComputeFingerprint(EncodeFields(*this)));
+  }
+};
 
 }  // namespace
 
-ScanClock::ScanClock(std::filesystem::path path) : path_(std::move(path)) {
+ScanClock::ScanClock(std::filesystem::path path)
+    : path_(std::move(path)), epoch_id_(DrawEpochId()) {
   const bool is_missing = IsMissingPath(path_);
-  const TracedFile file = ReadTracedFile(path_, kMaxPathSize).value_or(TracedFile());
+  const TracedFile file = ReadTracedFile(path_, kMaxPublicationFileSize).value_or(TracedFile());
   ByteReader reader(file.content);
   reader.ReadU8();
-  committed_time_ns_ = reader.ReadU64();
-  restore_time_ns_ = reader.ReadU64();
-  backup_time_ns_ = reader.ReadU64();
-  const bool is_intact =
-      file.content == EncodeTimes(committed_time_ns_, restore_time_ns_, backup_time_ns_);
-  if (!is_intact || file.origin != FileOrigin::kOriginal) {
-    backup_time_ns_ = is_intact ? committed_time_ns_ : 0;
-    committed_time_ns_ = std::max(ReadWallClockNs(), is_intact ? committed_time_ns_ + 1 : 0);
-    restore_time_ns_ = is_missing ? 0 : committed_time_ns_;
-    StoreTimes();
+  const auto stored = ReadFields<StoredState>(reader);
+  const bool is_intact = file.content == stored.Encode();
+  if (is_intact) {
+    earlier_epochs_ = MergeEpochs(stored.earlier_epochs, {stored.epoch});
+    restore_time_ns_ = stored.restore_time_ns;
   }
-  reserved_time_ns_ = committed_time_ns_;
+  if (!is_intact || file.origin != FileOrigin::kOriginal) {
+    restore_time_ns_ = is_missing ? 0 : start_time_ns_;
+    StoreState();
+  }
 }
 
-uint64_t ScanClock::ReserveTime() {
+uint64_t ScanClock::ReserveTime(uint64_t wall_time_ns, Instant now) {
   const std::lock_guard lock(mutex_);
-  return ++reserved_time_ns_;
+  const Duration lead = std::chrono::nanoseconds(wall_time_ns) - now.time_since_epoch();
+  if (lead > std::exchange(wall_clock_lead_, lead).value_or(lead) + kMinClockStep) {
+    const Epoch ended{std::exchange(epoch_id_, DrawEpochId()), reserved_time_ns_};
+    earlier_epochs_ = MergeEpochs(std::move(earlier_epochs_), {ended});
+    own_epochs_ = MergeEpochs(std::move(own_epochs_), {ended});
+    StoreState();
+  }
+  return reserved_time_ns_ = std::max(reserved_time_ns_ + 1, wall_time_ns);
+}
+
+void ScanClock::SetScanTime(uint64_t time_ns, Publication& publication) const {
+  const std::lock_guard lock(mutex_);
+  publication.scan_time_ns = time_ns;
+  publication.epoch_id = epoch_id_;
+  publication.earlier_epochs = earlier_epochs_;
+  for (const Epoch& epoch : std::views::reverse(own_epochs_)) {
+    if (time_ns <= epoch.last_scan_time_ns) {
+      publication.epoch_id = epoch.id;
+      std::erase(publication.earlier_epochs, epoch);
+    }
+  }
 }
 
 void ScanClock::CommitTime(uint64_t time_ns) {
   const std::lock_guard lock(mutex_);
   if (time_ns > committed_time_ns_) {
     committed_time_ns_ = time_ns;
-    reserved_time_ns_ = std::max(reserved_time_ns_, time_ns);
-    StoreTimes();
+    StoreState();
   }
 }
 
@@ -58,11 +87,10 @@ uint64_t ScanClock::GetCommittedTime() const {
   return committed_time_ns_;
 }
 
-void ScanClock::StoreTimes() const {
-  // Mirrors still get the publications. After a restart, a changed one has the wall clock's time.
-  if (const Result<> status = WriteTracedFile(
-          path_, EncodeTimes(committed_time_ns_, restore_time_ns_, backup_time_ns_));
-      !status) {
+void ScanClock::StoreState() const {
+  // Mirrors still get the publications. After a restart, they take this node for restored.
+  const StoredState state{earlier_epochs_, {epoch_id_, committed_time_ns_}, restore_time_ns_};
+  if (const Result<> status = WriteTracedFile(path_, state.Encode()); !status) {
     spdlog::warn("cannot record a scan time: {}", status.error().message);
   }
 }

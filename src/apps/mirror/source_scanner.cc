@@ -6,6 +6,7 @@
 #include "io/system.h"
 #include "mirror/local_copy.h"
 #include "transfer/chunk_reader.h"
+#include "transfer/field_codec.h"
 #include "transfer/interruptible_sleep.h"
 #include "transfer/request_handler.h"
 #include "transfer/result_macros.h"
@@ -26,13 +27,10 @@ constexpr Duration kMaxSettlingTime = 30s;
 
 // Returns the ID of a path on `storage_id` that overlaps the copy of `mirror`. It changes whenever
 // an origin of that copy gets new storage, and is verified only if the copy's ID is.
-uint64_t IncludeReplacement(uint64_t storage_id, const MirrorConfig& mirror,
+uint64_t IncludeReplacement(uint64_t storage_id, const FillRecord& fill, const MirrorConfig& mirror,
                             const std::filesystem::path& state_directory) {
   constexpr uint64_t kVerifiedBit = SourceStorage::kVerifiedBit;
-  // A copy with a damaged record is not offered.
-  const std::optional<FillRecord> fill =
-      FillRecord::Load(mirror, state_directory).value_or(std::nullopt);
-  if (!fill || fill->replacement_id == 0) {
+  if (fill.replacement_id == 0) {
     return storage_id;
   }
   const PublicationRecord record =
@@ -40,8 +38,8 @@ uint64_t IncludeReplacement(uint64_t storage_id, const MirrorConfig& mirror,
   const Publication* publication = record.GetUpperBound();
   const bool is_verified =
       publication != nullptr && (publication->storage_id & kVerifiedBit) != 0 &&
-      std::ranges::count(fill->storages, fill->replacement_id, &SourceStorage::id) != 0;
-  storage_id += fill->replacement_id & ~kVerifiedBit;
+      std::ranges::count(fill.storages, fill.replacement_id, &SourceStorage::id) != 0;
+  storage_id += fill.replacement_id & ~kVerifiedBit;
   return is_verified ? storage_id : storage_id & ~kVerifiedBit;
 }
 
@@ -59,6 +57,10 @@ void SourceScanner::Run(const std::stop_token& stop,
                         const std::function<void(const SourceState&)>& publish) {
   publication_ = context_->history.LoadLatest(request_);
   clock_ = &context_->history.OpenClock(request_.share);
+  // A restore precedes the start, and gives every file a new status.
+  const uint64_t discovery_time_ns = publication_ ? publication_->discovery_time_ns : 0;
+  change_detector_.emplace(
+      std::max(clock_->GetStartTime(), std::min(discovery_time_ns, ReadWallClockNs())));
   SourceState state;
   for (Duration delay{}; SleepUnlessStopped(stop, delay);) {
     const Instant start_time = ReadMonotonicClock();
@@ -91,13 +93,13 @@ void SourceScanner::Run(const std::stop_token& stop,
 
 Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& stop) {
   const uint64_t previous_symlink_time_ns = symlink_time_ns_;
-  const uint64_t previous_storage_id = storage_id_;
+  const StorageIds previous_storage_ids = storage_ids_;
   // An unchanged path catches up with the other publications of its share.
   const uint64_t committed_time_ns = clock_->GetCommittedTime();
   ASSIGN_OR_RETURN(const Source source, OpenWatchedSource());
   ASSIGN_OR_RETURN(const std::string root_stamp, source.GetRoot().GetStatus().map(EncodeStamp));
   const Instant start_time = ReadMonotonicClock();
-  if (symlink_time_ns_ != previous_symlink_time_ns || storage_id_ != previous_storage_id ||
+  if (symlink_time_ns_ != previous_symlink_time_ns || storage_ids_ != previous_storage_ids ||
       (next_scan_time_ && start_time >= *next_scan_time_)) {
     scanned_digest_.reset();
   }
@@ -129,8 +131,9 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   };
   if (digest == scanned_digest_) {
     change_time_.reset();
-    if (RenewScanTime(committed_time_ns, stop)) {
-      return publication_;
+    if (!mirror_ && committed_time_ns > scan_time_ns_) {
+      scan_time_ns_ = committed_time_ns;
+      return GetOwnPublication();
     }
     return has_new_record ? forward_publication() : std::nullopt;
   }
@@ -138,7 +141,8 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   if (!is_settled && start_time < *change_time_ + kMaxSettlingTime) {
     return std::nullopt;
   }
-  ScanTimes times{ReadWallClockNs(), clock_->ReserveTime()};
+  const uint64_t wall_time_ns = ReadWallClockNs();
+  ScanTimes times{wall_time_ns, clock_->ReserveTime(wall_time_ns, ReadMonotonicClock())};
   // After a change of the stamps, another scanner may have found another state in between.
   times.renewal_time_ns =
       digest == publication_digest_ ? committed_time_ns : times.reserved_time_ns;
@@ -158,7 +162,7 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   publication_digest_ = digest;
   forwarded_record_.reset();
   ASSIGN_OR_RETURN(std::optional<Publication> publication,
-                   mirror_ ? forward_publication() : publication_);
+                   mirror_ ? forward_publication() : GetOwnPublication());
   scanned_digest_ = digest;
   const Instant end_time = ReadMonotonicClock();
   const Duration scan_interval = scan_pacer_.ComputeInterval(end_time - start_time);
@@ -169,70 +173,63 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
 
 Result<> SourceScanner::RecordScan(const Source& source, const SourceSnapshot& snapshot,
                                    const ScanTimes& times, const std::stop_token& stop) {
-  uint64_t write_time_ns = symlink_time_ns_;
-  ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, snapshot, write_time_ns));
-  if (publication_ && MayBeRestored() && scanned.identity == publication_->identity &&
-      scanned.change_time_ns < clock_->GetRestoreTime()) {
+  ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, snapshot, times.wall_time_ns));
+  const uint64_t restore_time_ns = clock_->GetRestoreTime();
+  if (publication_ && scanned.identity == publication_->identity &&
+      scanned.change_time_ns > publication_->change_time_ns &&
+      scanned.change_time_ns < restore_time_ns) {
     // The restore may have set these times, so they do not publish the state again.
-    scanned.change_time_ns = publication_->change_time_ns;
-  }
-  if (!publication_digest_ && MayBeRestored() && write_time_ns < clock_->GetRestoreTime()) {
-    // A backup can have a state that its history lacks, which is no more recent than its files.
-    scanned.scan_time_ns = scanned.discovery_time_ns = scanned.change_time_ns;
-  } else {
-    scanned.discovery_time_ns = times.wall_time_ns;
-    // Without a history, nothing shows that the state is more recent than its files.
-    scanned.scan_time_ns = std::max(
-        times.reserved_time_ns,
-        publication_ ? times.wall_time_ns : std::min(times.wall_time_ns, scanned.change_time_ns));
+    scanned.reset_time_ns = std::exchange(scanned.change_time_ns, publication_->change_time_ns);
   }
   const Publication appended = AppendPublication(publication_, std::move(scanned));
-  if (std::exchange(publication_, appended) != appended) {
+  const bool is_new = std::exchange(publication_, appended) != appended;
+  if (is_new) {
     context_->history.StoreLatest(request_, appended, stop);
   }
-  RenewScanTime(times.renewal_time_ns, stop);
   if (!mirror_) {
-    clock_->CommitTime(publication_->scan_time_ns);
+    scan_time_ns_ =
+        std::max(scan_time_ns_, is_new ? times.reserved_time_ns : times.renewal_time_ns);
+    clock_->CommitTime(scan_time_ns_);
   }
   return {};
 }
 
-bool SourceScanner::MayBeRestored() const {
-  return (publication_ ? publication_->scan_time_ns : 0) < clock_->GetRestoreTime();
-}
-
-bool SourceScanner::RenewScanTime(uint64_t time_ns, const std::stop_token& stop) {
-  if (mirror_ || MayBeRestored() || !publication_ || time_ns <= publication_->scan_time_ns) {
-    return false;
-  }
-  publication_->scan_time_ns = time_ns;
-  // After a restore, the next state must follow the time that the mirrors have got.
-  context_->history.StoreLatest(request_, *publication_, stop);
-  return true;
+Publication SourceScanner::GetOwnPublication() const {
+  Publication publication = publication_.value_or(Publication());
+  clock_->SetScanTime(scan_time_ns_, publication);
+  publication.accumulating_copy_id = storage_ids_.accumulating_copy_id;
+  return publication;
 }
 
 Result<Publication> SourceScanner::DescribeSnapshot(const Source& source,
                                                     const SourceSnapshot& snapshot,
-                                                    uint64_t& write_time_ns) const {
+                                                    uint64_t wall_time_ns) {
   Publication publication{.origin_path = JoinPath(request_.share, NormalizePath(request_.path)),
                           .history_id = PublicationHistory::GetId(request_),
                           .change_time_ns = symlink_time_ns_,
-                          .storage_id = storage_id_,
-                          .backup_time_ns = clock_->GetBackupTime()};
+                          .storage_id = storage_ids_.storage_id};
   ASSIGN_OR_RETURN(publication.identity,
                    SourceIdentity::FromManifest(snapshot.header.version, snapshot.manifest));
+  uint64_t write_time_ns = symlink_time_ns_;
+  change_detector_->BeginScan(wall_time_ns);
   RETURN_IF_ERROR(source.VisitMetadata(excludes_, [&](const Entry& entry,
                                                       const FileStatus& status) {
     // An entry that has changed since the snapshot is no part of it.
     return snapshot.manifest.FindEntry(entry.path).map([&](const std::optional<Entry>& scanned) {
-      if (scanned && scanned->time_s == entry.time_s && scanned->time_ns == entry.time_ns) {
+      if (scanned && entry.type == EntryType::kDirectory) {
+        change_detector_->AddEntry(entry.path, status);
+      } else if (scanned && entry.IsTransferred() && scanned->time_s == entry.time_s &&
+                 scanned->time_ns == entry.time_ns) {
+        change_detector_->AddEntry(entry.path, status);
         publication.IncludeTimes(status);
-        if (status.type != FileType::kDirectory) {
-          write_time_ns = std::max(write_time_ns, ConvertToNs(status.change_time));
-        }
+        write_time_ns = std::max(write_time_ns, ConvertToNs(status.change_time));
       }
     });
   }));
+  publication.changes = MergeChanges(change_detector_->FinishScan(), {{"", symlink_time_ns_}});
+  // A backup can have a state that its history lacks, which is no more recent than its files.
+  const bool may_be_restored = !publication_digest_ && write_time_ns < clock_->GetRestoreTime();
+  publication.discovery_time_ns = may_be_restored ? publication.change_time_ns : wall_time_ns;
   return publication;
 }
 
@@ -266,10 +263,14 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
                      "the mirror in share {} has yet to compare its copy with its source",
                      request_.share);
   }
+  const uint64_t accumulating_copy_id = mirror.deletes_extra_entries
+                                            ? forwarded->accumulating_copy_id
+                                            : storage_ids_.accumulating_copy_id;
   if (inner_path.empty() && forwarded->identity.version == local.identity.version) {
     const SourceIdentity identity = local.identity;
     local = *forwarded;
     local.identity = identity;
+    local.accumulating_copy_id = accumulating_copy_id;
     return local;
   }
   // The origin had this part at the same instant as the whole.
@@ -281,11 +282,41 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
     // The copy lacks the symlinks on the origin's path.
     local.change_time_ns = std::max(local.change_time_ns, forwarded->change_time_ns);
   }
+  local.earlier_epochs = forwarded->earlier_epochs;
+  local.changes =
+      SelectChanges(forwarded->changes, inner_path,
+                    GetRelativePath(resolved_path_, mirror_->path).value_or(inner_path));
+  local.changes = MergeChanges(std::move(local.changes), {{"", symlink_time_ns_}});
+  local.reset_time_ns = forwarded->reset_time_ns;
+  local.accumulating_copy_id = accumulating_copy_id;
+  local.epoch_id = forwarded->epoch_id;
   local.scan_time_ns = forwarded->scan_time_ns;
   local.discovery_time_ns = forwarded->discovery_time_ns;
   local.storage_id = forwarded->storage_id;
-  local.backup_time_ns = forwarded->backup_time_ns;
   return local;
+}
+
+Result<SourceScanner::StorageIds> SourceScanner::LoadStorageIds(
+    const ShareConfig& share, const std::vector<OfferedMirror>& mirrors) const {
+  const std::filesystem::path& state_directory = config_->state_directory;
+  ASSIGN_OR_RETURN(const uint64_t own_id, LoadStorageId(share, *config_));
+  StorageIds ids{own_id};
+  std::vector<uint64_t> copy_ids;
+  for (const OfferedMirror& mirror : mirrors) {
+    if (GetRelativePath(resolved_path_, mirror.path) ||
+        GetRelativePath(mirror.path, resolved_path_)) {
+      // A copy with a damaged record is not offered.
+      const FillRecord fill = FillRecord::Load(mirror.config, state_directory)
+                                  .value_or(std::nullopt)
+                                  .value_or(FillRecord());
+      ids.storage_id = IncludeReplacement(ids.storage_id, fill, mirror.config, state_directory);
+      copy_ids.push_back(fill.accumulation_id);
+    }
+  }
+  if (!copy_ids.empty() && std::ranges::count(copy_ids, 0) == 0) {
+    ids.accumulating_copy_id = ComputeFingerprint(EncodeFields(own_id, copy_ids)) | 1;
+  }
+  return ids;
 }
 
 Result<Source> SourceScanner::OpenWatchedSource() {
@@ -301,17 +332,11 @@ Result<Source> SourceScanner::OpenWatchedSource() {
       mirror_ = mirror;
     }
   }
-  storage_id_ = 0;
-  if (!mirror_) {
-    ASSIGN_OR_RETURN(storage_id_, LoadStorageId(share, *config_));
-    const std::string path =
-        ResolveSharePath(*root.directory, request_.path).value_or(NormalizePath(request_.path));
-    for (const OfferedMirror& mirror : root.layout.mirrors) {
-      if (GetRelativePath(path, mirror.path) || GetRelativePath(mirror.path, path)) {
-        storage_id_ = IncludeReplacement(storage_id_, mirror.config, config_->state_directory);
-      }
-    }
-  }
+  resolved_path_ =
+      ResolveSharePath(*root.directory, request_.path).value_or(NormalizePath(request_.path));
+  ASSIGN_OR_RETURN(storage_ids_, mirror_ && mirror_->config.deletes_extra_entries
+                                     ? StorageIds()
+                                     : LoadStorageIds(share, root.layout.mirrors));
   // This precedes the opening, so that no earlier target gets the time of a later symlink.
   symlink_time_ns_ = 0;
   for (std::string path = request_.path; !path.empty() && path != "/"; path = GetParentPath(path)) {

@@ -43,22 +43,29 @@ class SourceScanner {
     uint64_t renewal_time_ns = 0;
   };
 
+  // As in Publication.
+  struct StorageIds {
+    uint64_t storage_id = 0;
+    uint64_t accumulating_copy_id = 0;
+
+    bool operator==(const StorageIds&) const = default;
+  };
+
   // Returns nothing if the source is unchanged, or is still being written.
   Result<std::optional<Publication>> Poll(const std::stop_token& stop);
-  // Also sets `symlink_time_ns_`, `storage_id_` and `mirror_`.
+  // Also sets `symlink_time_ns_`, `storage_ids_`, `mirror_` and `resolved_path_`.
   Result<Source> OpenWatchedSource();
-  // Leaves the ancestors, the scan time and the discovery time empty. Raises `write_time_ns` to the
-  // latest change of a file's inode.
+  // The IDs cover the copies of those `mirrors` that overlap the path.
+  Result<StorageIds> LoadStorageIds(const ShareConfig& share,
+                                    const std::vector<OfferedMirror>& mirrors) const;
+  // Leaves the ancestors and the scan time empty.
   Result<Publication> DescribeSnapshot(const Source& source, const SourceSnapshot& snapshot,
-                                       uint64_t& write_time_ns) const;
+                                       uint64_t wall_time_ns);
   // Updates `publication_`, the history and the clock.
   Result<> RecordScan(const Source& source, const SourceSnapshot& snapshot, const ScanTimes& times,
                       const std::stop_token& stop);
-  // True if this node has been restored, and has made no publication of the path since.
-  bool MayBeRestored() const;
-  // Raises the scan time of `publication_`, which is still the state of the path, unless it may be
-  // restored or is mirrored. Returns true if it has changed, and then stores it in the history.
-  bool RenewScanTime(uint64_t time_ns, const std::stop_token& stop);
+  // Returns `publication_` as its origin announces it.
+  Publication GetOwnPublication() const;
   // That of `mirror_`. It is empty if it cannot be read.
   PublicationRecord LoadMirrorRecord() const;
   // Returns `local` with the origin and the scan time that `record` has for the copy.
@@ -79,15 +86,20 @@ class SourceScanner {
   std::optional<Instant> next_scan_time_;
   // The latest modification of a symlink on the path.
   uint64_t symlink_time_ns_ = 0;
-  uint64_t storage_id_ = 0;
+  StorageIds storage_ids_;
+  // In the share, without symlinks.
+  std::string resolved_path_;
   // Set if the path is at or below the copy of a mirror.
   std::optional<OfferedMirror> mirror_;
   std::optional<PublicationRecord> forwarded_record_;
-  // As this node has seen the path, even if that is mirrored.
+  // As this node has seen the path, even if that is mirrored. It has no scan time.
   std::optional<Publication> publication_;
   // The stamps at which this scanner last found `publication_`.
   std::optional<Sha256Digest> publication_digest_;
+  // When this node last had `publication_`.
+  uint64_t scan_time_ns_ = 0;
   // Set by Run().
+  std::optional<ChangeDetector> change_detector_;
   ScanClock* clock_ = nullptr;
   WorkPacer walk_pacer_;
   WorkPacer scan_pacer_;

@@ -19,9 +19,45 @@ Result<SourceIdentity> SourceIdentity::FromManifest(const Version& version,
       [&] { return SourceIdentity{version, hasher.Finish()}; });
 }
 
+std::vector<Epoch> MergeEpochs(std::vector<Epoch> first, const std::vector<Epoch>& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  std::ranges::stable_sort(first, std::greater(), &Epoch::last_scan_time_ns);
+  std::vector<Epoch> merged;
+  for (const Epoch& epoch : first) {
+    if (epoch.last_scan_time_ns != 0 && merged.size() < Epoch::kMaxCount &&
+        std::ranges::count(merged, epoch.id, &Epoch::id) == 0) {
+      merged.insert(merged.begin(), epoch);
+    }
+  }
+  return merged;
+}
+
 bool Publication::IsValid() const {
   return origin_node.size() <= kMaxNameSize && origin_path.size() <= 2 * kMaxPathSize &&
-         ancestors.size() <= kMaxAncestorCount;
+         ancestors.size() <= kMaxAncestorCount && earlier_epochs.size() <= Epoch::kMaxCount &&
+         changes.size() <= PathChange::kMaxCount &&
+         std::ranges::all_of(changes, [](const PathChange& change) {
+           return change.path.size() <= PathChange::kMaxPathSize;
+         });
+}
+
+SourceStorage Publication::GetStorage() const {
+  return {fmt::format("{}:{}", origin_node, origin_path.substr(0, origin_path.find('/'))),
+          storage_id, accumulating_copy_id};
+}
+
+bool Publication::Follows(const Publication& other) const {
+  if (other.epoch_id == epoch_id || other.epoch_id == 0) {
+    return other.scan_time_ns <= scan_time_ns;
+  }
+  const auto epoch = std::ranges::find(earlier_epochs, other.epoch_id, &Epoch::id);
+  if (epoch != earlier_epochs.end()) {
+    return other.scan_time_ns <= epoch->last_scan_time_ns;
+  }
+  // The list has dropped that epoch.
+  return earlier_epochs.size() == Epoch::kMaxCount &&
+         other.scan_time_ns < earlier_epochs.front().last_scan_time_ns &&
+         other.scan_time_ns < discovery_time_ns;
 }
 
 void Publication::IncludeTimes(const FileStatus& status) {

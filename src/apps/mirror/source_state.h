@@ -10,6 +10,8 @@
 
 #include "base/units.h"
 #include "file_system/file_system.h"
+#include "mirror/change_list.h"
+#include "transfer/fill_record.h"
 #include "transfer/messages.h"
 
 namespace vantage::transfer {
@@ -17,7 +19,7 @@ namespace vantage::transfer {
 inline constexpr std::string_view kWatchServiceName = "vantage-watch";
 // An `any:` mirror asks each office for its state at least this often.
 inline constexpr Duration kMaxSurveyInterval = 5min;
-inline constexpr size_t kMaxPublicationFileSize = 16 * kMaxPathSize;
+inline constexpr size_t kMaxPublicationFileSize = 32 * kMaxPathSize;
 
 // Equal on every node that has the same content.
 struct SourceIdentity {
@@ -29,6 +31,20 @@ struct SourceIdentity {
 
   bool operator==(const SourceIdentity&) const = default;
 };
+
+// The scan times that one process has issued for a share, without a step of its wall clock.
+struct Epoch {
+  static constexpr size_t kMaxCount = 64;
+
+  // Random.
+  uint64_t id = 0;
+  uint64_t last_scan_time_ns = 0;
+
+  bool operator==(const Epoch&) const = default;
+};
+
+// Returns the latest Epoch::kMaxCount epochs of both lists that have a scan time, oldest first.
+std::vector<Epoch> MergeEpochs(std::vector<Epoch> first, const std::vector<Epoch>& second);
 
 // One state of a path at its origin, which is the node where somebody has put it. A node that
 // offers its own mirror passes the publication on. The times count from 1970.
@@ -45,8 +61,18 @@ struct Publication {
   // Names the origin's history of one path and list of patterns, which has `ancestors`. It is zero
   // if a node that passes the publication on has made that list, or if that is unknown.
   uint64_t history_id = 0;
-  // When the origin last had this state, by the ScanClock of its share. It is zero for a
+  // This state follows those of the origin up to these scan times. A mirror adds the ones that the
+  // origin has lost, once it has accepted the origin's state in their place.
+  std::vector<Epoch> earlier_epochs;
+  ChangeList changes;
+  // A restore may have set the modification times up to this.
+  uint64_t reset_time_ns = 0;
+  // Names the copy of the nearest office that passes this on and has no `delete`, or is zero.
+  // Whatever that copy lacks later under the same ID, the office's owner has deleted.
+  uint64_t accumulating_copy_id = 0;
+  // When the origin last had this state, by the ScanClock of its share. Both are zero for a
   // publication from release 0.3.0.
+  uint64_t epoch_id = 0;
   uint64_t scan_time_ns = 0;
   // When the origin first found this state, by its wall clock.
   uint64_t discovery_time_ns = 0;
@@ -56,10 +82,11 @@ struct Publication {
   uint64_t change_time_ns = 0;
   // That of the origin's share, or zero if it is unknown. See LoadStorageId().
   uint64_t storage_id = 0;
-  // The origin's last restore has lost no state with a scan time up to this. Zero if unknown.
-  uint64_t backup_time_ns = 0;
 
   bool IsValid() const;
+  SourceStorage GetStorage() const;
+  // True if the origin of both had the state of `other` at or before this one.
+  bool Follows(const Publication& other) const;
   // Raises the times to those of an entry of the source.
   void IncludeTimes(const FileStatus& status);
   void DropOldestAncestors();

@@ -19,6 +19,8 @@ struct SourceStorage {
   std::string name;
   // As Publication::storage_id.
   uint64_t id = 0;
+  // As Publication::accumulating_copy_id. The list of a fill record has none.
+  uint64_t copy_id = 0;
 
   // In a publication, this bit of the ID is clear if the files may include some that the storage
   // lacks. A fill record has only IDs with it.
@@ -52,6 +54,10 @@ struct FillRecord {
   // For each origin, the last one whose deletions the copy has followed, and each that has offered
   // the same files since.
   std::vector<SourceStorage> storages;
+  // The SourceStorage::copy_id of a copy that has had all files of this one, or zero.
+  uint64_t source_copy_id = 0;
+  // Random, and new whenever this copy may have lost a file. It is zero for a mirror with `delete`.
+  uint64_t accumulation_id = 0;
   // The last ID that was new for its origin, or zero. It is stored before an update from it.
   uint64_t replacement_id = 0;
 

@@ -50,6 +50,14 @@ Result<std::vector<std::string>> ListShareOffices(client::Client& client, std::s
   return QueryShareOffices(client, share).map(GetOfficeNames);
 }
 
+bool HasOfficeWithdrawnShare(client::Client& client, const std::string& office,
+                             std::string_view share) {
+  const Result<json::object> response = QueryShareOffices(client, share);
+  const json::value* known = response ? response->if_contains("known_offices") : nullptr;
+  return known != nullptr && std::ranges::count(GetOfficeNames(*response), office) == 0 &&
+         std::ranges::count(json::value_to<std::vector<std::string>>(*known), office) != 0;
+}
+
 Result<std::vector<std::string>> ListSourceNodes(client::Client& client, const RemotePath& remote) {
   if (!remote.IsAnycast()) {
     return std::vector{remote.node};

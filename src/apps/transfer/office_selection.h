@@ -26,6 +26,9 @@ std::string GetShareServiceName(std::string_view share);
 
 // Returns the offices whose records may offer `share`, from the best to the worst.
 Result<std::vector<std::string>> ListShareOffices(client::Client& client, std::string_view share);
+// True if the daemon has the record of `office`, and that lacks `share`.
+bool HasOfficeWithdrawnShare(client::Client& client, const std::string& office,
+                             std::string_view share);
 // Returns the node of `remote`, or for kAnycastName its offices from the best to the worst. The
 // result is not empty.
 Result<std::vector<std::string>> ListSourceNodes(client::Client& client, const RemotePath& remote);
