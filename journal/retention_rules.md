@@ -23,9 +23,7 @@ The uptime before a boot's first sweep is not credited, because the disk may hav
 
 A sweep every 6 hours would credit nothing to a machine that is up for 5 hours at a time. The interval now doubles from 10 minutes.
 
-**What it does not cover.** No daemon watches the partial data of a `get`. Within one boot it has the same proof. After a reboot it goes by a progress time that is 7 days in the past,
-so a boot with a fast clock, followed by another transfer beside it, costs a new download. Counting only observed uptime there would keep abandoned downloads for ever on a laptop.
-`test_fast_clock_after_a_reboot_keeps_the_partial_data_of_a_get` is an expected failure.
+No daemon watches the partial data of a `get`, so after a reboot that at first [went by the wall clock](bug_fast_clock_deleted_partial_download.md).
 
 ## The share
 

@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from cluster import REPOSITORY, wait_until
 from disks import mount_tmpfs
-from known_bugs import check_promise, mark_known_bug
 from shares import (list_files, read_texts, requires_root, update_share, write_random_file,
                     write_texts)
 
@@ -199,7 +198,6 @@ def test_error_of_a_full_disk_names_the_share_that_retains_the_data(office, home
 
 
 @requires_root
-@mark_known_bug("after a reboot, the partial data of a get expires by the wall clock")
 def test_fast_clock_after_a_reboot_keeps_the_partial_data_of_a_get(home, share, download, tmp_path):
     write_random_file(download.source, 24_000_000)
     with download.start_staging():
@@ -211,4 +209,4 @@ def test_fast_clock_after_a_reboot_keeps_the_partial_data_of_a_get(home, share, 
                       'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"',
                       boot_id_path, "env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
                       "faketime", "-m", "-f", "+30d"])
-    check_promise(download.run()["transferred_bytes"] < 24_000_000, "the get starts from byte 0")
+    assert download.run()["transferred_bytes"] < 24_000_000

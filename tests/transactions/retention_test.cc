@@ -7,6 +7,7 @@
 
 #include "transactions/simulation.h"
 #include "transfer/history.h"
+#include "transfer/transaction_directory.h"
 
 namespace vantage::transfer {
 namespace {
@@ -54,6 +55,22 @@ TEST(RetentionTest, UptimeAddsUpAcrossBootsAndDowntimeDoesNotCount) {
   }
   // The tree, its file and the empty history.
   EXPECT_EQ(simulation.DumpTree(true).size(), 3);
+}
+
+TEST(RetentionTest, PartialDataOfADownloadExpiresAlthoughEachBootSeesItOnce) {
+  Simulation simulation(0, {}, AddDirectories({{"tree/a", "a0"}}));
+  FileSystem& process = simulation.StartProcess();
+  ASSERT_TRUE(TransactionDirectory::Create(
+      process, process.OpenRoot("", "", Confinement::kBeneath).value(),
+      GenerateTransactionId(process, process.GetTime()), {.name = "file"}, /*is_disk_full=*/false));
+  for (int day = 0; day < 7; ++day) {
+    ASSERT_GT(simulation.DumpTree(true).size(), 2) << day;
+    Reboot(simulation, 100 * kRetention);
+    // Only one day of it counts, because the disk may have been in another machine.
+    simulation.GetDisk().time += 48h;
+    ASSERT_TRUE(Sweep(simulation));
+  }
+  EXPECT_EQ(simulation.DumpTree(true).size(), 2);
 }
 
 TEST(RetentionTest, CopyAfterCrashAtAnyCallRetainsExactlyTheOldFiles) {

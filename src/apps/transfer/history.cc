@@ -139,11 +139,7 @@ Result<bool> DeleteIfInterruptedAndExpired(TransactionDirectory& transaction,
 
 Result<> SweepTransaction(FileSystem& file_system, const Directory& share,
                           TransactionDirectory& transaction, const Retention& retention) {
-  const TransactionRecord& record = transaction.GetRecord();
-  // Without a checkpoint it only expires later. A running upload may be deleting its directory.
-  if (transaction.IsInHistory() || (record.is_upload && transaction.IsStalled(kProgressTimeout))) {
-    static_cast<void>(SaveRecordAge(file_system, transaction.GetDirectory(), record));
-  }
+  transaction.SaveAge();
   if (transaction.IsInHistory()) {
     return DeleteIfExpired(transaction, retention).map([](bool) {});
   }

@@ -12,6 +12,10 @@ namespace {
 constexpr std::string_view kCheckpointPrefix = "age";
 // Each boot has its own, because several machines can use one directory at the same time.
 constexpr size_t kMaxCheckpointCount = 4;
+// No sweep follows a download, so most boots see it once or never. The first checkpoint of a boot
+// therefore counts the uptime before it. The limit is for a disk that has come from another
+// machine.
+constexpr uint64_t kMaxUnobservedTimeMs = 24h / 1ms;
 // 140 years. The sum of two such times fits a Duration.
 constexpr uint64_t kMaxTimeMs = uint64_t{1} << 42;
 
@@ -38,6 +42,13 @@ AgeCheckpoint ComputeCheckpoint(const TransactionRecord& record,
           std::max(current.age_ms,
                    age_ms + (is_earlier_in_boot ? now.milliseconds - uptime.milliseconds : 0));
     }
+  }
+  if (!record.is_upload && !record.lock_scope.empty() &&
+      std::ranges::none_of(checkpoints, [&](const AgeCheckpoint& checkpoint) {
+        return checkpoint.record_key == current.record_key &&
+               checkpoint.uptime.boot_key == now.boot_key;
+      })) {
+    current.age_ms += std::min(now.milliseconds, kMaxUnobservedTimeMs);
   }
   current.age_ms = std::min(current.age_ms, kMaxTimeMs);
   return current;

@@ -31,7 +31,8 @@ struct AgeCheckpoint {
 // Returns a lower bound of the age of `record`, which is in `directory`.
 Result<Duration> ComputeRecordAge(FileSystem& file_system, const Directory& directory,
                                   const TransactionRecord& record);
-// Saves that age. The time between the last call in one boot and the first in the next is lost.
+// Saves that age. For an upload, the time between the last call in one boot and the first in the
+// next is lost.
 Result<> SaveRecordAge(FileSystem& file_system, const Directory& directory,
                        const TransactionRecord& record);
 

@@ -229,6 +229,7 @@ Result<> StagingArea::RetireTransactions(const Manifest& manifest) const {
     ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(other, manifest));
     const bool is_abandoned = other.IsAbandoned();
     if (!is_superseded && !is_abandoned) {
+      other.SaveAge();
       // This commit may have cleared some of its markers.
       return other.CollectStages(*other.GetParent(), other.NeedsMarkers()).map([](bool) {});
     }

@@ -232,14 +232,16 @@ bool TransactionDirectory::IsOlderThan(Duration age) const {
   return ComputeRecordAge(*file_system_, *directory_, record_).value_or(0s) >= age;
 }
 
-// Only a share's sweep counts an age across boots. For a download of an earlier boot, whose files
-// can be fetched again, a time in the past must suffice.
-bool TransactionDirectory::IsAbandoned() const {
-  if (record_.is_upload || record_.write_uptime.boot_key == ReadUptime(*file_system_).boot_key) {
-    return IsStalled(kAbandonedAge) && IsOlderThan(kAbandonedAge);
+// Without a record, the checkpoint would pass for progress.
+void TransactionDirectory::SaveAge() const {
+  if (IsInHistory() || IsStalled(HasRecord() ? kProgressTimeout : kAbandonedAge)) {
+    // Without a checkpoint it only expires later.
+    static_cast<void>(SaveRecordAge(*file_system_, *directory_, record_));
   }
-  const Result<FileStatus> status = directory_->GetChildStatus(HasRecord() ? kRecordName : "");
-  return status && status->modification_time < ToFileTime(file_system_->GetTime() - kAbandonedAge);
+}
+
+bool TransactionDirectory::IsAbandoned() const {
+  return IsStalled(kAbandonedAge) && IsOlderThan(kAbandonedAge);
 }
 
 Result<> TransactionDirectory::AddConfirmedFiles(const std::string& commit_id,

@@ -83,6 +83,8 @@ class TransactionDirectory {
   bool IsStalled(Duration timeout) const;
   // True if `age` has provably passed since the record was written.
   bool IsOlderThan(Duration age) const;
+  // Lets later boots count its present age, unless it may be running.
+  void SaveAge() const;
   // True if nothing will resume it, so that its partial data may be deleted.
   bool IsAbandoned() const;
 
