@@ -7,7 +7,6 @@ import time
 import pytest
 from cluster import TIMEOUT, wait_until
 from disks import mount_directory, mount_tmpfs
-from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, Transfer, read_texts, requires_root, write_random_file,
                     write_texts)
 
@@ -38,13 +37,12 @@ def test_get_that_waits_below_a_new_tree_on_tmpfs_replaces_its_file(home, share,
 
 @requires_root
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="needs FUSE")
-@mark_known_bug("a get cannot keep its predecessor's list of changes open on a file server")
 def test_get_that_waits_below_a_new_tree_on_fuse_replaces_its_file(home, share, tmp_path):
     (tmp_path / "lower").mkdir()
     with mount_directory(["bindfs", tmp_path / "lower"], tmp_path / "disk") as disk:
         text, stderr = patch_new_tree(Transfer("get", home, share, disk))
-    assert text == "patch" or "conflict: " in stderr
-    check_promise(text == "patch", stderr)
+        assert not list(disk.rglob(".vantage-partial-*"))
+    assert text == "patch", stderr
 
 
 def test_transfer_that_arrives_during_a_commit_replaces_its_file(transfer):
@@ -63,7 +61,7 @@ def test_transfer_that_arrives_during_a_commit_replaces_its_file(transfer):
     assert (transfer.destination / paths[-1]).read_text() == "patch"
 
 
-def run_put_that_loses_its_stream(upload, name):
+def run_put_that_loses_its_stream(upload, name, edit_destination=lambda: None):
     """Returns the stderr of a put of `name` that retries after another has replaced "config"."""
     write_random_file(upload.source / "config", LARGE_SIZE)
     write_texts(upload.source_directory, {f"later/{name}": "later"})
@@ -74,6 +72,7 @@ def run_put_that_loses_its_stream(upload, name):
         later.disconnect()
         wait_until(lambda: len(list(upload.destination.glob(".*/record"))) == 1,
                    "the server has aborted the waiting put")
+        edit_destination()
         first.finish()
         later.process.send_signal(signal.SIGCONT)
         return later.finish(expected_code=None)[1]
@@ -85,15 +84,18 @@ def test_put_that_loses_its_stream_while_it_waits_still_replaces_its_predecessor
     assert read_texts(upload.destination) == {"config": "later"}, stderr
 
 
-@mark_known_bug("the retry observes the link after its change time has been set",
-                is_deterministic=False)
 def test_put_that_loses_its_stream_replaces_a_hard_link_of_a_displaced_file(upload):
     write_texts(upload.destination, {"config": "old"})
     os.link(upload.destination / "config", upload.destination / "link")
     stderr = run_put_that_loses_its_stream(upload, "link")
-    is_replaced = (upload.destination / "link").read_text() == "later"
-    assert is_replaced or "conflict: " in stderr
-    check_promise(is_replaced, stderr)
+    assert (upload.destination / "link").read_text() == "later", stderr
+
+
+def test_hard_link_that_appears_during_a_lost_stream_is_a_conflict(upload):
+    write_texts(upload.destination, {"config": "old"})
+    stderr = run_put_that_loses_its_stream(
+        upload, "link", lambda: os.link(upload.destination / "config", upload.destination / "link"))
+    assert "conflict: " in stderr and (upload.destination / "link").read_text() == "old"
 
 
 def test_waiting_transfer_replaces_a_hard_link_of_a_displaced_file(transfer):

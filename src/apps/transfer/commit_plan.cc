@@ -600,9 +600,8 @@ class Planner {
 }  // namespace
 
 std::string GetStampKey(const Snapshot& snapshot) {
-  return JoinPath(kTimePath,
-                  EncodeHex(EncodeFields(snapshot.inode, snapshot.size, snapshot.modification_time,
-                                         snapshot.change_time)));
+  return JoinPath(kTimePath, EncodeHex(EncodeFields(snapshot.inode, snapshot.size,
+                                                    snapshot.modification_time)));
 }
 
 Result<CommitPlan> ComputePlan(Destination& destination, const Manifest& manifest,

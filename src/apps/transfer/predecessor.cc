@@ -1,5 +1,7 @@
 #include "transfer/predecessor.h"
 
+#include <ranges>
+
 #include "transfer/file_operations.h"
 #include "transfer/result_macros.h"
 #include "transfer/staging_area.h"
@@ -120,39 +122,57 @@ Result<Bytes> ReadContent(const File& file) {
   return file.Read(0, content).map([&](size_t) { return std::move(content); });
 }
 
-// Displacing a file sets the change time of its other hard links, so only a digest identifies them.
-Result<> AdoptLinkedFiles(const SnapshotTable& changes, SnapshotTable& observed) {
+// Displacing a file sets the change time of its other hard links. Those that were observed before
+// the commit or after it get the snapshot from before it, whose digest identifies them.
+Result<> AdoptLinkedFiles(const SnapshotTable& changes, const FileTime& end_time,
+                          SnapshotTable& observed) {
+  bool has_linked_files = false;
+  RETURN_IF_ERROR(changes.VisitSnapshots([&](const std::string& path, const Snapshot&) {
+    has_linked_files |= path != kTimePath && GetRelativePath(path, kTimePath);
+    return Result<>();
+  }));
+  if (!has_linked_files) {
+    return {};
+  }
   SnapshotTable linked_files;
   RETURN_IF_ERROR(observed.VisitSnapshots([&](const std::string& path, const Snapshot& snapshot) {
     return changes.FindSnapshot(GetStampKey(snapshot)).and_then([&](const auto& linked) {
-      return linked && !snapshot.digest ? linked_files.PutSnapshot(path, linked) : Result<>();
+      const bool is_link = linked && linked->type == snapshot.type &&
+                           (!snapshot.digest || snapshot.digest == linked->digest) &&
+                           snapshot.change_time >= linked->change_time &&
+                           snapshot.change_time <= std::max(end_time, linked->change_time);
+      return is_link ? linked_files.PutSnapshot(path, linked) : Result<>();
     });
   }));
   return linked_files.VisitSnapshots(std::bind_front(&SnapshotTable::PutSnapshot, &observed));
 }
 
-Result<> AdoptCommit(Destination& destination, const std::string& home_path,
-                     const Announcement& announcement, FileSystem::Time start_time) {
+// Calls `visit` unless the command of `announcement` has started too long after `start_time`.
+Result<> VisitAdoptableCommit(
+    const Announcement& announcement, FileSystem::Time start_time,
+    const std::function<Result<>(const SnapshotTable& changes, const FileTime& end_time)>& visit) {
   // The commit may have failed before or while it wrote the announcement.
   SnapshotTable changes;
-  ASSIGN_OR_RETURN(const std::optional<Snapshot> start, changes.Decode(announcement.content)
+  ASSIGN_OR_RETURN(const std::optional<Snapshot> times, changes.Decode(announcement.content)
                                                             ? changes.FindSnapshot(kTimePath)
                                                             : std::nullopt);
-  if (!start || FromFileTime(start->change_time) > start_time + announcement.max_start_delay) {
-    return {};
-  }
-  bool has_linked_files = false;
-  const auto adopt = [&](const std::string& path, const Snapshot& snapshot) {
-    if (GetRelativePath(path, kTimePath)) {
-      has_linked_files |= path != kTimePath;
-      return Result<>();
+  return times && FromFileTime(times->change_time) <= start_time + announcement.max_start_delay
+             ? visit(changes, times->modification_time)
+             : Result<>();
+}
+
+// Adds the announcements in the directory of `transaction`.
+Result<> ReadAnnouncements(const TransactionDirectory& transaction, const std::string& home_path,
+                           Announcements& announcements) {
+  ASSIGN_OR_RETURN(const auto children, transaction.GetDirectory().ListChildren());
+  for (const auto& [name, is_directory] : children) {
+    if (name.starts_with(kAnnouncementPrefix) &&
+        IsTransactionId(name.substr(kAnnouncementPrefix.size()))) {
+      ASSIGN_OR_RETURN(Bytes content, ReadFile(transaction.GetDirectory(), name));
+      announcements[name.substr(kAnnouncementPrefix.size())] = {std::move(content), home_path};
     }
-    return destination.observed.PutSnapshot(
-        path, snapshot.type == kDeletedType ? std::nullopt : std::optional(snapshot));
-  };
-  RETURN_IF_ERROR(
-      VisitInOtherHome(changes, announcement.home_path, home_path, destination.name, adopt));
-  return has_linked_files ? AdoptLinkedFiles(changes, destination.observed) : Result<>();
+  }
+  return {};
 }
 
 }  // namespace
@@ -167,7 +187,10 @@ Result<> AnnounceCommit(const Destination& destination, const TransactionDirecto
     }
     SnapshotTable table;
     const SnapshotTable::Visitor add = std::bind_front(&SnapshotTable::PutSnapshot, &table);
-    RETURN_IF_ERROR(add(std::string(kTimePath), Snapshot{.change_time = ToFileTime(start_time)}));
+    RETURN_IF_ERROR(
+        add(std::string(kTimePath),
+            Snapshot{.modification_time = ToFileTime(destination.options.file_system.GetTime()),
+                     .change_time = ToFileTime(start_time)}));
     RETURN_IF_ERROR(plan.linked_files.VisitSnapshots(add));
     RETURN_IF_ERROR(VisitChanges(destination, transaction, manifest, plan, add));
     changes = std::move(table);
@@ -209,32 +232,67 @@ Result<> AnnounceCommit(const Destination& destination, const TransactionDirecto
       });
 }
 
-void PredecessorList::AddPredecessor(const Destination& destination,
+void PredecessorList::AddPredecessor(const Destination& destination, const std::string& id,
                                      const TransactionDirectory& other) {
   Predecessor& predecessor = predecessors_[other.GetId()];
-  // The open file must not prevent the deletion of its directory.
-  const VolumeTraits traits = other.GetDirectory().GetVolumeTraits();
-  if (!destination.options.retention && !predecessor.changes_file && !traits.is_remote &&
-      !traits.defers_deletion) {
-    predecessor = {
-        other.GetParent()->ResolvePath().value_or(""),
-        other.GetDirectory().OpenFile(kChangesName, OpenMode::kReadWrite).value_or(nullptr)};
+  if (destination.options.retention || predecessor.changes_file) {
+    return;
+  }
+  predecessor.home_path = other.GetParent()->ResolvePath().value_or("");
+  // An open file would prevent the deletion of its directory.
+  if (const VolumeTraits traits = other.GetDirectory().GetVolumeTraits();
+      traits.is_remote || traits.defers_deletion) {
+    // Without it, the predecessor's changes only remain conflicts.
+    static_cast<void>(OpenInbox(destination, id, other.GetParent(), predecessor.home_path));
+  } else {
+    predecessor.changes_file =
+        other.GetDirectory().OpenFile(kChangesName, OpenMode::kReadWrite).value_or(nullptr);
   }
 }
 
-Result<> PredecessorList::AdoptCommits(Destination& destination,
-                                       const TransactionDirectory& transaction,
-                                       FileSystem::Time start_time) const {
+Result<> PredecessorList::OpenInbox(const Destination& destination, const std::string& id,
+                                    const DirectoryPointer& home, const std::string& home_path) {
+  if (const auto inbox = inboxes_.find(home_path); inbox != inboxes_.end()) {
+    if (inbox->second.IsStalled(kProgressInterval)) {
+      inbox->second.ReportProgress();
+    }
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::string own_home_path,
+                   ResolvePath(*destination.options.base, destination.GetHomePath()));
+  // A commit finds the transactions in and above its home by itself.
+  const std::string inner_path = GetRelativePath(own_home_path, home_path).value_or("");
+  if (home_path.empty() || inner_path.empty()) {
+    return {};
+  }
+  const TransactionRecord record{.name = std::string(SplitPath(inner_path).front()),
+                                 .member = destination.options.member};
+  return TransactionDirectory::Create(destination.options.file_system, home, id, record,
+                                      /*is_disk_full=*/false)
+      .map([&](TransactionDirectory inbox) { inboxes_.emplace(home_path, std::move(inbox)); });
+}
+
+bool PredecessorList::CloseInboxes() {
+  const bool has_inbox = !inboxes_.empty();
+  while (!inboxes_.empty()) {
+    auto item = inboxes_.extract(inboxes_.begin());
+    Announcements announcements;
+    static_cast<void>(ReadAnnouncements(item.mapped(), item.key(), announcements));
+    for (auto& [id, announcement] : announcements) {
+      predecessors_[id] = {item.key(), nullptr, std::move(announcement.content)};
+    }
+    static_cast<void>(item.mapped().Retire(/*share=*/nullptr));
+  }
+  return has_inbox;
+}
+
+Result<> PredecessorList::BackdateObservation(Destination& destination,
+                                              const TransactionDirectory& transaction,
+                                              FileSystem::Time start_time,
+                                              Duration clock_lead) const {
   ASSIGN_OR_RETURN(const std::string home_path, destination.home->ResolvePath());
   Announcements announcements;
-  ASSIGN_OR_RETURN(const auto children, transaction.GetDirectory().ListChildren());
-  for (const auto& [name, is_directory] : children) {
-    if (name.starts_with(kAnnouncementPrefix) &&
-        IsTransactionId(name.substr(kAnnouncementPrefix.size()))) {
-      ASSIGN_OR_RETURN(Bytes content, ReadFile(transaction.GetDirectory(), name));
-      announcements[name.substr(kAnnouncementPrefix.size())] = {std::move(content), home_path};
-    }
-  }
+  RETURN_IF_ERROR(ReadAnnouncements(transaction, home_path, announcements));
   // A commit that cannot be read only remains a conflict.
   static_cast<void>(destination.options.retention
                         ? ReadHistories(destination, transaction.GetId(), start_time, announcements)
@@ -242,13 +300,35 @@ Result<> PredecessorList::AdoptCommits(Destination& destination,
   for (const auto& [id, predecessor] : predecessors_) {
     if (const auto found = announcements.find(id); found != announcements.end()) {
       found->second.max_start_delay = kSimultaneousStartInterval;
-    } else if (predecessor.changes_file) {
-      announcements[id] = {ReadContent(*predecessor.changes_file).value_or(Bytes()),
+    } else {
+      announcements[id] = {predecessor.changes_file
+                               ? ReadContent(*predecessor.changes_file).value_or(Bytes())
+                               : predecessor.changes,
                            predecessor.home_path};
     }
   }
+  // Each commit can have displaced another link of one file.
+  for (const auto& [id, announcement] : std::views::reverse(announcements)) {
+    RETURN_IF_ERROR(VisitAdoptableCommit(
+        announcement, start_time, [&](const SnapshotTable& changes, const FileTime& end_time) {
+          return AdoptLinkedFiles(changes, ToFileTime(FromFileTime(end_time) + clock_lead),
+                                  destination.observed);
+        }));
+  }
+  RETURN_IF_ERROR(destination.DistrustChangesSince(start_time, clock_lead));
+  const auto adopt = [&](const std::string& path, const Snapshot& snapshot) {
+    return GetRelativePath(path, kTimePath)
+               ? Result<>()
+               : destination.observed.PutSnapshot(
+                     path, snapshot.type == kDeletedType ? std::nullopt : std::optional(snapshot));
+  };
   for (const auto& [id, announcement] : announcements) {
-    RETURN_IF_ERROR(AdoptCommit(destination, home_path, announcement, start_time));
+    RETURN_IF_ERROR(VisitAdoptableCommit(
+        announcement, start_time,
+        [&, &old_home_path = announcement.home_path](const SnapshotTable& changes,
+                                                     const FileTime&) {
+          return VisitInOtherHome(changes, old_home_path, home_path, destination.name, adopt);
+        }));
   }
   return {};
 }

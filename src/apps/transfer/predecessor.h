@@ -22,13 +22,17 @@ Result<> AnnounceCommit(const Destination& destination, const TransactionDirecto
 
 class PredecessorList {
  public:
-  // Notes that the transaction to `destination` waits for `other`.
-  void AddPredecessor(const Destination& destination, const TransactionDirectory& other);
+  // Notes that the transaction `id` to `destination` waits for `other`.
+  void AddPredecessor(const Destination& destination, const std::string& id,
+                      const TransactionDirectory& other);
+  // Call it when the wait ends. Returns true if it has deleted a directory.
+  bool CloseInboxes();
 
-  // Adds the announced changes to the observation: those of the commands that started before
-  // `start_time`, which is that of this one, and of the awaited ones that started just after it.
-  Result<> AdoptCommits(Destination& destination, const TransactionDirectory& transaction,
-                        FileSystem::Time start_time) const;
+  // Makes the observation that of `start_time`, the start of this command. It then adds the
+  // announced changes of the commands that started before, and of the awaited ones that started
+  // just after it. `clock_lead` is as for Destination::DistrustChangesSince().
+  Result<> BackdateObservation(Destination& destination, const TransactionDirectory& transaction,
+                               FileSystem::Time start_time, Duration clock_lead) const;
 
  private:
   struct Predecessor {
@@ -36,10 +40,18 @@ class PredecessorList {
     std::string home_path;
     // Its kChangesName, for a download. The handle outlives the deletion of that directory.
     FilePointer changes_file;
+    // Its announcement to an inbox.
+    Bytes changes;
   };
+
+  Result<> OpenInbox(const Destination& destination, const std::string& id,
+                     const DirectoryPointer& home, const std::string& home_path);
 
   // By ID.
   std::map<std::string, Predecessor> predecessors_;
+  // Where a download cannot keep a `changes_file`, a transaction's directory without files receives
+  // the announcements in each predecessor's home. They are by the absolute path of that.
+  std::map<std::string, TransactionDirectory> inboxes_;
 };
 
 }  // namespace vantage::transfer

@@ -86,6 +86,7 @@ class FileTransaction final : public Transaction {
                     const std::function<Result<>(const std::string& reason)>& on_wait) override {
     Result<> result = WaitForTurn(tree_mode, on_wait);
     if (!result) {
+      predecessors_.CloseInboxes();
       Abort();
     }
     return result;
@@ -279,8 +280,8 @@ class FileTransaction final : public Transaction {
     if (options_.precondition != Precondition::kUnchanged || IsRecovering()) {
       return {};
     }
-    RETURN_IF_ERROR(destination_.DistrustChangesSince(start_time_, MeasureClockLead()));
-    RETURN_IF_ERROR(predecessors_.AdoptCommits(destination_, *directory_, start_time_));
+    RETURN_IF_ERROR(predecessors_.BackdateObservation(destination_, *directory_, start_time_,
+                                                      MeasureClockLead()));
     is_backdated_ = true;
     return {};
   }
@@ -341,7 +342,7 @@ class FileTransaction final : public Transaction {
         ASSIGN_OR_RETURN(const bool has_ended, other.Lock());
         if (!has_ended) {
           has_predecessor = true;
-          predecessors_.AddPredecessor(destination_, other);
+          predecessors_.AddPredecessor(destination_, id_, other);
         }
       }
       return {};
@@ -393,6 +394,10 @@ class FileTransaction final : public Transaction {
         RETURN_IF_ERROR(has_waited ? Result<>() : ObserveWhileWaiting(report_wait));
         file_system_.Sleep(kTurnPollInterval);
         has_waited = true;
+        continue;
+      }
+      // An inbox may have kept a placeholder.
+      if (predecessors_.CloseInboxes()) {
         continue;
       }
       if (!directory_) {
