@@ -17,7 +17,7 @@ The options below were compared by reasoning; a row says if more was done.
 
 A probe must change nothing. One that updated the record of mount points would make a disk that was mounted for a minute a required part of the share, so it only reads that.
 It tests writing with `faccessat` and the free space. A temporary file would also find a frozen file system and an exhausted quota, but would write to every share's disk every 5 s.
-Those two therefore stay undetected.
+Those two at first stayed undetected, and [now have cheaper tests](bug_health_missed_unwritable_share.md).
 
 We assumed at first that a writable share needs a writable root. A trial showed that two `put` commands below a read-only root succeed, so a writable directory in the root is enough.
 That was still too strict, and the probe now [searches the tree](bug_working_share_was_unhealthy.md).

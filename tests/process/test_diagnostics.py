@@ -18,7 +18,6 @@ from cluster import VANTAGE, wait_until
 from disks import create_ext4_disk, fill_disk, mount_directory, mount_tmpfs, requires_loop_devices
 from emulation import requires_emulator
 from hosts import create_host
-from known_bugs import check_promise, mark_known_bug
 from members import wait_until_voting
 from shares import (WITHOUT_CAPABILITIES, add_share, allow_group_access, make_user_wrapper,
                     requires_root, update_share, write_texts)
@@ -186,7 +185,6 @@ def test_stalled_state_disk_is_named(cluster, office, tmp_path):
 
 
 @requires_loop_devices
-@mark_known_bug("the probe of a share writes nothing")
 def test_share_that_blocks_only_writes_is_named(office, tmp_path):
     with create_ext4_disk(tmp_path) as disk:
         add_share(office, disk / "share")
@@ -195,10 +193,33 @@ def test_share_that_blocks_only_writes_is_named(office, tmp_path):
         try:
             # The documented time for a file system that does not answer, and one more probe.
             time.sleep(25)
-            check_promise(not office.get_status()["healthy"], "the health is ok")
+            assert not office.get_status()["healthy"]
         finally:
             subprocess.run(["/sbin/fsfreeze", "--unfreeze", disk], check=True)
             office.stop()
+
+
+@requires_root
+def test_share_that_cannot_create_a_file_is_named(office, tmp_path):
+    """As with an exhausted quota, the disk has free blocks."""
+    with mount_directory(["mount", "-t", "tmpfs", "-o", "size=4M,nr_inodes=3", "tmpfs"],
+                         tmp_path / "disk") as disk:
+        share = write_texts(add_share(office, disk / "share"), {"file": "data"})
+        office.start()
+        wait_for_problem(office, "share", "No space left")
+        (share / "file").unlink()
+        wait_until_healthy(office)
+
+
+def test_large_share_without_a_writable_directory_is_named(office, tmp_path):
+    share = add_share(office, tmp_path / "share")
+    for index in range(1000):
+        (share / str(index)).mkdir(0o555)
+    with change_mode(share, 0o555):
+        office.start(WITHOUT_CAPABILITIES)
+        wait_for_problem(office, "share", "Permission denied")
+        (share / "500").chmod(0o755)
+        wait_until_healthy(office)
 
 
 def test_joins_that_wait_for_a_voter_are_named(cluster, office):

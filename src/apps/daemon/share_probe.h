@@ -8,12 +8,13 @@
 #include <vector>
 
 #include "config/config.h"
+#include "daemon/write_probe.h"
 #include "mirror/thread_group.h"
 #include "transfer/path_inspector.h"
 
 namespace vantage {
 
-// Opens each share as a request does, with the daemon's rights and mounts, and changes nothing. No
+// Opens each share as a request does, with the daemon's rights and mounts, and changes no entry. No
 // method waits for a file system.
 class ShareProbe {
  public:
@@ -33,6 +34,8 @@ class ShareProbe {
     // The configuration with which the thread probes next.
     std::shared_ptr<const Config> next_config;
     Result<> status;
+    // Only the thread uses it.
+    WriteProbe write_probe;
   };
 
   static void RunProbes(State& state, const std::string& name, transfer::PathInspector& inspector);

@@ -188,6 +188,10 @@ class Directory : public FileHandle {
   // Fails if it is known that this process cannot open entries here or, with `includes_writing`,
   // create them.
   virtual Result<> CheckAccess(bool /*includes_writing*/) const { return {}; }
+  // These two leave no trace in the directory. The first writes nothing, and only blocks while the
+  // file system is frozen. The second syncs one block of an unnamed file, where that is possible.
+  virtual void WaitUntilThawed() const {}
+  virtual Result<> WriteProbe() const { return {}; }
   // An extended attribute in the namespace "user.". Windows and some file systems store none. A
   // missing one reads as empty. A write is not synced, and removes the attribute if it fails.
   virtual Bytes ReadAttribute(const std::string& /*name*/) const { return {}; }

@@ -464,6 +464,22 @@ class PosixDirectory final : public PosixHandle<Directory> {
         includes_writing ? "write to" : "open", *this);
   }
 
+  // The kernel takes write access to the mount before it finds that the name is too long.
+  void WaitUntilThawed() const override {
+    static const std::string kImpossibleName(PATH_MAX / 2, 'x');
+    static_cast<void>(unlinkat(GetDescriptor(), kImpossibleName.c_str(), 0));
+  }
+
+  Result<> WriteProbe() const override {
+    const Descriptor file(openat(GetDescriptor(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+    // A smaller file can fit into its inode.
+    const std::array<uint8_t, 4096> block{};
+    const bool is_written = file.IsOpen() && write(file.Get(), block.data(), block.size()) >= 0 &&
+                            fdatasync(file.Get()) == 0;
+    return CheckCall(is_written || (errno != ENOSPC && errno != EDQUOT && errno != EIO), "write to",
+                     *this);
+  }
+
   Result<bool> TryLock() const override {
     if (flock(GetDescriptor(), LOCK_EX | LOCK_NB) == 0) {
       return true;
