@@ -8,7 +8,6 @@ An unmodified reader stops by itself.
 **Cause.** One grant had become valid for both swarms, but a denial still applied to the one swarm that had issued it.
 
 **Fix.** The origin denies a manifest's grant in both swarms. A source merges the denials of a version and its manifest, also if it begins to serve the version only later.
-
-**What remains.** A source that stops serving the manifest before it serves the version forgets the denial. The grant then ends by its age.
+At first, it forgot a denial with the offer, so ending the manifest's offer before the version's began reopened the version. It now keeps the denials of its last eight ended offers that had any.
 
 **Test.** `ManifestDenialTest`.

@@ -37,7 +37,7 @@ By reading, the plan that follows the move to peers looks for equal content only
 
 - **Transfers:** a moved root or retargeted symlink before a delayed `put --delete`; clock steps; inode exhaustion; NFS, Btrfs and Windows. About 550 overlapping transfers
   with kills had 11 unexplained conflicts, 10 of them on tmpfs, against 4 in 0.3.0. Records of 0.3.0 can map to a wrong path after a share's root has moved.
-- **Mirrors:** a named mirror may record later content under an earlier scan time. A home stayed with an office that was outside its `hours`. The periodic queries raised the offices'
+- **Mirrors:** a home stayed with an office that was outside its `hours`. The periodic queries raised the offices'
   idle load from 33% to 53% of a core with 256 mirrors, in one noisy run, and are unmeasured beyond that. A lone `get any:` did not move within 25 s to an office that began to share after the stall.
 - **Membership:** clock steps during a restart; concurrent and timed-out joins; an office behind a home that does not relay may never become ready if it has missed a revoked signer's policy.
 - **Streams:** sparse lookups between homes seemed to slow a relayed swarm. Delayed acknowledgments may suppress the restarts of BBR on short paths.
@@ -65,6 +65,4 @@ Leads:
 - The `--anycast` campaign's seed 77303 gives errors after 3.4 to 5.2 s, also on b1dd1478, and three after 11 s only on the new build. Simulated fault seed 1451 left two streams open for 10 s on one draw.
 - On starved cores, uploads of 0.5 MB on 200 connections timed out 3 and 5 times, against 1 and 0. Two starved runs of `vantage-office-load` had 500 and 5,292 `unreachable`, with no run of b1dd1478 beside them.
 - Beside 2,112 idle downloads, a `get` of 100 MB took 1.2 s against 0.44 s, once.
-- A source that stops serving a manifest before it serves its version forgets a denial, until the grant expires.
 - While 6,000 homes first join, saving the membership log blocks the event loop for up to 25 ms.
-- A snapshot that is over 64 builds old escapes the rule of ancestors.

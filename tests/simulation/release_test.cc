@@ -369,8 +369,10 @@ struct NullObserver : swarm::DownloadObserver {
   void HandleFailure(const Error& /*error*/) override {}
 };
 
-// The parameter is true if the holder begins to serve the version only after the denial.
-class ManifestDenialTest : public HolderTest, public testing::WithParamInterface<bool> {};
+// When the holder begins to serve the version.
+enum class VersionStart : uint8_t { kBeforeDenial, kAfterDenial, kAfterManifest };
+
+class ManifestDenialTest : public HolderTest, public testing::WithParamInterface<VersionStart> {};
 
 TEST_P(ManifestDenialTest, SourceOfAManifestRefusesTheGrantForItsVersion) {
   Start();
@@ -393,7 +395,7 @@ TEST_P(ManifestDenialTest, SourceOfAManifestRefusesTheGrantForItsVersion) {
     simulator.RunFor(3s);
   };
   start_serving(manifest);
-  if (!GetParam()) {
+  if (GetParam() == VersionStart::kBeforeDenial) {
     start_serving(version);
   }
   NullObserver observer;
@@ -412,7 +414,10 @@ TEST_P(ManifestDenialTest, SourceOfAManifestRefusesTheGrantForItsVersion) {
   denied_name = "home-other";
   get_host("office").SetLimits({});
   simulator.RunFor(3s);
-  if (GetParam()) {
+  if (GetParam() == VersionStart::kAfterManifest) {
+    holders.clear();
+  }
+  if (GetParam() != VersionStart::kBeforeDenial) {
     start_serving(version);
   }
   EXPECT_FALSE(IsSubscribed({manifest, grant}));
@@ -420,7 +425,9 @@ TEST_P(ManifestDenialTest, SourceOfAManifestRefusesTheGrantForItsVersion) {
   EXPECT_TRUE(IsSubscribed({version, issue_grant()}));
 }
 
-INSTANTIATE_TEST_SUITE_P(IsVersionServedLater, ManifestDenialTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(VersionStarts, ManifestDenialTest,
+                         testing::Values(VersionStart::kBeforeDenial, VersionStart::kAfterDenial,
+                                         VersionStart::kAfterManifest));
 
 }  // namespace
 }  // namespace vantage::testbed

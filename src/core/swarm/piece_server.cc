@@ -10,6 +10,7 @@ namespace {
 
 // For each swarm. Further grants end by their age.
 constexpr size_t kMaxDenialCount = 65'536;
+constexpr size_t kMaxEndedOfferCount = 8;
 constexpr size_t kMaxReaderCount = 256;
 constexpr size_t kMaxMemberStreamCount = 8;
 constexpr size_t kMaxInputFrameSize = kMaxSelectionSize + 256;
@@ -70,9 +71,18 @@ void PieceServer::AddOffer(const SwarmId& swarm, Offer offer) {
 }
 
 void PieceServer::RemoveOffer(const SwarmId& swarm) {
-  if (offers_.erase(swarm) == 0) {
+  const auto offer = offers_.find(swarm);
+  if (offer == offers_.end()) {
     return;
   }
+  if (OfferState& state = offer->second; !state.denial_times.empty()) {
+    if (ended_offers_.size() == kMaxEndedOfferCount) {
+      ended_offers_.pop_front();
+    }
+    ended_offers_.push_back(
+        {swarm, state.version_swarm, state.origin_key, std::move(state.denial_times)});
+  }
+  offers_.erase(offer);
   std::erase_if(readers_, [&](const auto& entry) {
     return entry.second->subscription && entry.second->subscription->swarm == swarm;
   });
@@ -137,6 +147,15 @@ void PieceServer::OfferState::AddDenial(NodeId reader, WallTime time) {
 }
 
 void PieceServer::MergeDenials(const SwarmId& swarm, OfferState& offer) {
+  for (const EndedOffer& ended : ended_offers_) {
+    if (ended.origin_key == offer.origin_key &&
+        (ended.swarm == swarm || ended.version_swarm == swarm ||
+         offer.version_swarm == ended.swarm)) {
+      for (const auto& [reader, time] : ended.denial_times) {
+        offer.AddDenial(reader, time);
+      }
+    }
+  }
   for (auto& [other_swarm, other] : offers_) {
     if (other.origin_key == offer.origin_key &&
         (other.version_swarm == swarm || offer.version_swarm == other_swarm) && &other != &offer) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -79,6 +80,14 @@ class PieceServer final : private StreamListener, private StreamHandler {
     std::map<NodeId, WallTime> denial_times;
   };
 
+  // Its denials also apply to the later offers that accept its grants.
+  struct EndedOffer {
+    SwarmId swarm;
+    std::optional<SwarmId> version_swarm;
+    std::optional<VerifyingKey> origin_key;
+    std::map<NodeId, WallTime> denial_times;
+  };
+
   // One grant is valid for a version and its manifest, so each gets the other's denials.
   void MergeDenials(const SwarmId& swarm, OfferState& offer);
   void HandleIncomingStream(const IncomingStream& stream) override;
@@ -98,6 +107,8 @@ class PieceServer final : private StreamListener, private StreamHandler {
   StreamHost& streams_;
   UploadLimiter& limiter_;
   std::map<SwarmId, OfferState> offers_;
+  // The latest ones that had a denial.
+  std::deque<EndedOffer> ended_offers_;
   std::map<StreamHandle, std::unique_ptr<Reader>> readers_;
   uint64_t next_generation_ = 0;
   uint64_t served_size_ = 0;
