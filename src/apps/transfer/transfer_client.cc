@@ -212,18 +212,27 @@ class RetryLoop {
     return status;
   }
 
-  bool IsTransient(client::Client& client, const Error& error) const {
-    // Before any answer, the likely cause of other errors is a wrong name or a node that is off.
-    return error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kPeerRestarted ||
-           error.code == ErrorCode::kOutcomeUnknown ||
-           (has_peer_answered_ && !IsPermanentError(error)) ||
-           (error.code == ErrorCode::kUnreachable && MayBeCrowded(client));
+  bool IsTransient(client::Client& client, const Error& error) {
+    if (error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kPeerRestarted ||
+        error.code == ErrorCode::kOutcomeUnknown) {
+      return true;
+    }
+    return !IsPermanentError(error) && (has_peer_answered_ || AwaitsFirstAnswer(client, error));
   }
 
-  // An office cannot answer at once when thousands of homes begin to get one build.
-  bool MayBeCrowded(client::Client& client) const {
+  // Before any answer, the likely cause of an error is a wrong name or a node that is off. A reset
+  // instead comes from a daemon that stops or reloads, and an office cannot answer at once when
+  // thousands of homes begin to get one build.
+  bool AwaitsFirstAnswer(client::Client& client, const Error& error) {
+    const bool is_silent =
+        error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kTimeout;
+    expects_answer_ =
+        expects_answer_ || error.code == ErrorCode::kReset || (is_silent && IsKnownSource(client));
+    return expects_answer_ && command_.GetIdleTime() < kFirstAnswerTimeout;
+  }
+
+  bool IsKnownSource(client::Client& client) const {
     return command_.options.operation == Operation::kGet &&
-           command_.GetIdleTime() < kFirstAnswerTimeout &&
            ListShareOffices(client, command_.options.remote.share)
                .map([this](const auto& offices) {
                  return std::ranges::count(offices, command_.node) > 0;
@@ -238,6 +247,8 @@ class RetryLoop {
   bool has_next_office_ = false;
   bool has_reached_daemon_ = false;
   bool has_peer_answered_ = false;
+  // It stays set, because a daemon that restarts fails in several ways.
+  bool expects_answer_ = false;
 };
 
 class Download {
