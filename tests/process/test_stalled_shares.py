@@ -15,7 +15,6 @@ from cluster import TIMEOUT, VANTAGE, connect, wait_until
 from disks import (create_ext4_disk, freeze_disk, mount_directory, requires_loop_devices,
                    run_file_server)
 from emulation import requires_emulator
-from known_bugs import check_promise, mark_known_bug
 from servers import assert_echoes, echo, exchange
 from shares import CACHEABLE_AGE_S, Transfer, add_share, write_random_file, write_texts
 
@@ -234,7 +233,6 @@ def test_equal_gets_share_their_threads(cluster, office, home, forward, tmp_path
 
 
 @requires_loop_devices
-@mark_known_bug("scans wait for the hash cache in state_dir", is_deterministic=False)
 def test_share_works_beside_a_stalled_state_disk(office, home, tmp_path):
     share = add_share(office, tmp_path / "share")
     for name in ("first", "second"):
@@ -251,4 +249,4 @@ def test_share_works_beside_a_stalled_state_disk(office, home, tmp_path):
                 home, [["get", "london:builds/second", tmp_path / "second"]]) as [process]:
             has_succeeded = wait_for_success(process, timeout_s=8)
         office.stop()
-    check_promise(has_succeeded, "the get has not ended after 8 s")
+    assert has_succeeded, "the get has not ended after 8 s"

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "file_system/activity.h"
+#include "transfer/database.h"
 
 namespace vantage::transfer {
 namespace {
@@ -16,6 +17,7 @@ constexpr const char* kSetupSql = R"(
     CREATE TABLE IF NOT EXISTS cache(
         position INTEGER PRIMARY KEY, key INTEGER UNIQUE, checksum INTEGER, value BLOB))";
 constexpr int64_t kRowOverheadSize = 64;
+constexpr Duration kStallTimeout = 2s;
 
 // Covers the whole key, of which the table indexes only a fingerprint.
 int64_t ComputeRowChecksum(const Sha256Digest& key, ByteView value) {
@@ -24,35 +26,64 @@ int64_t ComputeRowChecksum(const Sha256Digest& key, ByteView value) {
 
 }  // namespace
 
+struct TransferCache::Storage {
+  // Reopens the database after an error.
+  Database& GetDatabase();
+
+  std::optional<Bytes> FindValue(const Sha256Digest& key) {
+    Database::Cursor row = GetDatabase().RunQuery("SELECT checksum, value FROM cache WHERE key = ?",
+                                                  ComputeFingerprint(key));
+    if (!row.ReadRow() || row.GetInteger(0) != ComputeRowChecksum(key, row.GetBlob(1))) {
+      return std::nullopt;
+    }
+    return CopyBytes(row.GetBlob(1));
+  }
+
+  void StoreValue(const Sha256Digest& key, ByteView value) {
+    Database& current = GetDatabase();
+    current.RunStatement(
+        "REPLACE INTO cache VALUES(ifnull((SELECT max(position) FROM cache), 0) + ?, ?, ?, ?)",
+        value.size() + kRowOverheadSize, ComputeFingerprint(key), ComputeRowChecksum(key, value),
+        value);
+    current.RunStatement(
+        "DELETE FROM cache WHERE position <= (SELECT max(position) FROM cache) - ?", capacity);
+  }
+
+  const std::filesystem::path path;
+  const int64_t capacity;
+  std::optional<Database> database;
+  std::atomic<bool> was_opened = false;
+};
+
 TransferCache::TransferCache(const std::filesystem::path& directory, int64_t capacity)
-    : path_(directory.empty() ? "" : directory / "transfer-cache" / "v2.sqlite"),
-      capacity_(capacity) {}
+    : storage_(directory.empty()
+                   ? nullptr
+                   : new Storage{directory / "transfer-cache" / "v2.sqlite", capacity}),
+      guard_(kStallTimeout) {}
+
+// Closing the database can block too.
+TransferCache::~TransferCache() {
+  if (storage_ && storage_->was_opened) {
+    guard_.RunTask([storage = std::move(storage_)] {});
+  }
+}
 
 std::optional<Bytes> TransferCache::FindValue(const Sha256Digest& key) {
-  if (path_.empty()) {
+  if (!storage_) {
     return std::nullopt;
   }
-  const std::lock_guard lock(database_mutex_);
-  Database::Cursor row = GetDatabase().RunQuery("SELECT checksum, value FROM cache WHERE key = ?",
-                                                ComputeFingerprint(key));
-  if (!row.ReadRow() || row.GetInteger(0) != ComputeRowChecksum(key, row.GetBlob(1))) {
-    return std::nullopt;
-  }
-  return CopyBytes(row.GetBlob(1));
+  const auto value = std::make_shared<std::optional<Bytes>>();
+  return guard_.RunTask([storage = storage_, key, value] { *value = storage->FindValue(key); })
+             ? std::move(*value)
+             : std::nullopt;
 }
 
 void TransferCache::StoreValue(const Sha256Digest& key, ByteView value) {
-  if (path_.empty()) {
-    return;
+  if (storage_) {
+    guard_.RunTask(
+        [storage = storage_, key, copy = CopyBytes(value)] { storage->StoreValue(key, copy); },
+        value.size());
   }
-  const std::lock_guard lock(database_mutex_);
-  Database& database = GetDatabase();
-  database.RunStatement(
-      "REPLACE INTO cache VALUES(ifnull((SELECT max(position) FROM cache), 0) + ?, ?, ?, ?)",
-      value.size() + kRowOverheadSize, ComputeFingerprint(key), ComputeRowChecksum(key, value),
-      value);
-  database.RunStatement("DELETE FROM cache WHERE position <= (SELECT max(position) FROM cache) - ?",
-                        capacity_);
 }
 
 Result<Bytes> TransferCache::FindOrComputeValue(const Sha256Digest& key,
@@ -85,24 +116,25 @@ Result<Bytes> TransferCache::FindOrComputeValue(const Sha256Digest& key,
   return value;
 }
 
-Database& TransferCache::GetDatabase() {
-  if (database_ && database_->GetStatus()) {
-    return *database_;
+Database& TransferCache::Storage::GetDatabase() {
+  if (database && database->GetStatus()) {
+    return *database;
   }
-  const bool is_corrupt = database_ && database_->IsCorrupt();
-  database_.reset();
+  was_opened = true;
+  const bool is_corrupt = database && database->IsCorrupt();
+  database.reset();
   // A failure here makes the queries fail, which is a cache miss.
   std::error_code error;
   if (is_corrupt) {
-    std::filesystem::remove_all(path_.parent_path(), error);
+    std::filesystem::remove_all(path.parent_path(), error);
   }
-  std::filesystem::create_directories(path_.parent_path(), error);
-  std::filesystem::permissions(path_.parent_path(), std::filesystem::perms::owner_all, error);
+  std::filesystem::create_directories(path.parent_path(), error);
+  std::filesystem::permissions(path.parent_path(), std::filesystem::perms::owner_all, error);
   // The hashes of version 1 can describe data that the disk never held.
   for (const char* name : {"v1.sqlite", "v1.sqlite-wal", "v1.sqlite-shm"}) {
-    std::filesystem::remove(path_.parent_path() / name, error);
+    std::filesystem::remove(path.parent_path() / name, error);
   }
-  return database_.emplace(path_.string(), kSetupSql);
+  return database.emplace(path.string(), kSetupSql);
 }
 
 }  // namespace vantage::transfer

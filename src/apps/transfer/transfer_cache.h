@@ -5,17 +5,19 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 
+#include "base/error.h"
 #include "crypto/hash.h"
-#include "transfer/database.h"
+#include "transfer/stall_guard.h"
 
 namespace vantage::transfer {
 
 // A persistent key-value cache that threads and processes share. It holds the chunk hashes of
 // files. Any value can be missing, but none is wrong: each has a checksum, a corrupt file is
-// replaced, and an empty or unusable `directory` caches nothing.
+// replaced, and an empty, unusable or stalled `directory` caches nothing.
 class TransferCache {
  public:
   // Holds the hashes of about 900 GB of large files, or of three million small ones.
@@ -24,6 +26,7 @@ class TransferCache {
   // The oldest values are evicted beyond `capacity` bytes.
   explicit TransferCache(const std::filesystem::path& directory,
                          int64_t capacity = kDefaultCapacity);
+  ~TransferCache();
 
   std::optional<Bytes> FindValue(const Sha256Digest& key);
   void StoreValue(const Sha256Digest& key, ByteView value);
@@ -33,13 +36,11 @@ class TransferCache {
                                    const std::function<Result<Bytes>()>& compute);
 
  private:
-  // Reopens the database after an error. Requires `database_mutex_`.
-  Database& GetDatabase();
+  struct Storage;
 
-  const std::filesystem::path path_;
-  const int64_t capacity_;
-  std::mutex database_mutex_;
-  std::optional<Database> database_;
+  // Only the tasks of `guard_` use it. Null if nothing is cached.
+  std::shared_ptr<Storage> storage_;
+  const StallGuard guard_;
   std::mutex active_keys_mutex_;
   std::condition_variable key_released_;
   // At most one per thread, with the number of steps of file I/O that this thread has completed.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "file_system/activity.h"
+#include "transfer/database.h"
 
 namespace vantage::transfer {
 namespace {
