@@ -192,7 +192,6 @@ def test_cost_of_a_put_does_not_grow_with_its_directory(office, home, full_direc
     check_put_cost(office, home, "getdents64")
 
 
-@mark_known_bug("a stream's first write is not counted against the limit", is_deterministic=False)
 def test_queued_writes_of_all_streams_stay_within_their_limit(cluster, office, home):
     cluster.start()
     with vantage.Client(office.socket_path) as server, vantage.Client(home.socket_path) as client:
@@ -215,4 +214,4 @@ def test_queued_writes_of_all_streams_stay_within_their_limit(cluster, office, h
         resident_bytes = home.get_resident_bytes()
         for node in (home, office):
             node.stop(signal.SIGKILL)
-    check_promise(is_refused, f"no write was refused, at {resident_bytes=}")
+    assert is_refused, f"no write was refused, at {resident_bytes=}"

@@ -19,9 +19,7 @@ constexpr size_t kOutputLowWatermark = size_t{128} << 10;
 constexpr size_t kOutputHighWatermark = size_t{4} << 20;
 // Of one client. The more streams a turn supplies, the longer are the trains that it sends.
 constexpr size_t kMaxTurnInputSize = size_t{2} << 20;
-// Written data that waits for the core, over all clients. The limits below are per client or
-// listener.
-constexpr size_t kMaxPendingByteTotal = size_t{256} << 20;
+// These limits are per client or listener.
 constexpr size_t kMaxPendingCallCount = 256;
 constexpr size_t kMaxListenerCount = 256;
 constexpr size_t kMaxBacklogSize = 16'384;
@@ -253,16 +251,6 @@ Result<> LocalConnection::HandleStreamFrame(LocalStream& stream, const Frame& fr
     stream.Accept(is_pinned ? configured->stream_class : listener.stream_class);
     return {};
   }
-  // The stream that would grow past the budget is one that the host takes nothing from.
-  if (frame.type == FrameType::kData && stream.GetPendingSize() != 0) {
-    if (Result<> status =
-            CheckLimit("pending_bytes", context_.pending_byte_total, kMaxPendingByteTotal);
-        !status) {
-      status.error().peer_may_have_data = true;
-      stream.Abort(status.error());
-      return {};
-    }
-  }
   return stream.HandleFrame(frame);
 }
 
@@ -396,8 +384,7 @@ void LocalConnection::HandleIncomingStream(ChannelId listener_channel,
 
 void LocalConnection::AddStream(ChannelId channel, StreamHandle handle) {
   LocalStream::Owner& owner = *this;
-  streams_.try_emplace(channel, owner, context_.streams, context_.pending_byte_total, channel,
-                       handle);
+  streams_.try_emplace(channel, owner, context_.streams, pending_sizes_, channel, handle);
 }
 
 const ServiceConfig* LocalConnection::FindConfiguredService(std::string_view name) const {

@@ -106,6 +106,7 @@ class LocalConnection final : public std::enable_shared_from_this<LocalConnectio
   ChannelId last_incoming_channel_ = 0;
   size_t pending_call_count_ = 0;
   std::map<ChannelId, Listener> listeners_;
+  LocalStream::PendingSizes pending_sizes_{context_.pending_byte_total};
   std::unordered_map<ChannelId, LocalStream> streams_;
   // The listener of each incoming stream that the client has not accepted.
   std::unordered_map<ChannelId, ChannelId> unaccepted_streams_;

@@ -14,14 +14,18 @@ using local_protocol::kWindowSize;
 // What one stream sends before the next one's turn.
 constexpr size_t kReadQuantum = size_t{32} << 10;
 constexpr size_t kMaxErrorMessageSize = 256;
+// Written data that waits for the host: of all clients, and what each may have in any case, so that
+// the one that exhausts the total does not fail the others.
+constexpr size_t kMaxTotalPendingSize = size_t{256} << 20;
+constexpr size_t kReservedPendingSize = size_t{1} << 20;
 
 }  // namespace
 
-LocalStream::LocalStream(Owner& owner, StreamHost& host, size_t& pending_byte_total,
+LocalStream::LocalStream(Owner& owner, StreamHost& host, PendingSizes& pending_sizes,
                          local_protocol::ChannelId channel, StreamHandle handle)
     : owner_(owner),
       host_(host),
-      pending_byte_total_(pending_byte_total),
+      pending_sizes_(pending_sizes),
       channel_(channel),
       handle_(handle) {
   host_.SetHandler(handle_, this);
@@ -161,8 +165,17 @@ void LocalStream::WriteData(ByteView data) {
   if (pending_.IsEmpty()) {
     data = data.subspan(WriteToHost(data));
   }
+  if (!data.empty() && pending_sizes_.total_size >= kMaxTotalPendingSize &&
+      pending_sizes_.client_size >= kReservedPendingSize) {
+    Abort({ErrorCode::kOverloaded,
+           fmt::format("local API limit reached: pending_bytes={}, max_pending_bytes={}",
+                       pending_sizes_.total_size, kMaxTotalPendingSize),
+           /*peer_may_have_data=*/true});
+    return;
+  }
   pending_.Append(data);
-  pending_byte_total_ += data.size();
+  pending_sizes_.total_size += data.size();
+  pending_sizes_.client_size += data.size();
 }
 
 size_t LocalStream::WriteToHost(ByteView data) {
@@ -186,7 +199,8 @@ size_t LocalStream::WriteToHost(ByteView data) {
 
 void LocalStream::ConsumePending(size_t size) {
   pending_.Consume(size);
-  pending_byte_total_ -= size;
+  pending_sizes_.total_size -= size;
+  pending_sizes_.client_size -= size;
 }
 
 void LocalStream::FinishWriting() {

@@ -22,8 +22,14 @@ class LocalStream final : private StreamHandler {
     virtual void RemoveStream(local_protocol::ChannelId channel) = 0;
   };
 
-  // Owns `handle`. Keeps the bytes that it holds for the host counted in `pending_byte_total`.
-  LocalStream(Owner& owner, StreamHost& host, size_t& pending_byte_total,
+  // The written bytes that wait for the host.
+  struct PendingSizes {
+    size_t& total_size;
+    size_t client_size = 0;
+  };
+
+  // Owns `handle`. Keeps the bytes that it holds for the host counted in `pending_sizes`.
+  LocalStream(Owner& owner, StreamHost& host, PendingSizes& pending_sizes,
               local_protocol::ChannelId channel, StreamHandle handle);
   LocalStream(const LocalStream&) = delete;
   LocalStream& operator=(const LocalStream&) = delete;
@@ -42,14 +48,13 @@ class LocalStream final : private StreamHandler {
   // Sets the reason with which destruction resets the stream. `reason` must outlive this object.
   void SetResetReason(std::string_view reason) { reset_reason_ = reason; }
 
-  // The client's bytes that the host has not taken yet.
-  size_t GetPendingSize() const { return pending_.GetSize(); }
   // True if the client has closed the stream, which only delivers its pending bytes.
   bool IsClosing() const { return is_closing_; }
 
  private:
   void HandleStreamEvents(StreamHandle stream, StreamEvents events) override;
 
+  // May destroy this object.
   void WriteData(ByteView data);
   // Returns the number of bytes that the host took, or that a failure discarded.
   size_t WriteToHost(ByteView data);
@@ -63,7 +68,7 @@ class LocalStream final : private StreamHandler {
 
   Owner& owner_;
   StreamHost& host_;
-  size_t& pending_byte_total_;
+  PendingSizes& pending_sizes_;
   const local_protocol::ChannelId channel_;
   const StreamHandle handle_;
 
