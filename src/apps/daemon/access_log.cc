@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <iterator>
 #include <utility>
@@ -15,6 +16,8 @@ namespace vantage {
 namespace {
 
 constexpr Duration kWriteInterval = 250ms;
+// So much of a batch may follow the line that fills a file.
+constexpr size_t kMaxExcessSize = 1024;
 
 }  // namespace
 
@@ -100,15 +103,28 @@ void AccessLog::FinishWrite() {
 }
 
 Result<> AccessLog::WriteBatch(const Batch& batch, uint64_t max_size) const {
-  return AppendToFile(path_, AsBytes(batch.text)).map([&](uint64_t size) {
-    std::error_code error;
-    if (max_size > 0 && size >= max_size / 2) {
+  std::error_code error;
+  uint64_t size = std::filesystem::file_size(path_, error);
+  size = error ? 0 : size;
+  const uint64_t rotation_size = max_size > 0 ? max_size / 2 : UINT64_MAX;
+  for (std::string_view rest = batch.text; !rest.empty(); size = 0) {
+    // Up to the line that fills the file.
+    const size_t line_end = rest.find('\n', std::max(rotation_size, size + 1) - size - 1);
+    const bool is_split = line_end < rest.size() && rest.size() - line_end > kMaxExcessSize;
+    const std::string_view lines = is_split ? rest.substr(0, line_end + 1) : rest;
+    rest.remove_prefix(lines.size());
+    const Result<uint64_t> new_size = AppendToFile(path_, AsBytes(lines));
+    if (!new_size) {
+      return tl::unexpected(new_size.error());
+    }
+    if (*new_size >= rotation_size) {
       std::filesystem::rename(path_, path_.string() + ".1", error);
+      if (error) {
+        spdlog::warn("rotate {}: {}", path_.string(), error.message());
+      }
     }
-    if (error) {
-      spdlog::warn("rotate {}: {}", path_.string(), error.message());
-    }
-  });
+  }
+  return {};
 }
 
 }  // namespace vantage

@@ -91,6 +91,18 @@ TEST_F(AccessLogTest, CountsTheLinesBeyondTheBacklogWhileTheDiskIsBehind) {
   EXPECT_THAT(text, EndsWith(fmt::format(" dropped_count={}\n", kStreamCount - logged_count)));
 }
 
+TEST_F(AccessLogTest, BurstStaysWithinTheMaxSize) {
+  constexpr size_t kMaxSize = 1 << 20;
+  log->SetMaxSize(kMaxSize);
+  for (int64_t index = 0; index < kStreamCount; ++index) {
+    log->Record(kAccess);
+  }
+  log.reset();
+  EXPECT_LE(ReadLog(".1").size() + ReadLog().size(), kMaxSize + 2000);
+  EXPECT_THAT(ReadLog(".1"), EndsWith("\n"));
+  EXPECT_THAT(ReadLog(".1") + ReadLog(), HasSubstr("dropped_count="));
+}
+
 TEST_F(AccessLogTest, KeepsTheLatestTwoFiles) {
   log->SetMaxSize(300);
   for (const char* service : {"first", "second"}) {
