@@ -221,6 +221,15 @@ def test_directory_that_cannot_be_replaced_keeps_all_its_files(transfer):
     assert list_paths(transfer.destination) == ["data", "data/asset", "data/slot.sav"]
 
 
+def test_deepest_allowed_directory_may_have_files(transfer):
+    for text in ("created", "replaced"):
+        write_texts(transfer.source / ("d/" * 128), {"file": text})
+        transfer.run()
+        assert read_texts(transfer.destination) == read_texts(transfer.source)
+    (transfer.source / ("d/" * 129)).mkdir()
+    assert "max_depth=128" in transfer.run_failing()
+
+
 def test_extra_directory_beyond_the_depth_limit_is_deleted(transfer):
     write_files(transfer.source, "asset")
     write_files(transfer.destination, "d/" * 130 + "file")

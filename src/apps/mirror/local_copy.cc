@@ -54,7 +54,7 @@ Result<> ClearAbandonedMarkers(const Directory& directory, const std::string& pa
     if (marker && marker->kind == ContainerKind::kRevoked && marker->IsIncomplete()) {
       RETURN_IF_ERROR(ClearMarker(GetNativeFileSystem(), directory, *marker));
     } else if (is_directory && !IsReservedName(name) && !excludes.IsExcluded(child_path, true) &&
-               SplitPath(child_path).size() < kMaxDirectoryDepth) {
+               SplitPath(child_path).size() <= kMaxDirectoryDepth) {
       if (const Result<DirectoryPointer> child = directory.OpenDirectory(name)) {
         RETURN_IF_ERROR(ClearAbandonedMarkers(**child, child_path, excludes));
       }

@@ -21,6 +21,7 @@ inline constexpr std::string_view kReservedPrefix = ".vantage-partial-";
 // In the root of a disk. It belongs to the file system, and only root can read it.
 inline constexpr std::string_view kRecoveryDirectoryName = "lost+found";
 inline constexpr size_t kMaxNameSize = 255;
+// Below the root of a tree. The deepest directory may contain other entries.
 inline constexpr size_t kMaxDirectoryDepth = 128;
 
 // The digest of the names, types, content and symlink targets of a file or tree. It covers neither

@@ -29,7 +29,7 @@ Result<> ManifestReader::HandleEntry(ListedEntry listed) {
   entry_ = std::move(listed.entry);
   const bool is_directory = entry_.type == EntryType::kDirectory;
   const bool is_within_limits =
-      entry_.path.size() <= kMaxPathSize && listed.depth <= kMaxDirectoryDepth;
+      entry_.path.size() <= kMaxPathSize && (!is_directory || listed.depth <= kMaxDirectoryDepth);
   const bool is_empty_file = entry_.type == EntryType::kFile && entry_.size == 0;
   if ((entry_.IsTransferred() && !is_within_limits) ||
       (listed.depth != 0 && excludes_.IsExcluded(entry_.path, is_directory)) ||

@@ -296,7 +296,7 @@ Result<> OldFileSource::VisitFiles(const Directory& directory, const std::string
         RETURN_IF_ERROR(visit({.path = child_path, .size = status->size}));
       }
     } else if (const Result<DirectoryPointer> child = directory.OpenDirectory(name);
-               child && depth < kMaxDirectoryDepth) {
+               child && depth <= kMaxDirectoryDepth) {
       RETURN_IF_ERROR(VisitFiles(**child, child_path, depth + 1, visit));
     }
   }

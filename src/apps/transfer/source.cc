@@ -135,12 +135,13 @@ class TreeWalk {
       return MakeError(ErrorCode::kIo, "the name of {} exceeds max_name_size={}",
                        QuoteText(parent.GetDisplayPath(name)), kMaxNameSize);
     }
-    if (path.size() > kMaxPathSize || depth > kMaxDirectoryDepth) {
+    Child child;
+    ASSIGN_OR_RETURN(child.item, InspectChild(parent, name, path));
+    if (path.size() > kMaxPathSize ||
+        (depth > kMaxDirectoryDepth && child.item.entry.type == EntryType::kDirectory)) {
       return MakeError(ErrorCode::kIo, "path {} exceeds max_path_size={} or max_depth={}",
                        QuoteText(path), kMaxPathSize, kMaxDirectoryDepth);
     }
-    Child child;
-    ASSIGN_OR_RETURN(child.item, InspectChild(parent, name, path));
     if (child.item.entry.type == EntryType::kDirectory) {
       ASSIGN_OR_RETURN(child.directory, parent.OpenDirectory(name));
     } else if (child.item.entry.type == EntryType::kSymlink) {
