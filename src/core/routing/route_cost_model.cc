@@ -31,14 +31,26 @@ constexpr int kQueueWeight = 4;
 // The fraction of a home's link that one session's requests may average. The home's own limit is
 // higher, which leaves room for bursts and other sessions.
 constexpr double kMaxHomeLoad = 0.4;
-// Bounds the cost of a home at 400 message times.
+// Bounds the cost of a home or a path at 400 message times.
 constexpr double kMaxUtilization = 0.95;
+// A session's requests add nothing to the cost of a path that they load less than this.
+constexpr double kMinQueueingUtilization = 0.5;
+// A first hop whose trains reach the second fraction of an endpoint's access link may be limited by
+// that link, which every route crosses. Below the first, the limit is the route's own.
+constexpr double kMaxOwnFraction = 0.6;
+constexpr double kMinAccessFraction = 0.8;
 // Spans several requests at the lowest rate that can overload a home.
 constexpr Duration kLoadAveragingTime = 3s;
 
 // Rises from 0 at `threshold` to 1 at half of that, so noise near the threshold changes little.
 double ComputeNarrowness(Bandwidth rate, Bandwidth threshold) {
   return std::clamp(2 * (1 - (rate / threshold)), 0.0, 1.0);
+}
+
+// In message times. Follows the 99th percentile of an M/D/1 queue.
+double ComputeResponseTime(double utilization) {
+  const double idle_fraction = 1 - std::min(utilization, kMaxUtilization);
+  return 1 / (idle_fraction * idle_fraction);
 }
 
 }  // namespace
@@ -98,8 +110,8 @@ Duration RouteCostModel::GetPenalty(const Route& route) const {
   return penalty;
 }
 
-// Near a home's limit for requests, this follows the 99th percentile of an M/D/1 queue. A home that
-// has not reported its capacity is assumed to have an office's, so that it gets a trial.
+// A home that has not reported its capacity is assumed to have an office's, so that it gets a
+// trial.
 Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
   Bandwidth narrowest = Bandwidth::Unlimited();
   for (const NodeId relay : route) {
@@ -110,8 +122,7 @@ Duration RouteCostModel::ComputeHomeCost(const Route& route) const {
   }
   const double utilization =
       peak_interactive_rate_.GetRate(context_.GetNow()) / (narrowest * kMaxHomeLoad);
-  const double idle_fraction = 1 - std::min(utilization, kMaxUtilization);
-  return Scale(narrowest.GetTransferTime(kTypicalMessageSize), 1 / (idle_fraction * idle_fraction));
+  return Scale(narrowest.GetTransferTime(kTypicalMessageSize), ComputeResponseTime(utilization));
 }
 
 // A collocated relay reaches the next node over the same path as this node does.
@@ -124,13 +135,18 @@ NodeId RouteCostModel::FindFirstRemoteNode(const Route& route) const {
   return remote == route.end() ? peer_ : *remote;
 }
 
-// Only a rate well below that of both access links is the path's own.
 Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
   const NodeId remote = FindFirstRemoteNode(route);
   const Bandwidth rate = context_.control.neighbors.FindLinkSummary(remote)
                              .value_or(LinkSummary())
                              .inbound_bottleneck_bandwidth;
-  if (rate <= Bandwidth() || rate >= kMaxNarrowRate) {
+  return rate > Bandwidth() ? ComputeSerializationCost(remote, rate) + ComputeOverloadCost(rate)
+                            : Duration();
+}
+
+// Only a rate well below that of both access links is the path's own.
+Duration RouteCostModel::ComputeSerializationCost(NodeId remote, Bandwidth rate) const {
+  if (rate >= kMaxNarrowRate) {
     return {};
   }
   const LinkMap::Report* report = context_.links.FindReport(remote);
@@ -138,6 +154,30 @@ Duration RouteCostModel::ComputeNarrowPathCost(const Route& route) const {
                                          report != nullptr ? report->load.uplink.capacity : rate);
   const Bandwidth threshold = std::clamp(access_rate / 2, kMinAccessRate, kMaxNarrowRate);
   return Scale(rate.GetTransferTime(kTypicalMessageSize), ComputeNarrowness(rate, threshold));
+}
+
+// The load must not move a session from a home to a path that carries even less. Trains are too
+// inexact to move it anywhere else, so the home's cost bounds this one.
+Duration RouteCostModel::ComputeOverloadCost(Bandwidth rate) const {
+  const double utilization = peak_interactive_rate_.GetRate(context_.GetNow()) / rate;
+  if (!home_route_ || utilization <= kMinQueueingUtilization) {
+    return {};
+  }
+  Bandwidth access_rate = context_.links.GetOwnLoad().downlink.capacity;
+  if (const LinkMap::Report* report = context_.links.FindReport(peer_);
+      report != nullptr && report->load.uplink.capacity > Bandwidth()) {
+    access_rate = std::min(access_rate, report->load.uplink.capacity);
+  }
+  if (rate >= access_rate * kMinAccessFraction) {
+    return {};
+  }
+  const double certainty =
+      (kMinAccessFraction - (rate / access_rate)) / (kMinAccessFraction - kMaxOwnFraction);
+  const double message_count =
+      ComputeResponseTime(utilization) - ComputeResponseTime(kMinQueueingUtilization);
+  return std::min(
+      Scale(rate.GetTransferTime(kTypicalMessageSize), message_count * std::min(certainty, 1.0)),
+      2 * ComputeHomeCost(*home_route_));
 }
 
 // A faster link's queue may be that of an access link whose rate has just dropped.

@@ -40,10 +40,16 @@ class RouteCostModel {
   void SetAvoidsRelays(bool avoids_relays) { avoids_relays_ = avoids_relays; }
   // Returns true if a cost has risen.
   bool RecordInteractiveBytes(uint64_t byte_count);
+  // The session's requests take `route`, which has a home as relay.
+  void SetHomeRoute(const Route& route) { home_route_ = route; }
 
  private:
   std::optional<Duration> FindDirectRtt() const;
   Duration ComputeHomeCost(const Route& route) const;
+  // The two parts of ComputeNarrowPathCost(), for a first hop of `rate`: the time of one message,
+  // and the queue that the session's requests would build there.
+  Duration ComputeSerializationCost(NodeId remote, Bandwidth rate) const;
+  Duration ComputeOverloadCost(Bandwidth rate) const;
   // Half of the recent penalty of another relay of the site, if `route` has none of its own.
   Duration GetSitePenalty(const Route& route) const;
 
@@ -51,6 +57,8 @@ class RouteCostModel {
   NodeId peer_;
   RateMeter interactive_rate_;
   PeakRate peak_interactive_rate_;
+  // The latest such route.
+  std::optional<Route> home_route_;
   bool avoids_relays_ = false;
 };
 
