@@ -21,7 +21,9 @@ std::string_view GetNatKindName(NatKind kind) {
 
 void AddressObserver::SetLocalAddresses(std::vector<SocketAddress> addresses) {
   if (addresses != local_addresses_) {
-    local_addresses_ = std::move(addresses);
+    if (!std::exchange(local_addresses_, std::move(addresses)).empty()) {
+      move_callback_();
+    }
     observations_.clear();
     PublishAddresses();
   }
@@ -40,6 +42,9 @@ void AddressObserver::Handle(NodeId peer, const StatusMessage& status) {
   const auto previous = observations_.find(peer);
   const bool has_moved =
       previous != observations_.end() && previous->second.address != status.observed_address;
+  if (has_moved && is_office && previous->second.address.ip != status.observed_address.ip) {
+    move_callback_();
+  }
   std::erase_if(observations_, [&](const auto& entry) {
     return (is_office && (has_moved || !context_.IsOffice(entry.first))) ||
            entry.second.time + kMaxObservationAge < context_.GetNow();

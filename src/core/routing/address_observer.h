@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "directory/own_record.h"
@@ -13,8 +15,10 @@ namespace vantage {
 // record. Homes count as observers only while no office does.
 class AddressObserver {
  public:
-  AddressObserver(const ControlContext& context, OwnRecord& own_record)
-      : context_(context), own_record_(own_record) {}
+  // `move_callback` is called when a local or an observed IP address has changed.
+  AddressObserver(const ControlContext& context, OwnRecord& own_record,
+                  std::function<void()> move_callback)
+      : context_(context), own_record_(own_record), move_callback_(std::move(move_callback)) {}
 
   void SetLocalAddresses(std::vector<SocketAddress> addresses);
   void Handle(NodeId peer, const StatusMessage& status);
@@ -36,6 +40,7 @@ class AddressObserver {
 
   const ControlContext& context_;
   OwnRecord& own_record_;
+  std::function<void()> move_callback_;
   std::vector<SocketAddress> local_addresses_;
   std::map<NodeId, Observation> observations_;
 };

@@ -17,6 +17,10 @@ constexpr Duration kSelectionDelay = 100ms;
 constexpr Duration kFirstMapQueryDelay = 1s;
 constexpr Duration kMinQuerySpacing = 30ms;
 constexpr Duration kRemeasurementDelay = 11s;
+// After a move, which may change several addresses in turn.
+constexpr Duration kMoveSettlingTime = 1s;
+// Bounds the queries of a node whose address keeps changing.
+constexpr Duration kMinRemeasurementInterval = 30s;
 // Even 1.5 times these intervals keeps a NAT mapping of 30 s open.
 constexpr Duration kOfficeKeepaliveInterval = 8s;
 constexpr Duration kCandidateKeepaliveInterval = 15s;
@@ -123,6 +127,12 @@ void NeighborSelector::HandleLinkDown(NodeId peer) {
   }
 }
 
+void NeighborSelector::HandleMove() {
+  remeasurement_timer_.ArmNoLaterThan(
+      std::max(context_.GetNow() + context_.DrawInterval(kMoveSettlingTime),
+               remeasurement_time_ + kMinRemeasurementInterval));
+}
+
 void NeighborSelector::ScheduleSelection() {
   selection_timer_.ArmNoLaterThan(context_.GetNow() + kSelectionDelay);
 }
@@ -182,6 +192,7 @@ void NeighborSelector::ProbeReportedMember() {
 
 // The first samples are inflated if this machine, or the whole mesh, was starting at the time.
 void NeighborSelector::RemeasureOffices() {
+  remeasurement_time_ = context_.GetNow();
   for (const auto& [peer, measurement] : links_.GetMeasurements()) {
     if (measurement.link.is_office) {
       prober_.Probe(peer);

@@ -26,6 +26,8 @@ class NeighborSelector {
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
   void HandleLinkUp(NodeId peer);
   void HandleLinkDown(NodeId peer);
+  // This node may be on another network, so every round trip is in doubt.
+  void HandleMove();
   void ScheduleSelection();
 
  private:
@@ -59,6 +61,7 @@ class NeighborSelector {
   Timer selection_timer_;
   Timer query_timer_;
   Timer remeasurement_timer_;
+  Instant remeasurement_time_ = kDistantPast;
 };
 
 }  // namespace vantage

@@ -157,7 +157,8 @@ class Router::Components final : public NeighborObserver {
                             route_selector.HandleLookupFailure(member, error);
                           }};
   SeedClient seeds{context, directory.GetReplica()};
-  AddressObserver addresses{context, directory.GetOwnRecord()};
+  AddressObserver addresses{context, directory.GetOwnRecord(),
+                            [this] { neighbor_selector.HandleMove(); }};
   HolePuncher hole_puncher{context};
   LinkMap links{context};
   RttProber prober{context, links, resolver, [this](NodeId member) {

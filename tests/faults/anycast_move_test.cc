@@ -1,6 +1,6 @@
-// Open bugs of routing and of SERVICE.any. Each test fails once its bug no longer shows.
+// SERVICE.any after a home has moved to another network.
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "anycast_mesh.h"
 #include "network/test_scenarios.h"
@@ -8,8 +8,8 @@
 namespace vantage::testbed {
 namespace {
 
-// Known bug: an office without a link is measured again only after 10 minutes.
-TEST(AnycastKnownBugTest, HomeThatMovesFindsItsNewNearestOffice) {
+// The home has no link to the offices that become its nearest.
+TEST(AnycastMoveTest, HomeThatMovesFindsItsNewNearestOffice) {
   constexpr NodeIndex kOfficeCount = 10;
   constexpr NodeIndex kSource = kOfficeCount;
   const auto get_rtt_ms = [](NodeIndex distance) { return 14 + (24 * distance); };
@@ -28,7 +28,7 @@ TEST(AnycastKnownBugTest, HomeThatMovesFindsItsNewNearestOffice) {
   }
   simulator.ChangeAddress(kSource);
   const NodeIndex acceptor = RunLookups(harness, kAnyNode, 30, 2s, kSource).back().acceptor;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(acceptor, kOfficeCount - 1), "acceptor");
+  EXPECT_EQ(acceptor, kOfficeCount - 1);
 }
 
 }  // namespace
