@@ -17,9 +17,11 @@ constexpr Duration kMaintenanceInterval = 3s;
 constexpr Duration kNoticeInterval = 200ms;
 constexpr Duration kDrainQuietTime = 500ms;
 
-// A circuit whose interactive priorities exceed this rate, or stay backlogged, is scheduled as
-// bulk.
-constexpr Bandwidth kMaxInteractiveRate = Bandwidth::FromMbps(40);
+// Of a relay's access link, one circuit's interactive priorities may take this fraction, and at
+// least the rate. Their excess is scheduled as bulk.
+constexpr double kMaxInteractiveFraction = 0.6;
+constexpr Bandwidth kMinInteractiveLimit = Bandwidth::FromMbps(40);
+// A circuit whose interactive priorities stay backlogged for this long is scheduled as bulk.
 constexpr Duration kMaxBacklogTime = 250ms;
 constexpr Duration kDemotionTime = 1s;
 constexpr double kGreedyLoad = 0.75;
@@ -28,6 +30,15 @@ constexpr Duration kRateUpdateInterval = 100ms;
 // Smaller packets are acknowledgments and probes, which keep their priority up to this rate.
 constexpr size_t kMinDataSize = 300;
 constexpr Bandwidth kMaxControlRate = Bandwidth::FromMbps(1);
+
+// Of the direction that has been full. Until one has, trains give a lower bound.
+Bandwidth EstimateCapacity(const AccessMetrics& access) {
+  if (!access.uplink_capacity && !access.downlink_capacity) {
+    return std::max(access.uplink_bottleneck_bandwidth, access.downlink_bottleneck_bandwidth);
+  }
+  return std::min(access.uplink_capacity.value_or(Bandwidth::Unlimited()),
+                  access.downlink_capacity.value_or(Bandwidth::Unlimited()));
+}
 
 }  // namespace
 
@@ -45,7 +56,7 @@ struct RelayTable::Leg {
   // be less than a demand that fits, so a backlog of demoted packets renews the demotion only while
   // they arrive at nearly the rate of the hop, or `is_cap_full` of such packets beside bulk.
   RelayQueue& SelectInteractiveQueue(Instant now, Priority priority, size_t size, bool is_data,
-                                     bool is_office, bool is_cap_full) {
+                                     bool is_office, bool is_cap_full, Bandwidth max_rate) {
     RelayQueue& queue = queues[GetIndex(priority)];
     (is_data ? interactive_rate : control_rate).Add(now, static_cast<double>(size));
     if (!is_data && control_rate.GetRate(now) < kMaxControlRate) {
@@ -66,8 +77,11 @@ struct RelayTable::Leg {
                               next_hop->GetOutboundMetrics().allowed_rate * kGreedyLoad)))) {
       demotion_end = now + kDemotionTime;
     }
-    return now < demotion_end || interactive_rate.GetRate(now) > kMaxInteractiveRate ? demoted_queue
-                                                                                     : queue;
+    if (now < demotion_end || prioritized_rate.GetRate(now) > max_rate) {
+      return demoted_queue;
+    }
+    prioritized_rate.Add(now, static_cast<double>(size));
+    return queue;
   }
 
   std::shared_ptr<Neighbor> next_hop;
@@ -76,6 +90,8 @@ struct RelayTable::Leg {
   RelayQueue demoted_queue;
   RateMeter interactive_rate{1s};
   RateMeter control_rate{1s};
+  // The part of `interactive_rate` that has kept its priority.
+  RateMeter prioritized_rate{1s};
   Instant demotion_end = kDistantPast;
 };
 
@@ -122,12 +138,14 @@ void RelayTable::Reconfigure(const RelayLimits& limits) {
 void RelayTable::UpdateMaxRate() {
   const Instant now = context_.runtime.GetNow();
   rate_update_time_ = now;
-  const SpareRates spare = is_office_
-                               ? SpareRates()
-                               : ComputeSpareRates(links_.GetAccessMetrics(),
-                                                   {context_.own_bulk_send_rate.GetRate(now),
-                                                    context_.own_bulk_receive_rate.GetRate(now),
-                                                    interactive_rate_.GetRate(now)});
+  const AccessMetrics access = links_.GetAccessMetrics();
+  max_circuit_rate_ =
+      std::max(kMinInteractiveLimit, EstimateCapacity(access) * kMaxInteractiveFraction);
+  const SpareRates spare =
+      is_office_ ? SpareRates()
+                 : ComputeSpareRates(access, {context_.own_bulk_send_rate.GetRate(now),
+                                              context_.own_bulk_receive_rate.GetRate(now),
+                                              interactive_rate_.GetRate(now)});
   const Bandwidth cap = configured_max_rate_.value_or(Bandwidth::Unlimited());
   resources_.SetMaxRates({std::min(cap, spare.bulk), std::min(cap, spare.interactive)},
                          /*reserves_bulk=*/cap < spare.interactive);
@@ -224,7 +242,8 @@ void RelayTable::EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& 
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
     queue = &leg.SelectInteractiveQueue(
         now, header.priority, payload.bytes.size(), is_data, is_office_,
-        interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad);
+        interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad,
+        max_circuit_rate_);
     if (header.priority == Priority::kInteractive && configured_max_rate_ &&
         interactive_rate_.GetRate(now) > *configured_max_rate_ * kGreedyLoad &&
         queue->GetWaitTime() > kMinReportedCapWait) {

@@ -68,6 +68,8 @@ class RelayTable {
   RelayResources resources_;
   std::optional<Bandwidth> configured_max_rate_;
   RateMeter interactive_rate_{500ms};
+  // For the interactive priorities of one direction of a circuit.
+  Bandwidth max_circuit_rate_ = Bandwidth::Unlimited();
   Instant rate_update_time_ = kDistantPast;
   bool is_enabled_ = true;
   bool is_draining_ = false;
