@@ -54,7 +54,8 @@ class StreamKnownBugTest : public testing::Test, private StreamListener {
   }
 };
 
-// Known bug: a burst makes the stream bulk until it is idle, which one pull's share prevents.
+// Known bug: a first burst makes a stream without input bulk until it is idle, which one pull's
+// share prevents.
 TEST_F(StreamKnownBugTest, PipelinedRepliesRecoverFromABurstBesidePulls) {
   constexpr size_t kPullCount = 8;
   OpenStreams(kPullCount + 1);

@@ -16,6 +16,9 @@ constexpr Duration kMaxLargeMessageTime = 2500ms;
 // A self-paced stream may stay backlogged this long. That lets a display catch up after a cold
 // start or a failover, which a bulk stream's share may never allow.
 constexpr Duration kMaxCatchUpTime = AttainedService::kMaxBusyTime;
+// After a trial it regains only this much, so that one which needs most of the route is soon bulk
+// again.
+constexpr Duration kCatchUpMargin = 500ms;
 // Under the frame interval at 144 frames/s, and above most scheduling delays of a writer.
 constexpr Duration kMinWriterPause = 5ms;
 
@@ -42,8 +45,26 @@ void StreamClassifier::HandleIdle(Instant now, Duration rtt) {
   }
   if (service_.GetByteCount() == 0) {
     pause_count_ = is_network_limited_ ? 0 : pause_count_;
-    is_network_limited_ = false;
-    is_demoted_ = false;
+    if (clear_count_ < kSustainedClearCount) {
+      ++clear_count_;
+    }
+    ClearDemotion();
+  }
+}
+
+void StreamClassifier::ClearDemotion() {
+  is_network_limited_ = false;
+  is_demoted_ = false;
+  has_received_while_limited_ = false;
+  is_in_trial_ = false;
+}
+
+void StreamClassifier::HandleCaughtUp() {
+  ClearDemotion();
+  if (pinned_class_ == StreamClass::kAuto && IsSelfPaced()) {
+    service_.Decay(kCatchUpMargin);
+  } else {
+    service_ = {};
   }
 }
 
@@ -91,6 +112,9 @@ Priority StreamClassifier::GetPriority() const {
   }
   if (burst_bytes_ <= kInteractiveAllowance) {
     return Priority::kInteractive;
+  }
+  if (is_in_trial_) {
+    return Priority::kLargeMessage;
   }
   if (is_network_limited_ || is_demoted_) {
     return Priority::kBulk;

@@ -11,7 +11,8 @@ namespace vantage {
 
 // Chooses the priority of one direction of a stream. A short burst of writes is interactive. Beyond
 // that the stream sends large messages, until its attained service shows that the network limits it
-// and not its application. It is then bulk until it has been idle enough to clear that service.
+// and not its application. It is then bulk until it has been idle enough to clear that service,
+// or has caught up in a trial of the CatchUpScheduler.
 //
 // A stream that is pinned to interactive is bulk while its writer persistently outruns the route,
 // because the interactive priority is not paced to keep queues empty.
@@ -34,12 +35,19 @@ class StreamClassifier {
   void HandleWriteBlocked() { was_write_blocked_ = true; }
   // Call when `size` new bytes are sent. Returns how long they were the next to be sent.
   Duration HandleSend(Instant now, uint64_t size);
-  void HandlePeerData() { has_received_since_write_ = true; }
+  void HandlePeerData() {
+    has_received_since_write_ = true;
+    has_received_while_limited_ = is_network_limited_;
+  }
   // Makes the large messages bulk until the attained service is cleared or the stream turns out to
   // be self-paced.
   void Demote() { is_demoted_ = true; }
   // Leaves a self-paced stream the whole time to catch up.
   void ClearService() { service_ = {}; }
+  // While set, a stream that the network limits sends large messages.
+  void SetInTrial(bool is_in_trial) { is_in_trial_ = is_in_trial; }
+  // The trial has drained the backlog.
+  void HandleCaughtUp();
 
   void SetPinnedClass(StreamClass pinned_class) { pinned_class_ = pinned_class; }
   StreamClass GetPinnedClass() const { return pinned_class_; }
@@ -54,6 +62,15 @@ class StreamClassifier {
     return pinned_class_ == StreamClass::kAuto && burst_bytes_ > kInteractiveAllowance &&
            !is_network_limited_;
   }
+  // True if the stream is self-paced, and its demand has fitted the route for some time.
+  bool HasSustainablePace() const { return IsSelfPaced() && clear_count_ == kSustainedClearCount; }
+  // True if the network limits the stream, and its pace or its input suggest that it is no plain
+  // transfer.
+  bool MayCatchUp() const {
+    return is_network_limited_ && pinned_class_ != StreamClass::kBulk &&
+           (HasSustainablePace() || has_received_while_limited_);
+  }
+  bool IsInTrial() const { return is_in_trial_; }
   bool HasWriterPaused() const { return pause_count_ > 0; }
   bool HasReceivedSinceWrite() const { return has_received_since_write_; }
   uint32_t GetBurstBytes() const { return burst_bytes_; }
@@ -62,8 +79,11 @@ class StreamClassifier {
  private:
   // Fewer pauses may be scheduling delays of a writer that has more data.
   static constexpr int kSelfPacedPauseCount = 4;
+  // More than the pauses at the start of a transfer.
+  static constexpr int kSustainedClearCount = 15;
 
   void CheckServiceLimit(uint64_t unsent_bytes);
+  void ClearDemotion();
 
   Instant last_send_time_ = kDistantPast;
   Instant last_write_time_ = kDistantPast;
@@ -71,11 +91,15 @@ class StreamClassifier {
   uint32_t burst_bytes_ = 0;
   StreamClass pinned_class_ = StreamClass::kAuto;
   // The writer's own pauses since the stream was last bulk. Saturates.
-  uint8_t pause_count_ = 0;
+  uint8_t pause_count_ : 4 = 0;
+  // How often idle time has cleared the service. Saturates.
+  uint8_t clear_count_ : 4 = 0;
   bool has_received_since_write_ : 1 = false;
   bool was_write_blocked_ : 1 = false;
   bool is_network_limited_ : 1 = false;
   bool is_demoted_ : 1 = false;
+  bool has_received_while_limited_ : 1 = false;
+  bool is_in_trial_ : 1 = false;
 };
 
 }  // namespace vantage

@@ -125,6 +125,7 @@ void StreamMultiplexer::Detach(Stream& stream) {
   overdraft_bytes_ -= stream.send.GetOverdraft();
   streams_.erase(stream.id);
   stall_timeouts_.erase(stream.id);
+  catch_up_scheduler_.RemoveStream(stream.id);
   stream.attempt.reset();
   stream.multiplexer = nullptr;
   --stream_count_;
@@ -312,7 +313,9 @@ void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
   if (stream.is_successor && stream.classifier.IsUndecided()) {
     large_message_budget_.ChargeSuccessor(GetNow(), size, delegate_.GetFairRate());
   }
-  if (stream.classifier.GetPriority() == Priority::kLargeMessage) {
+  if (stream.classifier.MayCatchUp()) {
+    UpdateCatchUp(stream, wait_time);
+  } else if (stream.classifier.GetPriority() == Priority::kLargeMessage) {
     large_message_budget_.HandleSend(GetNow(), MakeSender(stream), size, wait_time);
     if (stream.classifier.IsSelfPaced() && large_message_budget_.HasNewSuspension(GetNow())) {
       stream.classifier.ClearService();
@@ -320,6 +323,27 @@ void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
     DemoteIfOverBudget(stream);
   }
   OverdrawCredit(stream);
+}
+
+void StreamMultiplexer::UpdateCatchUp(Stream& stream, Duration wait_time) {
+  StreamClassifier& classifier = stream.classifier;
+  if (!classifier.IsInTrial() &&
+      (!has_large_message_priority_ || IsBuiltInService(stream.service) ||
+       large_message_budget_.IsExceeded(GetNow(), MakeSender(stream)))) {
+    return;
+  }
+  const CatchUpScheduler::Verdict verdict =
+      catch_up_scheduler_.HandleSend(GetNow(), rtt_,
+                                     {.stream_id = stream.id,
+                                      .sent_offset = stream.send.GetSentOffset(),
+                                      .received_offset = stream.receive.GetContiguousOffset(),
+                                      .wait_time = wait_time,
+                                      .has_sustainable_pace = classifier.HasSustainablePace(),
+                                      .is_in_trial = classifier.IsInTrial()});
+  classifier.SetInTrial(verdict == CatchUpScheduler::Verdict::kTrial);
+  if (verdict == CatchUpScheduler::Verdict::kCaughtUp) {
+    classifier.HandleCaughtUp();
+  }
 }
 
 void StreamMultiplexer::PredictReply(const Stream& stream, size_t request_size) {

@@ -13,6 +13,7 @@
 #include "base/range_set.h"
 #include "base/units.h"
 #include "stream/bulk_run.h"
+#include "stream/catch_up_scheduler.h"
 #include "stream/frame_scheduler.h"
 #include "stream/large_message_budget.h"
 #include "stream/reply_predictor.h"
@@ -185,6 +186,7 @@ class StreamMultiplexer {
   void PredictReply(const Stream& stream, size_t request_size);
   void OverdrawCredit(Stream& stream);
   void DemoteIfOverBudget(Stream& stream) const;
+  void UpdateCatchUp(Stream& stream, Duration wait_time);
   void ExpediteIfBlocked(Stream& stream) const;
   std::vector<Stream*> ListStalledStreams(PeerMemory& peer) const;
   void ExpediteStalledStreams();
@@ -252,6 +254,7 @@ class StreamMultiplexer {
 
   FrameScheduler scheduler_;
   LargeMessageBudget large_message_budget_;
+  CatchUpScheduler catch_up_scheduler_;
   // The sum of the attached streams' overdrafts of credit.
   uint64_t overdraft_bytes_ = 0;
   // The bulk stream on which the peer last sent a small message, and when.

@@ -17,8 +17,6 @@ constexpr size_t kMaxStreamIdGapCount = size_t{1} << 16;
 constexpr size_t kMaxAbortCount = size_t{1} << 18;
 // A duplicate this far below the received offset is answered with that offset.
 constexpr uint64_t kMinReportedBacklog = 4096;
-// File transfers send requests on their bulk stream too, but need only throughput.
-constexpr std::string_view kBuiltInServicePrefix = "vantage-";
 
 }  // namespace
 
@@ -182,7 +180,7 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
     if (frame.data.size() <= FrameScheduler::kMaxUrgentSize &&
         stream.classifier.GetPriority() == Priority::kBulk &&
         stream.classifier.GetPinnedClass() != StreamClass::kBulk &&
-        !stream.service.starts_with(kBuiltInServicePrefix)) {
+        !IsBuiltInService(stream.service)) {
       bulk_request_stream_id_ = stream.id;
       bulk_request_time_ = GetNow();
     }

@@ -24,6 +24,9 @@ enum class StreamHandle : uint64_t {};
 // True for the services that the overlay itself uses, such as "_directory". No user can name one.
 constexpr bool IsInternalService(std::string_view name) { return name.starts_with('_'); }
 
+// True for file transfers, which send requests on their bulk stream too, but need only throughput.
+constexpr bool IsBuiltInService(std::string_view name) { return name.starts_with("vantage-"); }
+
 // True for a service whose streams wait in a bounded queue of its own, because their openers only
 // retry after a refusal. That of the shares gets a stream from every member at once in a release.
 constexpr bool IsQueuedService(std::string_view name) { return name == "vantage-share"; }
