@@ -74,7 +74,7 @@ BottleneckBandwidth LimitQueuedRate(BottleneckBandwidth bandwidth,
 
 void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonDelay& delay) {
   many_links_until_ = delay.HasManyLinks() ? now + kManyLinksMemory : many_links_until_;
-  UpdateBandwidth(window, delay);
+  UpdateBandwidth(now, window, delay);
   const Bandwidth rate = Bandwidth::FromBytes(window.byte_count, window.duration);
   mean_rate_ += (rate - mean_rate_) *
                 std::min(1.0, ToSeconds(window.duration) / ToSeconds(kRateAveragingTime));
@@ -145,12 +145,13 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
        .is_own_queue = has_own_queue_,
        .is_aggregate = true,
        .has_many_links = HasManyLinks(now),
-       .has_pause = limits_many_links && idle_time > std::max(kPacingTick, sample.standing_delay)});
+       .has_pause = limits_many_links && idle_time > std::max(kPacingTick, sample.standing_delay),
+       .sustained_rate = sustained_rate_});
   const bool is_ramp_untested = has_filled_uplink && !window.is_limit_binding;
   UpdateRampLimit(now, is_ramp_untested ? Duration() : window.duration);
 }
 
-void AccessLinkModel::UpdateBandwidth(const Window& window, const CommonDelay& delay) {
+void AccessLinkModel::UpdateBandwidth(Instant now, const Window& window, const CommonDelay& delay) {
   // Without bulk, trains must still show that a light load has not built another program's queue.
   if (delay.GetBandwidth().mean && (delay.HasBulk() || delay.GetDelay() > kStandingDelay ||
                                     (window.is_at_receiver && window.is_limit_binding))) {
@@ -159,9 +160,13 @@ void AccessLinkModel::UpdateBandwidth(const Window& window, const CommonDelay& d
   if (controller_.GetState() == State::kCompete && delay.GetBandwidth().mean) {
     bandwidth_ = {.mean = delay.GetMaxBandwidth()};  // The busiest link may have a narrower hop.
   }
-  // Two neighbours' queues can coincide. The rate of a link is not the uplink's if another is
-  // faster.
-  if (!window.is_at_receiver && bandwidth_.mean < max_bandwidth_ / kMinBurstRatio) {
+  // Two neighbours' queues can coincide. The rate of a link is not the access link's if another is
+  // faster, or if all together have been.
+  if (max_bandwidth_ > Bandwidth() && sustained_rate_ > max_bandwidth_ * kMinBurstRatio) {
+    above_trains_time_ = now;
+  }
+  if ((!window.is_at_receiver && bandwidth_.mean < max_bandwidth_ / kMinBurstRatio) ||
+      now - above_trains_time_ < kPeakMemory) {
     bandwidth_.forecast.reset();
   }
   max_bandwidth_ = std::max(

@@ -58,7 +58,7 @@ class AccessLinkModel {
   bool IsSaturated() const;
 
  private:
-  void UpdateBandwidth(const Window& window, const CommonDelay& delay);
+  void UpdateBandwidth(Instant now, const Window& window, const CommonDelay& delay);
   void UpdateProvisionalDuration(const Window& window);
   void UpdateRampLimit(Instant now, Duration duration);
   void UpdateConfirmation(Instant now, const Window& window, bool has_bulk);
@@ -69,6 +69,8 @@ class AccessLinkModel {
   BottleneckBandwidth bandwidth_;
   // Of any link, slowly decaying.
   Bandwidth max_bandwidth_;
+  // When the links together last exceeded that.
+  Instant above_trains_time_ = kDistantPast;
   // The mean of many links' trains, which a few inexact ones hardly move.
   TrainAverage typical_bandwidth_;
   bool is_conservative_ = false;

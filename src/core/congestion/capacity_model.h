@@ -29,6 +29,7 @@ class CapacityModel {
   void UpdateVariation();
 
   Bandwidth GetLatest() const { return latest_; }
+  Bandwidth GetMaxCarriedRate() const { return max_carried_rate_; }
   int64_t GetMeasurementCount() const { return measurement_count_; }
   bool HasRepeated() const { return latest_change_ < kCapacityTolerance; }
   // How many measurements in a row were within kCapacityError of the previous one.

@@ -50,6 +50,8 @@ constexpr Duration kMaxGrowthQueue = 40ms;
 constexpr Duration kMaxGrowthDelay = 3ms;
 // A measured rate does not grow for this long.
 constexpr Duration kHoldTime = 1s;
+// Bulk needs about a round trip to fill each higher rate, which must not restart the growth.
+constexpr Duration kBulkBlockMemory = 150ms;
 // A learned rate is kept this long after its last use.
 constexpr Duration kRateMemory = 10s;
 // Between trials. It is kHoldTime instead if the uplink has carried kMinDropRatio times the rate.
@@ -82,6 +84,10 @@ Instant InteractiveShaper::GetReleaseTime() const {
 void InteractiveShaper::HandleBlocked(Instant release_time) {
   release_time_ = release_time;
   blocked_until_ = release_time + (2 * (kPacingTick + lateness_));
+}
+
+void InteractiveShaper::HandleBulkBlocked(Instant now) {
+  bulk_blocked_until_ = now + kBulkBlockMemory;
 }
 
 void InteractiveShaper::HandlePacketSent(Instant now, Priority priority, size_t size) {
@@ -150,8 +156,12 @@ void InteractiveShaper::FinishWindow(Instant now, Duration loop_delay) {
   // If trains have crossed the uplink much faster, the rate is probably a wrong measurement.
   const bool is_below_peak =
       UpdateTrial(now) || rate_.GetBytesIn(window_.peak_time) < window_.peak_bytes * kMinPeakLoad;
+  // Once the overload has ended, only bulk can show that the capacity has returned.
+  const Instant blocked_until = now - refusal_time_ > kHoldTime
+                                    ? std::max(blocked_until_, bulk_blocked_until_)
+                                    : blocked_until_;
   const Instant limited_until =
-      is_below_peak ? std::max(blocked_until_, refusal_time_) : blocked_until_;
+      is_below_peak ? std::max(blocked_until, refusal_time_) : blocked_until;
   if (limited_until < window_.start_time || queue_delay_ > kMaxGrowthDelay ||
       (now - measurement_time_ < kHoldTime && !is_below_peak)) {
     growth_start_time_ = now;

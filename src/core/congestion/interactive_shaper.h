@@ -25,6 +25,8 @@ class InteractiveShaper {
   Instant GetReleaseTime() const;
   // Interactive packets wait until `release_time`.
   void HandleBlocked(Instant release_time);
+  // Bulk waits for GetMeasuredLimit().
+  void HandleBulkBlocked(Instant now);
   // Streams are refused to keep the backlog short, so the rate limits demand although nothing
   // waits.
   void HandleRefusals(Instant now) { refusal_time_ = now; }
@@ -81,6 +83,7 @@ class InteractiveShaper {
   // The end of the last window that showed a queue or in which no packet was held back.
   Instant growth_start_time_ = kDistantPast;
   Instant blocked_until_ = kDistantPast;
+  Instant bulk_blocked_until_ = kDistantPast;
   Instant refusal_time_ = kDistantPast;
   Instant measurement_time_ = kDistantPast;
   Instant pause_start_time_ = kDistantPast;

@@ -120,13 +120,17 @@ void LinkController::SetDemand(double utilization, double weight) {
 }
 
 void LinkController::SetReceiverLimit(Instant now, Bandwidth limit) {
+  // A limit that ends has left the rate at what a drop in the receiver's capacity allowed.
+  is_restart_due_ = limit == Bandwidth::Unlimited() && controller_.HasDropped() &&
+                    (receiver_limit_ < limit || (is_restart_due_ && !IsInState(State::kDrain)));
   receiver_limit_ = std::max(limit, RateController::kMinRate);
   controller_.LimitRate(
       now, receiver_limit_ * (1 + (is_receiver_busy_ ? kMaxBusyReceiverLead : kMaxLead)));
   // The receiver grants only capacity that is free.
-  if (limit < Bandwidth::Unlimited() && limit > controller_.GetRate() &&
+  if ((limit < Bandwidth::Unlimited() || is_restart_due_) && limit > controller_.GetRate() &&
       now >= next_restart_time_ && (IsInState(State::kCruise) || IsInState(State::kProbe))) {
     controller_.Restart(now, controller_.GetRate());
+    is_restart_due_ = false;
   }
 }
 

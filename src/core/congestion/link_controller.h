@@ -93,6 +93,7 @@ class LinkController {
   double utilization_ = 0;
   double weight_ = 1;
   bool is_own_queue_ = false;
+  bool is_restart_due_ = false;
   bool is_receiver_busy_ = false;
   Duration batch_period_{};
   Bandwidth interactive_load_;

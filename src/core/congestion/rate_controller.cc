@@ -44,6 +44,8 @@ constexpr Bandwidth kReferenceRate = Bandwidth::FromMbps(4);
 // A dominant sender cruises kCruiseGrowth times as long each time that the capacity repeats.
 constexpr Duration kMinCruiseDuration = 250ms;
 constexpr Duration kMaxCruiseDuration = 6s;
+// For an access link below its earlier capacity. Trains of narrower links do not show its return.
+constexpr Duration kMaxDroppedCruiseDuration = 500ms;
 constexpr double kCruiseGrowth = 4;
 // The relative error of a capacity that loss has measured.
 constexpr double kLossTolerance = 0.15;
@@ -243,6 +245,8 @@ void RateController::UpdateWithoutQueue(Instant now, const PathSample& sample) {
       std::max(carried_rate_, max_carried_rate_ * (1 - (kCarriedDecayPerSecond * seconds)));
   if (state_ != State::kStartup) {
     model_.AddCarriedRate(std::min(capacity_, carried_rate_), seconds);
+  } else if (conditions_.is_aggregate) {
+    model_.AddCarriedRate(conditions_.sustained_rate, seconds);
   }
   model_.AddSample(now, sample, capacity_, conditions_.bandwidth);
 
@@ -296,7 +300,8 @@ double RateController::ComputeGrowth() const {
   if (HasTokenBucket() && excess < -2 * GetHeadroom()) {
     return -excess / (kAccelerationLoopCount * loop_delay);  // A burst has ended startup early.
   }
-  const bool has_repeated = conditions_.is_aggregate && model_.GetExactRepeatCount() > 0;
+  const bool has_repeated =
+      conditions_.is_aggregate && model_.GetExactRepeatCount() > 0 && !model_.HasDropped();
   const double growth = std::min(has_repeated ? kMaxRepeatedGrowth : kMaxDominantGrowth,
                                  2 * ToSeconds(kProbeQueue) / (loop_delay * loop_delay));
   if (confidence_ == Confidence::kUnconfirmed && carried_rate_ < capacity_ * kMaxUnconfirmedRatio) {
@@ -467,6 +472,7 @@ void RateController::StartCruise(Instant now) {
                         2 * kCapacityTolerance) &&
       model_.GetVariation() <= kMaxSteadyVariation;
   confidence_ = is_doubtful ? Confidence::kUnconfirmed : Confidence::kMeasured;
+  const bool had_dropped = model_.HasDropped() && before_drain_.state != State::kStartup;
   model_.AddMeasurement(capacity_);
   const bool has_repeated = model_.HasRepeated();
   // Jitter can spoil the service rate. A share of a bottleneck rarely repeats this exactly.
@@ -474,7 +480,7 @@ void RateController::StartCruise(Instant now) {
   if (is_dominant_ && now - std::exchange(last_dominant_time_, now) < 2 * kMaxCruiseDuration) {
     model_.UpdateVariation();
   }
-  UpdateBucketModel();
+  UpdateBucketModel(/*is_new_drop=*/HasAccessLinkDropped() && !had_dropped);
 
   if (!is_dominant_) {
     cruise_duration_ = {};
@@ -486,14 +492,15 @@ void RateController::StartCruise(Instant now) {
     const bool awaits_rise = HasTokenBucket() && !is_policer && model_.HasDropped();
     cruise_duration_ =
         std::clamp(Scale(cruise_duration_, has_repeated && !awaits_rise ? kCruiseGrowth : 0),
-                   kMinCruiseDuration, kMaxCruiseDuration);
+                   kMinCruiseDuration,
+                   HasAccessLinkDropped() ? kMaxDroppedCruiseDuration : kMaxCruiseDuration);
     cruise_end_time_ = now + (is_known_policer ? kPolicerCruiseDuration : cruise_duration_);
   }
   SetState(now, State::kCruise);
   SetRate(capacity_ * (1 - GetHeadroom()));
 }
 
-void RateController::UpdateBucketModel() {
+void RateController::UpdateBucketModel(bool is_new_drop) {
   // A policer queues no train, so its service rate is not measured.
   const bool is_policed = is_dominant_ && GetServiceRate() > capacity_ * 2;
   const Bandwidth fill_rate = is_policed ? capacity_ : std::max(capacity_, GetServiceRate());
@@ -508,8 +515,13 @@ void RateController::UpdateBucketModel() {
     burst_size =
         std::max(burst_size, (max_carried_rate_ - fill_rate).GetBytesIn(kCarriedAveragingTime));
   }
-  // Other senders' packets enter a queued train, and so make the service rate too low.
-  model_.HandleEmptyBucket(fill_rate * (is_dominant_ ? kMinBurstRatio : 2), burst_size);
+  if (is_new_drop && model_.GetMaxTrainRate() < model_.GetMaxCarriedRate() * kMinBurstRatio) {
+    // The earlier capacity explains the trains and the bytes from before the drop.
+    model_.HandleEmptyBucket(Bandwidth::Unlimited(), /*burst_size=*/0);
+  } else {
+    // Other senders' packets enter a queued train, and so make the service rate too low.
+    model_.HandleEmptyBucket(fill_rate * (is_dominant_ ? kMinBurstRatio : 2), burst_size);
+  }
   if (model_.GetVariation() > kMaxSteadyVariation && model_.CanReachTrainRate()) {
     model_.ClearDepth();
   }

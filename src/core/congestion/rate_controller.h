@@ -55,6 +55,9 @@ class RateController {
     // The sender paused for long enough to empty the queue, so the arrival rate is only a lower
     // bound of the capacity.
     bool has_pause = false;
+    // Of an aggregate, which stays in kStartup until it is first full: the mean rate of the last
+    // seconds. A token bucket's burst hardly raises it.
+    Bandwidth sustained_rate;
   };
 
   static constexpr Bandwidth kInitialRate = Bandwidth::FromMbps(2);
@@ -84,6 +87,8 @@ class RateController {
   bool IsDominant() const { return is_dominant_; }
   // The bottleneck passes bursts faster than its capacity, as a shaper or a policer does.
   bool HasTokenBucket() const { return model_.HasDepth() && confidence_ != Confidence::kObsolete; }
+  // The capacity is well below an earlier one, to which it may return.
+  bool HasDropped() const { return model_.HasDropped(); }
   // The capacity varies, and the sender is quick enough to follow it.
   bool NeedsForecast() const;
   // The whole bottleneck's rate where trains do not show it, or Bandwidth::Unlimited().
@@ -115,6 +120,7 @@ class RateController {
   // probing.
   std::optional<Bandwidth> GetForecast() const;
   double GetHeadroom() const;
+  bool HasAccessLinkDropped() const { return conditions_.is_aggregate && model_.HasDropped(); }
 
   void SubtractDelayFloor(Instant now, PathSample& sample);
   void UpdateWithoutQueue(Instant now, const PathSample& sample);
@@ -132,7 +138,8 @@ class RateController {
   bool WasDrainSpurious(Instant now) const;
   // Accepts `capacity_` as a measurement.
   void StartCruise(Instant now);
-  void UpdateBucketModel();
+  // `is_new_drop` is true if the measurement is an access link's first since a drop in capacity.
+  void UpdateBucketModel(bool is_new_drop);
 
   void TrackShrinking(Instant now, const PathSample& sample);
   Bandwidth GetCompetingFloor() const;

@@ -69,6 +69,9 @@ Instant UplinkShaper::GetReleaseTime(Instant now, Priority priority) {
   }
   last_blocked_time_ = now;
   if (priority == Priority::kBulk) {
+    if (interactive_.GetMeasuredLimit(now) < estimator_.GetProvisionalLimit()) {
+      interactive_.HandleBulkBlocked(now);
+    }
     return tick_.RoundUp(runtime_, release_time);
   }
   interactive_.HandleBlocked(release_time);
