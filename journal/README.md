@@ -10,6 +10,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 
 - [One control law for links and access links](rate_controller.md)
 - [Reserving room for a reply](reply_reservation.md)
+- [Transfers kept the rate of a dip](bug_uploads_kept_the_rate_of_a_dip.md)
 - [Which estimators earn their code](estimator_ablation.md)
 - [The ramp of a relayed pull](ramp_of_a_relayed_pull.md)
 - [The remaining misses of P4](remaining_p4_misses.md)
@@ -34,6 +35,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 
 - [Scheduling by attained service](stream_scheduling.md)
 - [Large replies beside another office's bulk](preemption.md)
+- [Letting a demoted stream catch up](catch_up_trials.md), after [pipelined lookups stayed bulk](bug_pipelined_lookups_stayed_bulk.md)
 - [Stream flow control and memory](stream_flow_control.md)
 - [Closing and refusing streams](stream_close.md)
 - [One deadline rule, and idle streams](stream_deadlines.md)
@@ -51,6 +53,9 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Leaving a degraded route, and one memory of bad hops](hop_state.md)
 - [When to return to a route, and bulk after a degradation](returning_routes.md)
 - [Collapses after a degradation, and what routing can lose](routing_ablation.md)
+- [A session left a home relay for a narrower path](bug_session_left_home_relay_for_narrower_path.md)
+- [A relay treated a fast display as one pull](bug_relay_demoted_fast_display.md)
+- [A home that moved kept to a far office](bug_moved_home_kept_far_office.md)
 - [A latency map of sites](latency_map.md)
 - [Herding](herding.md)
 - [Relays that fail, return or become lossy](relay_churn.md)

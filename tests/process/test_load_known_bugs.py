@@ -62,7 +62,6 @@ def check_accepted_time(metrics, percentile, max_ratio):
     check_promise(ratio <= max_ratio, f"{percentile=}, {ratio=}, {max_ratio=}")
 
 
-@mark_known_bug("a session leaves a home relay for a narrower path", is_deterministic=False)
 def test_session_stays_on_a_home_relay_that_carries_its_load(simulate):
     metrics = simulate(
         make_limited_node("home", "home", 20, 100), make_limited_node("relay", "home", 20, 100),
@@ -91,8 +90,6 @@ def test_small_downloads_cause_no_refusal_at_another_home_of_their_relay(simulat
         make_lookups(rate_per_s=10), duration_s=30))
 
 
-@mark_known_bug("a relay treats over 40 Mbit/s of interactive traffic as one pull",
-                is_deterministic=False)
 def test_fast_interactive_session_passes_the_pulls_of_its_relay(simulate):
     metrics = simulate(
         *make_relayed_mesh(200), make_traffic("bulk", streams=12, **{"from": "other"}),
@@ -101,7 +98,6 @@ def test_fast_interactive_session_passes_the_pulls_of_its_relay(simulate):
     check_accepted_time(metrics, "p50", max_ratio=1.5)
 
 
-@mark_known_bug("uploads keep the rate of a dip that has ended", is_deterministic=False)
 def test_uploads_recover_from_a_dip_of_the_office_rate(simulate):
     metrics = simulate(
         make_limited_node("office", "office", 100, 100),
