@@ -15,6 +15,8 @@ Generated dips showed the others.
 | The dip's two steps counted as a varying capacity. The link of 100 Mbit/s then followed the forecast of one sender's 28 Mbit/s, for over 20 s | No forecast while the links together have recently exceeded their trains |
 | The receiver's limit held a link at a quarter of its share during the drain, and then ended. Only a higher limit resumed startup, so the link grew by 20% a second | The end of a limit resumes it too, if the link's capacity has dropped |
 | The rate that `InteractiveShaper` measured in the dip bounded bulk for 10 s, but grew only while requests waited | It also grows while bulk waits, once no stream is refused |
+| Growth does not accelerate near the rate of the trains, which were those of one slow link | It does after a drop |
+| Many slow senders used only 90% of the limit, which therefore did not grow. The wider slack after a drop needed trains that recognize an own queue | Any long queue at a known capacity starts it |
 
 The first two fixes alone changed few generated dips, and made one worse: 22 s instead of 7, through the fourth cause.
 
@@ -25,7 +27,9 @@ the offices have a token bucket. The time is that until a second has 80% of the 
 |---|---|---|---|---|
 | 1-60, with the first four fixes, which they prompted | 18 | 7 | 4.6 s | 3.2 s |
 | 101-180, unseen, with the same | 30 | 8 | 5.5 s | 3.3 s |
-| 101-180, with the last two, which they prompted | 30 | 8 | 5.5 s | 3.1 s |
+| 101-180, with the next two, which they prompted | 30 | 8 | 5.5 s | 3.1 s |
+| 201-280, unseen, with those six | 24 | 10 | 4.7 s | 3.3 s |
+| 201-280, with all eight | 24 | 6 | 4.7 s | 2.8 s |
 
 **Cost.** The faster return overshoots once. A second with a p95 over twice the floor followed 17 of the 140 dips, and 13 before, mostly at 20 ms.
 

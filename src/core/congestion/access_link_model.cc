@@ -126,7 +126,8 @@ void AccessLinkModel::AddWindow(Instant now, const Window& window, const CommonD
     }
   }
   const Bandwidth capacity = GetCapacity().value_or(std::max(rate, RateController::kMinRate));
-  if (window.is_at_receiver && has_own_queue_ && sample.standing_delay > kCollapseDelay) {
+  if (window.is_at_receiver && (has_own_queue_ || GetCapacity()) &&
+      sample.standing_delay > kCollapseDelay) {
     downlink_drop_time_ = now;
   }
   const double slack = now - downlink_drop_time_ < kDropMemory ? kSlackAfterDrop : kAccessSlack;

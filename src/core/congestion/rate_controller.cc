@@ -314,10 +314,12 @@ double RateController::ComputeGrowth() const {
   if (model_.GetTokens() > 0 && carried_excess > max_hidden_excess) {
     return kHiddenGrowth;
   }
+  // The trains of one link do not show the rate to which an access link returns.
   const bool has_capacity_risen =
       HasExceededCapacity() &&
-      !rate_.IsNear(conditions_.bandwidth.mean.value_or(Bandwidth::Unlimited()),
-                    kBandwidthTolerance);
+      (HasAccessLinkDropped() ||
+       !rate_.IsNear(conditions_.bandwidth.mean.value_or(Bandwidth::Unlimited()),
+                     kBandwidthTolerance));
   return growth + (kGrowthPerVariation * std::max(0.0, model_.GetVariation() - kCapacityError)) +
          (has_capacity_risen ? compute_acceleration(0) : 0);
 }
