@@ -112,7 +112,6 @@ def test_uploads_recover_from_a_dip_of_the_office_rate(simulate):
     check_promise(after_mbit >= before_mbit / 2, f"{before_mbit=}, {after_mbit=}")
 
 
-@mark_known_bug("messages of over 48 KiB are queued instead of refused", is_deterministic=False)
 @pytest.mark.parametrize("size_key", ["request_bytes", "response_bytes"])
 def test_overload_of_large_messages_is_refused(simulate, size_key):
     sizes = {"request_bytes": 200, "response_bytes": 200, size_key: 50_000}

@@ -13,6 +13,9 @@ constexpr size_t kMinSpareAllowance = size_t{64} << 20;
 // About 10 MB and 80 MB.
 constexpr size_t kMaxPeerReadAheadCount = 8;
 constexpr size_t kMaxReadAheadCount = 64;
+// This many messages show MessageAdmission that the streams without read-ahead are messages too.
+constexpr size_t kMinSampleCount = 4;
+constexpr Duration kSampleInterval = 1s;
 // A pull that shares a slow route still sends within this time.
 constexpr Duration kReadAheadIdleTime = 2s;
 // A busy host takes up to this long to write and read one socket buffer.
@@ -107,6 +110,7 @@ bool BufferAccount::TryAcquireReadAhead(const SendBuffer& buffer, bool may_use_r
   ++read_ahead_count_;
   RecordReadAheadProgress(buffer);
   ++pool_.filling_count;
+  ++filling_count_;
   return true;
 }
 
@@ -131,6 +135,24 @@ bool BufferAccount::IsNodeReadAheadExhausted() const {
   return pool_.read_ahead_times.size() >= kMaxReadAheadCount &&
          std::cmp_greater_equal(std::ranges::count_if(pool_.read_ahead_times, is_sending),
                                 kMaxReadAheadCount);
+}
+
+bool BufferAccount::IsReadAheadHeldByBulk() const {
+  return (read_ahead_count_ >= kMaxPeerReadAheadCount && filling_count_ < kMinSampleCount) ||
+         (pool_.read_ahead_times.size() >= kMaxReadAheadCount &&
+          pool_.filling_count < kMinSampleCount);
+}
+
+bool BufferAccount::HasReadAheadJustShownBulk() const {
+  const Instant transfer_time =
+      read_ahead_count_ >= kMaxPeerReadAheadCount ? transfer_time_ : pool_.transfer_time;
+  return IsReadAheadHeldByBulk() && pool_.runtime.GetNow() - transfer_time <= kSampleInterval;
+}
+
+bool BufferAccount::NeedsReadAheadSample() const {
+  return IsReadAheadHeldByBulk() && !HasReadAheadJustShownBulk() &&
+         2 * read_ahead_count_ < 3 * kMaxPeerReadAheadCount &&
+         2 * pool_.read_ahead_times.size() < 3 * kMaxReadAheadCount;
 }
 
 size_t BufferAccount::GetGrowthAllowance() const {

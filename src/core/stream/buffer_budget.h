@@ -37,6 +37,8 @@ struct BufferPool {
   boost::unordered_flat_map<const SendBuffer*, Instant> read_ahead_times;
   // Those that still take data.
   size_t filling_count = 0;
+  // When read-ahead last showed a stream to be bulk.
+  Instant transfer_time = kDistantPast;
   // Unused small and full-size chunks.
   std::array<std::vector<Chunk>, 2> free_chunks;
   // A reader that keeps up empties its buffer after every batch of packets and needs an index again
@@ -65,13 +67,24 @@ class BufferAccount {
   bool TryAcquireReadAhead(const SendBuffer& buffer, bool may_use_reserve);
   void RecordReadAheadProgress(const SendBuffer& buffer);
   // Call once after each acquisition, when the stream stops taking data ahead.
-  void StopFilling() { --pool_.filling_count; }
+  void StopFilling() {
+    --pool_.filling_count;
+    --filling_count_;
+  }
+  void RecordTransfer() { transfer_time_ = pool_.transfer_time = pool_.runtime.GetNow(); }
   void ReleaseReadAhead(const SendBuffer& buffer);
   // How long a writer may wait while the node's other streams fill their read-ahead.
   Duration EstimateReadAheadDelay() const;
   // True if streams that are sending hold all but the reserve, as when many pulls have just
   // started.
   bool IsNodeReadAheadExhausted() const;
+  // True if the peer's or the node's read-ahead is taken, nearly all by streams that it has shown
+  // to be bulk.
+  bool IsReadAheadHeldByBulk() const;
+  // True if the last of those has just been recognized.
+  bool HasReadAheadJustShownBulk() const;
+  // True if they say nothing about a new stream any more, which may then use half of the reserve.
+  bool NeedsReadAheadSample() const;
 
   size_t GetUsedBytes() const { return used_bytes_; }
   int GetTurnLength() const { return pool_.turn_length; }
@@ -90,6 +103,8 @@ class BufferAccount {
   BufferPool& pool_;
   size_t used_bytes_ = 0;
   size_t read_ahead_count_ = 0;
+  size_t filling_count_ = 0;
+  Instant transfer_time_ = kDistantPast;
 };
 
 // Each returns the memory that windows may grow into: of the node, and of one peer.

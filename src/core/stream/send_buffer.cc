@@ -65,6 +65,7 @@ void SendBuffer::StopReadAhead() {
   } else if (read_ahead_ == ReadAhead::kOn) {
     read_ahead_ = ReadAhead::kDraining;
     chunks_.GetAccount().StopFilling();
+    chunks_.GetAccount().RecordTransfer();
   }
 }
 

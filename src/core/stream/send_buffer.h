@@ -34,6 +34,7 @@ class SendBuffer {
   void StartReadAhead(bool may_use_reserve);
   // Call after every other write.
   void StopReadAhead();
+  bool IsReadingAhead() const { return read_ahead_ == ReadAhead::kOn; }
   void Append(ByteView data);
   // Returns storage for a non-empty prefix of `size` bytes. FinishAppend() must follow.
   MutableByteView Reserve(size_t size) { return chunks_.Reserve(written_, size); }

@@ -160,6 +160,9 @@ struct Stream {
   Priority priority : 2 = Priority::kUrgent;
   Exchange exchange : 2 = Exchange::kComplete;
   bool was_quiescent : 1 = false;
+  // For MessageBacklog: it counts the stream's unsent data, or never does.
+  bool has_counted_message : 1 = false;
+  bool is_presumed_transfer : 1 = false;
   // The bytes sent since `sort_key` was set.
   uint16_t turn_bytes = 0;
   // The stream's share of FrameScheduler::GetInteractiveBytes().

@@ -42,6 +42,11 @@ class StreamClassifier {
   // Makes the large messages bulk until the attained service is cleared or the stream turns out to
   // be self-paced.
   void Demote() { is_demoted_ = true; }
+  // Makes the rest of a message a large message again, however long it has waited.
+  void Promote() {
+    service_ = {};
+    ClearDemotion();
+  }
   // Leaves a self-paced stream the whole time to catch up.
   void ClearService() { service_ = {}; }
   // While set, a stream that the network limits sends large messages.
@@ -71,6 +76,7 @@ class StreamClassifier {
            (HasSustainablePace() || has_received_while_limited_);
   }
   bool IsInTrial() const { return is_in_trial_; }
+  bool WasWriteBlocked() const { return was_write_blocked_; }
   bool HasWriterPaused() const { return pause_count_ > 0; }
   bool HasReceivedSinceWrite() const { return has_received_since_write_; }
   uint32_t GetBurstBytes() const { return burst_bytes_; }

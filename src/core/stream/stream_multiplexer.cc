@@ -82,7 +82,10 @@ Result<Stream*> StreamMultiplexer::OpenStream(std::string_view service) {
 Result<Stream*> StreamMultiplexer::CreateStream(std::string_view service) {
   Result<> admission = IsInternalService(service) ? Result<>() : delegate_.CheckServing();
   if (admission && !BypassesAdmission(service)) {
-    admission = delegate_.AdmitStream();
+    admission = delegate_.AdmitStream().and_then([&] {
+      return messages_.AdmitStream(GetNow(), service, delegate_.GetMessagePath(),
+                                   {stream_count_, table_.GetServiceStreamCount(service)});
+    });
   }
   return table_.CreateStream(peer_, service, role_ == Role::kOpener, admission)
       .map([this](Stream* stream) {
@@ -122,6 +125,7 @@ void StreamMultiplexer::SetOpenTime(Stream& stream, Instant open_time) {
 
 void StreamMultiplexer::Detach(Stream& stream) {
   scheduler_.Remove(stream);
+  messages_.RemoveStream(GetNow(), stream);
   overdraft_bytes_ -= stream.send.GetOverdraft();
   streams_.erase(stream.id);
   stall_timeouts_.erase(stream.id);
@@ -286,18 +290,42 @@ void StreamMultiplexer::HandleAcked(const SentFrames& record) {
 void StreamMultiplexer::HandleWritten(Stream& stream, size_t size) {
   stream.classifier.HandleWrite(GetNow(), rtt_, size, stream.send.GetUnsentBytes(),
                                 stream.peer.account.EstimateReadAheadDelay());
-  if (stream.classifier.HasLargeMessage() &&
-      stream.send.GetWrittenOffset() - size <= StreamClassifier::kInteractiveAllowance) {
+  const bool starts_message =
+      stream.classifier.HasLargeMessage() &&
+      stream.send.GetWrittenOffset() - size <= StreamClassifier::kInteractiveAllowance;
+  if (starts_message) {
     stream.has_first_message = true;
     stream.is_successor = large_message_budget_.HandleFirstMessageStart(GetNow());
   }
   DemoteIfOverBudget(stream);
   if (stream.classifier.IsUndecided()) {
-    stream.send.StartReadAhead(/*may_use_reserve=*/stream.classifier.HasWriterPaused());
+    stream.send.StartReadAhead(/*may_use_reserve=*/stream.classifier.HasWriterPaused() ||
+                               (starts_message && stream.peer.account.NeedsReadAheadSample()));
   } else {
     stream.send.StopReadAhead();
   }
+  // A stream that cannot read ahead is taken for what those that could have turned out to be.
+  if (starts_message) {
+    stream.is_presumed_transfer =
+        !stream.send.IsReadingAhead() && stream.peer.account.IsReadAheadHeldByBulk();
+  }
   OverdrawCredit(stream);
+}
+
+bool StreamMultiplexer::CountMessageBytes(Stream& stream, size_t size) {
+  // It has started together with the transfers that have read ahead.
+  if (stream.has_counted_message && stream.classifier.WasWriteBlocked() &&
+      !stream.send.IsReadingAhead() && stream.peer.account.HasReadAheadJustShownBulk()) {
+    stream.is_presumed_transfer = true;
+  }
+  messages_.HandleSend(GetNow(), stream, size);
+  const bool needs_priority = messages_.NeedsPriority(GetNow(), stream);
+  if (needs_priority && has_large_message_priority_ &&
+      stream.classifier.GetPriority() == Priority::kBulk &&
+      stream.classifier.GetPinnedClass() == StreamClass::kAuto) {
+    stream.classifier.Promote();
+  }
+  return needs_priority;
 }
 
 void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
@@ -310,12 +338,13 @@ void StreamMultiplexer::HandleNewDataSent(Stream& stream, size_t size) {
   }
   stream.exchange = stream.is_opener ? Stream::Exchange::kRequest : Stream::Exchange::kComplete;
   const Duration wait_time = stream.classifier.HandleSend(GetNow(), size);
-  if (stream.is_successor && stream.classifier.IsUndecided()) {
+  const bool is_charged = !CountMessageBytes(stream, size);
+  if (is_charged && stream.is_successor && stream.classifier.IsUndecided()) {
     large_message_budget_.ChargeSuccessor(GetNow(), size, delegate_.GetFairRate());
   }
   if (stream.classifier.MayCatchUp()) {
     UpdateCatchUp(stream, wait_time);
-  } else if (stream.classifier.GetPriority() == Priority::kLargeMessage) {
+  } else if (is_charged && stream.classifier.GetPriority() == Priority::kLargeMessage) {
     large_message_budget_.HandleSend(GetNow(), MakeSender(stream), size, wait_time);
     if (stream.classifier.IsSelfPaced() && large_message_budget_.HasNewSuspension(GetNow())) {
       stream.classifier.ClearService();
@@ -380,7 +409,8 @@ void StreamMultiplexer::DemoteIfOverBudget(Stream& stream) const {
     return;
   }
   if (!has_large_message_priority_ ||
-      large_message_budget_.IsExceeded(GetNow(), MakeSender(stream)) ||
+      (large_message_budget_.IsExceeded(GetNow(), MakeSender(stream)) &&
+       !messages_.NeedsPriority(GetNow(), stream)) ||
       (stream.classifier.IsUndecided() && stream.peer.account.IsNodeReadAheadExhausted())) {
     stream.classifier.Demote();
   }

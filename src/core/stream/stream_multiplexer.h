@@ -66,6 +66,7 @@ class StreamMultiplexer {
     // What one more bulk stream would get on the route of large messages, or Bandwidth::Unlimited()
     // if they pass no bulk there.
     virtual Bandwidth GetFairRate() const { return Bandwidth::Unlimited(); }
+    virtual MessageAdmission::Path GetMessagePath() const { return {}; }
   };
 
   // With at least this much room, WriteFrames() writes a frame whenever HasData() is true.
@@ -185,6 +186,8 @@ class StreamMultiplexer {
   void HandleNewDataSent(Stream& stream, size_t size);
   void PredictReply(const Stream& stream, size_t request_size);
   void OverdrawCredit(Stream& stream);
+  // Call when `size` new bytes are sent. Returns MessageBacklog::NeedsPriority().
+  bool CountMessageBytes(Stream& stream, size_t size);
   void DemoteIfOverBudget(Stream& stream) const;
   void UpdateCatchUp(Stream& stream, Duration wait_time);
   void ExpediteIfBlocked(Stream& stream) const;
@@ -255,6 +258,7 @@ class StreamMultiplexer {
   FrameScheduler scheduler_;
   LargeMessageBudget large_message_budget_;
   CatchUpScheduler catch_up_scheduler_;
+  MessageBacklog messages_{table_.GetUplinkAdmissions()};
   // The sum of the attached streams' overdrafts of credit.
   uint64_t overdraft_bytes_ = 0;
   // The bulk stream on which the peer last sent a small message, and when.

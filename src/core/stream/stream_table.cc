@@ -171,6 +171,7 @@ void StreamTable::Update(Stream& stream, bool has_progressed) {
       stream.multiplexer->Detach(stream);
     } else {
       stream.multiplexer->scheduler_.Schedule(stream, runtime_.GetNow());
+      stream.multiplexer->messages_.UpdateStream(runtime_.GetNow(), stream);
     }
   }
   if (stream.is_released && stream.multiplexer == nullptr) {

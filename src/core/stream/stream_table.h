@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/timer.h"
 #include "stream/memory_guard.h"
+#include "stream/message_backlog.h"
 #include "stream/stream.h"
 
 namespace vantage {
@@ -123,7 +124,12 @@ class StreamTable {
   }
 
   Runtime& GetRuntime() const { return runtime_; }
+  size_t GetServiceStreamCount(std::string_view service) const {
+    const auto entry = service_names_.find(service);
+    return entry != service_names_.end() ? entry->second : 0;
+  }
   MemoryGuard& GetMemory() { return memory_; }
+  UplinkAdmissions& GetUplinkAdmissions() { return uplink_admissions_; }
   StreamStatistics GetStatistics() const;
   std::vector<StreamInfo> ListStreams(size_t max_count) const;
 
@@ -147,6 +153,7 @@ class StreamTable {
 
   Runtime& runtime_;
   MemoryGuard memory_;
+  UplinkAdmissions uplink_admissions_;
   StreamStatistics statistics_;
   StreamDispatcher* dispatcher_ = nullptr;
   TransmitObserver transmit_observer_;
@@ -155,7 +162,7 @@ class StreamTable {
   // Few streams have one, so it is no field of each. It is never iterated.
   std::unordered_map<const Stream*, Error> application_errors_;
   // The service names in use, with the number of streams that refer to each.
-  std::map<std::string, size_t> service_names_;
+  std::map<std::string, size_t, std::less<>> service_names_;
   boost::unordered_flat_map<StreamHandle, std::unique_ptr<Stream>> streams_;
   uint64_t last_handle_ = 0;
   std::map<std::string, StreamListener*, std::less<>> listeners_;

@@ -228,6 +228,19 @@ Bandwidth Session::GetFairRate() const {
   return interactive_ != nullptr ? interactive_->GetFairRate() : Bandwidth::Unlimited();
 }
 
+MessageAdmission::Path Session::GetMessagePath() const {
+  if (interactive_ == nullptr) {
+    return {};
+  }
+  const Link* link = interactive_->GetNextHop().GetActiveLink();
+  // Over TCP, delay shows lost segments.
+  return {interactive_->GetMinRtt(),
+          link != nullptr && !link->IsOverTcp()
+              ? link->GetPath().GetPacer().GetController().GetQueueDelay()
+              : Duration(),
+          context_.link_context.uplink.GetEstimator().GetConfirmedCapacity(runtime_.GetNow())};
+}
+
 void Session::HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) {
   if (interactive_ != nullptr && context_.link_context.tuning.reply_reservation) {
     context_.links.ReserveDownlink(interactive_->GetNextHop(), prediction.size, prediction.delay);

@@ -136,6 +136,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   Result<> AdmitStream() override;
   Bandwidth GetFairRate() const override;
   void HoldEarlyData() override { holds_early_data_ = !keys_.final_secret; }
+  MessageAdmission::Path GetMessagePath() const override;
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
 
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.

@@ -1,0 +1,60 @@
+# Admission of large messages
+
+**Problem.** Admission counted only the two interactive priorities, so an overload by messages over 48 KiB
+[was never refused](bug_large_messages_were_never_refused.md).
+
+Figures are simulated, on 10 Mbit/s and 80 ms unless stated. A load is a multiple of the link's raw rate, of which about 0.84 is
+payload. Latency is T / floor of the accepted messages.
+
+## Where to count them
+
+| Option | Outcome |
+|---|---|
+| Add their bytes to `AdmissionController` | Not built. It takes 200 KB for an overload, which is one message, and its intervals of 0.1 s see no arrival at one message a second. It would also refuse the lookups that pass those messages |
+| Refuse behind a fixed wait | Not built. 32 clients that each wait for their reply keep any queue standing, and need no refusal |
+| **A bounded queue for each service, at the sender** | Built. Large messages are paced, so they wait at the sender, and a refusal passes them. The round trip that made [queueing time fail](queue_time_admission.md) for small messages does not exist here |
+
+An overload is a queue that keeps reaching new maxima, which a fixed number of clients cannot cause for long. From then on, the refused
+messages form a virtual queue that drains while the link is idle. Its length says whether the overload lasts, so no rate of arrivals is estimated.
+
+## What failed on the way
+
+| Version | Symptom | Change |
+|---|---|---|
+| The wait is only the sender's | At a load of 3, 50 KB took 2.0-2.5 times the floor: the link's controller let 100 ms gather in the downlink | The link's queue is deducted from the allowed wait: 1.4 |
+| Eight waiting messages are an overload | 3-7% of 250 KB replies from one uplink were refused at a load of 0.6 | Sixteen, unless they take over 5 s |
+| `LargeMessageBudget` demotes as before | Beside four pulls, 4% of a load of 0.6 was refused. The queue grew only because it had a pull's share | A growing queue regains its priority before it can be refused |
+| It regains that at the first step of growth | Eight download loops passed a display (`ShortStreamsDoNotGetADisplayDemoted`) | At the fourth |
+| Messages that have become bulk stay so | The slowest of an onset took 20 s instead of 5, beside 38 pulls from one uplink | They are promoted again. In an overload of that uplink by 50 KB, the median then rises from 12 to 28 |
+| A stream that cannot read ahead counts as a message | 100 pulls that start within 5 s made replies of 60 KB fail, at a load of 0.2 | It is a transfer if nearly all streams that read ahead were |
+| The same if half of them were, at any time | An overload just after 38 pulls had started was never seen: it keeps their read-ahead from draining | Only if read-ahead is used up, and after 1 s new streams sample from the reserve |
+| The mean size counts written bytes | Each pull added 1.25 MiB to it, and an overload beside 16 pulls carried 0.47 | It counts messages that have ended: 0.82 |
+| Six steps of growth behind 16 messages are an overload | On real daemons, 64 clients that fetch 1 KB to 1 MB in a loop had 2,904 refusals: one after another, they all reach a large reply. Eight clients that started next inherited the overload | A step also needs more open streams, the first refusal 64 messages, and refusals are forgotten after a pause. The onset of 50 KB takes 3.8 s instead of 2.2 |
+| The share divides by the sessions that were admitted | With 1 MB, it counted 2-6 of 19 homes, which then all seemed light | Refused sessions count too |
+
+## Results
+
+Five unseen seeds, as the median seed, from 12 s after the onset. Before, 50 and 250 KB at a load of 3 completed next to nothing by then.
+
+| Bottleneck | Size | Served at 1.3, 3 | p50 / p99 at 3 | Slowest of the onset at 3, s |
+|---|---|---|---|---|
+| A home's downlink | 50 KB | 0.79, 0.82 | 1.36 / 1.57 | 3.8 |
+| | 250 KB | 0.68, 0.81 | 1.37 / 1.59 | 6.2 |
+| | 1 MB | 0.58, 0.80 | 1.32 / 1.62 | 9.5 |
+| A home's uplink | 50 KB | 0.79, 0.81 | 1.37 / 1.55 | 3.5 |
+| | 250 KB | 0.68, 0.83 | 1.30 / 1.58 | 6.1 |
+| | 1 MB | 0.58, 0.78 | 1.34 / 1.65 | 8.9 |
+| An office's uplink, 19 homes | 50 KB | 0.74, 0.83 | 1.35 / 6.1 | 8.6 |
+| | 250 KB | 0.66, 0.76 | 1.32 / 4.7 | 10 |
+| | 1 MB | 0.66, 0.60 | About 4 / 16 | About 30 |
+
+At a load of 0.6, none of 45 runs had a refusal. A mild overload leaves a part of the link idle, because
+a queue of a third of a message often runs empty. A longer one would miss P5.
+
+## What remains
+
+- Where many senders share a downlink, each bounds only its own queue. With 19 homes that upload 50 KB at a load of 3, the link carries 0.81, but the p50 is 9.
+  With 250 KB, the onset's queue lasts 50 s. The receiver would need each sender's backlog, and a way to pause openers for one service.
+- The onset takes 0.75 s to recognize, so at a load of 10 its slowest message waits 9 s.
+- Clients that start one after another, over more than 0.75 s and behind 64 messages or 5 s, look like an overload until the last has started.
+- A stream of over 1.25 MiB is a transfer, and only `max_streams` bounds those.

@@ -1,0 +1,157 @@
+#include "stream/message_admission.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/random.h"
+
+namespace vantage {
+namespace {
+
+using State = MessageAdmission::State;
+
+constexpr Duration kTick = 1ms;
+constexpr Bandwidth kRate = Bandwidth::FromMbps(10);
+constexpr MessageAdmission::Path kPath{.base_rtt = 60ms};
+
+// A first-in, first-out route for messages of one size.
+class MessageQueueModel {
+ public:
+  explicit MessageQueueModel(uint32_t size, State state = State::kComplete)
+      : size_(size), state_(state) {}
+
+  void OpenStream() {
+    admission_.AddArrival(now_, kPath.base_rtt, unsent_sizes_.size() + idle_stream_count,
+                          std::nullopt);
+    if (admission_.IsFull(now_, kPath)) {
+      admission_.RecordRefusal(now_);
+      ++refused_count;
+      return;
+    }
+    admission_.RecordAdmission(now_);
+    admission_.HandleMessageStart();
+    admission_.ReplaceEntry(now_, {}, {state_, size_});
+    unsent_sizes_.push_back(size_);
+    max_queued_count = std::max(max_queued_count, unsent_sizes_.size());
+  }
+
+  // Returns true if a message has ended.
+  bool AdvanceTick() {
+    now_ += kTick;
+    if (unsent_sizes_.empty() || !is_route_working) {
+      return false;
+    }
+    const uint32_t old_size = unsent_sizes_.front();
+    const auto sent_size = std::min(old_size, static_cast<uint32_t>(kRate.GetBytesIn(kTick)));
+    const uint32_t size = unsent_sizes_.front() -= sent_size;
+    admission_.AddSentBytes(sent_size);
+    admission_.ReplaceEntry(now_, {state_, old_size}, {size > 0 ? state_ : State::kNone, size});
+    sent_bytes += sent_size;
+    if (size == 0) {
+      unsent_sizes_.pop_front();
+      admission_.HandleMessageEnd(size_);
+    }
+    return size == 0;
+  }
+
+  // Offers Poisson arrivals at `load` times the rate, after resetting the counters.
+  void OfferLoad(double load, Duration duration) {
+    refused_count = 0;
+    max_queued_count = 0;
+    sent_bytes = 0;
+    for (const Instant end_time = now_ + duration; now_ < end_time; AdvanceTick()) {
+      if (random_.DrawFraction() < load * kRate.GetBytesIn(kTick) / size_) {
+        OpenStream();
+      }
+    }
+  }
+
+  bool is_route_working = true;
+  size_t idle_stream_count = 0;
+  int refused_count = 0;
+  size_t max_queued_count = 0;
+  double sent_bytes = 0;
+
+ private:
+  uint32_t size_;
+  State state_;
+  Instant now_;
+  SeededRandom random_{1};
+  MessageAdmission admission_;
+  std::deque<uint32_t> unsent_sizes_;
+};
+
+class MessageAdmissionTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(MessageAdmissionTest, OverloadKeepsTheQueueShortAndTheRouteBusy) {
+  MessageQueueModel model(GetParam());
+  model.OfferLoad(3, 20s);
+  model.OfferLoad(3, 100s);
+  EXPECT_LE(model.max_queued_count, 2U);
+  EXPECT_GE(model.sent_bytes, 0.8 * kRate.GetBytesIn(100s));
+
+  model.OfferLoad(0.4, 20s);
+  model.OfferLoad(0.4, 100s);
+  EXPECT_EQ(model.refused_count, 0);
+}
+
+TEST_P(MessageAdmissionTest, MildOverloadHasABoundedQueue) {
+  MessageQueueModel model(GetParam());
+  model.OfferLoad(1.05, 1h);
+  EXPECT_LT(kRate.GetTransferTime(static_cast<double>(model.max_queued_count) * GetParam()), 15s);
+}
+
+TEST_P(MessageAdmissionTest, BurstIsNotRefused) {
+  MessageQueueModel model(GetParam());
+  model.OfferLoad(200.0 * GetParam() / kRate.GetBytesIn(500ms), 500ms);
+  EXPECT_GT(model.max_queued_count, 100U);
+  EXPECT_EQ(model.refused_count, 0);
+}
+
+TEST_P(MessageAdmissionTest, ClientsThatWaitForTheirRepliesAreNotRefused) {
+  MessageQueueModel model(GetParam());
+  for (int tick_index = 0; tick_index < 300'000; ++tick_index) {
+    if (tick_index < 64 * 8 && tick_index % 8 == 0) {
+      model.OpenStream();
+    }
+    if (model.AdvanceTick()) {
+      model.OpenStream();
+    }
+  }
+  EXPECT_EQ(model.refused_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, MessageAdmissionTest, testing::Values(50'000, 250'000, 1'000'000));
+
+TEST(MessageAdmissionLimitTest, PossibleTransfersAreNotRefused) {
+  MessageQueueModel model(1'000'000, State::kPartial);
+  model.OfferLoad(20, 10s);
+  EXPECT_EQ(model.refused_count, 0);
+}
+
+TEST(MessageAdmissionLimitTest, ClientsThatReachALargeReplyOneAfterAnotherAreNotRefused) {
+  MessageQueueModel model(1'000'000);
+  for (model.idle_stream_count = 100; model.idle_stream_count > 0;) {
+    model.OpenStream();
+    --model.idle_stream_count;
+    for (int tick_index = 0; tick_index < 200; ++tick_index) {
+      model.idle_stream_count += model.AdvanceTick() ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(model.refused_count, 0);
+}
+
+TEST(MessageAdmissionLimitTest, BacklogOfAFailoverCausesNoRefusal) {
+  MessageQueueModel model(50'000);
+  model.OfferLoad(0.6, 10s);
+  model.is_route_working = false;
+  model.OfferLoad(0.6, 3s);
+  EXPECT_EQ(model.refused_count, 0);
+  model.is_route_working = true;
+  model.OfferLoad(0.6, 20s);
+  EXPECT_EQ(model.refused_count, 0);
+}
+
+}  // namespace
+}  // namespace vantage

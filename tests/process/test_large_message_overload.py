@@ -1,0 +1,108 @@
+"""Overloads by requests and replies of 1 KB to 1 MB, in the simulator."""
+
+import pytest
+from emulation import make_lookups, make_node, make_path, make_traffic, write_scenario
+from known_bugs import check_promise, mark_known_bug
+
+from bench.programs import BINARY_DIRECTORY
+from simulator.check_recovery import run_scenario
+from simulator.sweep import decode_number
+
+RATE_MBIT = 20
+RTT_MS = 60
+ONSET_S = 15
+STEADY_S = 20
+SIZE_KEYS = ["request_bytes", "response_bytes"]
+
+
+@pytest.fixture
+def simulate(tmp_path):
+    def run(*tables):
+        scenario = write_scenario(tmp_path, *tables, settle_s=10, duration_s=ONSET_S + STEADY_S)
+        metrics = run_scenario(str(BINARY_DIRECTORY / "vantage-sim"), scenario.read_text())
+        return {label["label"]: label for label in metrics["labels"]}
+    return run
+
+
+def make_mesh(home_mbit, office_mbit, home_count=1):
+    return [make_node("home", count=home_count, up_mbit=home_mbit, down_mbit=home_mbit,
+                      buffer_ms=200),
+            make_node("office", "office", up_mbit=office_mbit, down_mbit=office_mbit,
+                      buffer_ms=200),
+            make_path("home", "office", RTT_MS)]
+
+
+def make_load(load, size_key, size, home_count=1):
+    """Offers `load` times RATE_MBIT, under the labels "onset" and "steady"."""
+    fields = {"rate_per_s": load * RATE_MBIT * 125_000 / size / home_count, "from": "home*",
+              "request_bytes": 200, "response_bytes": 200, size_key: size}
+    return [make_lookups("onset", stop_s=ONSET_S, **fields),
+            make_lookups("steady", start_s=ONSET_S, **fields)]
+
+
+def check_overload(labels, size, max_ratio):
+    """The link is full of messages that complete, and the others are refused."""
+    for label in labels.values():
+        assert label["failed_count"] == label["refused_count"]
+    steady = labels["steady"]
+    completed_bytes = (steady["time_ms"]["count"] - steady["failed_count"]) * size
+    assert completed_bytes >= 0.65 * RATE_MBIT * 125_000 * STEADY_S
+    assert decode_number(steady["accepted_floor_ratio"]["p95"]) <= max_ratio
+
+
+@pytest.mark.parametrize("size_key", SIZE_KEYS)
+@pytest.mark.parametrize("size", [1000, 40_000, 50_000, 250_000, 1_000_000])
+def test_overload_of_a_route_is_refused_at_every_size(simulate, size_key, size):
+    labels = simulate(*make_mesh(RATE_MBIT, 200), *make_load(3, size_key, size))
+    check_overload(labels, size, max_ratio=1.75)
+
+
+@pytest.mark.parametrize("size", [50_000, 250_000])
+def test_large_replies_to_many_homes_are_refused_at_the_uplink(simulate, size):
+    labels = simulate(*make_mesh(100, RATE_MBIT, 20), *make_load(3, "response_bytes", size, 20))
+    check_overload(labels, size, max_ratio=3)
+
+
+def test_overload_by_large_replies_causes_no_refusal_at_a_light_home(simulate):
+    labels = simulate(
+        *make_mesh(100, RATE_MBIT, 10), *make_load(3, "response_bytes", 100_000, 10),
+        make_node("light"), make_path("light", "office", RTT_MS),
+        make_lookups("small", **{"from": "light"}),
+        make_lookups("large", rate_per_s=0.5, response_bytes=100_000, arrivals="periodic",
+                     **{"from": "light"}))
+    assert labels["steady"]["refused_count"] > 0
+    assert labels["small"]["failed_count"] == labels["large"]["failed_count"] == 0
+
+
+@pytest.mark.parametrize("size_key", SIZE_KEYS)
+@pytest.mark.parametrize("size", [50_000, 250_000])
+def test_large_messages_that_fit_are_not_refused_beside_transfers(simulate, size_key, size):
+    direction = "push" if size_key == "request_bytes" else "pull"
+    labels = simulate(*make_mesh(RATE_MBIT, 200), *make_load(0.55, size_key, size),
+                      make_traffic("bulk", streams=8, direction=direction, **{"from": "home*"}))
+    assert labels["onset"]["failed_count"] == labels["steady"]["failed_count"] == 0
+
+
+@pytest.mark.parametrize("interval_s", [0, 0.1])
+def test_many_new_transfers_cause_no_refusal(simulate, interval_s):
+    labels = simulate(
+        *make_mesh(RATE_MBIT, 200), *make_load(0.2, "response_bytes", 60_000),
+        *(make_traffic("bulk", streams=2, start_s=5 + index * interval_s, **{"from": "home*"})
+          for index in range(50)))
+    assert labels["onset"]["failed_count"] == labels["steady"]["failed_count"] == 0
+
+
+def test_overload_that_follows_the_start_of_many_transfers_is_refused(simulate):
+    labels = simulate(*make_mesh(RATE_MBIT, 200),
+                      make_traffic("bulk", streams=16, **{"from": "home*"}),
+                      *make_load(3, "response_bytes", 100_000))
+    check_overload(labels, 100_000, max_ratio=1.75)
+
+
+@mark_known_bug("large uploads of many homes queue at one downlink")
+def test_large_uploads_of_many_homes_are_refused_at_the_downlink(simulate):
+    labels = simulate(*make_mesh(100, RATE_MBIT, 20), *make_load(3, "request_bytes", 50_000, 20))
+    steady = labels["steady"]
+    ratio = decode_number(steady["accepted_floor_ratio"]["p50"])
+    assert steady["refused_count"] > 0.5 * steady["time_ms"]["count"] and ratio <= 100
+    check_promise(ratio <= 1.5, f"{ratio=}")
