@@ -464,9 +464,11 @@ bool SessionAdmission::IsBacklogWaitingForRoute() const {
 
 AdmissionController::Sample SessionAdmission::SampleRoute(const RouteState& route) {
   const Instant now = GetNow();
+  // Only a packet renews the delay, so refusals for it would last until the limit is at its lowest.
+  const bool is_delay_stale = route.bytes_in_flight == 0 && route_.IsOverloaded(now);
   AdmissionController::Sample sample{
       .totals = {admitted_count_, sent_bytes_ + backlog_bytes_ - requeued_bytes_, sent_bytes_},
-      .delay = route.queue_delay,
+      .delay = is_delay_stale ? Duration() : route.queue_delay,
       .rtt = route.base_rtt};
   if (!IsBacklogWaitingForRoute()) {
     return sample;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <tuple>
 
 #include "link/test_network.h"
 
@@ -115,6 +116,28 @@ TEST_F(StreamAdmissionTest, WaitIsReportedOnceBacklogHasLasted) {
     session.AddSentBytes(10'000);
   }
   EXPECT_NEAR(ToMilliseconds(session.GetWait()), 200, 10);
+}
+
+TEST_F(StreamAdmissionTest, RouteWithNothingInFlightHasNoDelay) {
+  SessionAdmission opener(node_admission, /*is_opener=*/true);
+  for (uint64_t index = 1; index <= 50; ++index) {
+    RunFor(10ms);
+    opener.AddSentBytes(10'000);
+    opener.SetBacklog(index * 30'000);
+    std::ignore = opener.AdmitStream({}, kRoute);
+  }
+  opener.SetBacklog(0);
+  // The last packet has waited for its own message.
+  constexpr SessionAdmission::RouteState kIdleRoute{.queue_delay = 20ms, .base_rtt = 1ms};
+  double sent_bytes = 0;
+  for (int index = 0; index < 1000; ++index) {
+    RunFor(10ms);
+    if (opener.AdmitStream({}, kIdleRoute)) {
+      opener.AddSentBytes(40'000);
+      sent_bytes += 40'000;
+    }
+  }
+  EXPECT_GT(sent_bytes, 6'000'000);
 }
 
 TEST_F(StreamAdmissionTest, BacklogOfOneRouteRefusesOnlyItsOwnSession) {
