@@ -51,6 +51,10 @@ Five unseen seeds, as the median seed, from 12 s after the onset. Before, 50 and
 At a load of 0.6, none of 45 runs had a refusal. A mild overload leaves a part of the link idle, because
 a queue of a third of a message often runs empty. A longer one would miss P5.
 
+On real daemons at a load of 3 on 10 Mbit/s, 0.89-0.90 of the link completes for 40, 50 and 250 KB and 1 MB. Through forwards over a TCP link, 100 KB
+complete at 0.88 in each direction, with a p99 of 3.7. Ten kinds of 8 to 64 clients that wait for their replies had no refusal. The nine benchmark scenarios
+that were compared, `large_replies` among them, give identical results with and without it.
+
 ## What remains
 
 - Where many senders share a downlink, each bounds only its own queue. With 19 homes that upload 50 KB at a load of 3, the link carries 0.81, but the p50 is 9.
