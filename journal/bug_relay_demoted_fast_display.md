@@ -24,4 +24,7 @@ prevent that, but the pulls starve before the relay, on the link that the reques
 with. The old limit protected only pulls that were already running at a fast relay: those that started 3 s after the overload got
 0 to 6 Mbit/s, and at a relay of 30 Mbit/s they got none.
 
+A cap on the demoted queue, at a tenth of the link while the relay has other bulk, gave those pulls 45 Mbit/s again. But requests of 144 Mbit/s, which just fit with their
+headers, then fell ever further behind, for 15 Mbit/s of pulls. It was not kept. The remedy is a share per member at the sender.
+
 **Test.** `test_fast_interactive_session_passes_the_pulls_of_its_relay`.

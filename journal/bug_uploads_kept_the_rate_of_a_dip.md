@@ -30,9 +30,12 @@ the offices have a token bucket. The time is that until a second has 80% of the 
 | 101-180, with the next two, which they prompted | 30 | 8 | 5.5 s | 3.1 s |
 | 201-280, unseen, with those six | 24 | 10 | 4.7 s | 3.3 s |
 | 201-280, with all eight | 24 | 6 | 4.7 s | 2.8 s |
+| **301-380, unseen, with all eight** | 27 | 2 | 5.5 s | 2.7 s |
 
-**Cost.** The faster return overshoots once. A second with a p95 over twice the floor followed 17 of the 140 dips, and 13 before, mostly at 20 ms.
+**Cost.** The faster return overshoots once. A second with a p95 over twice the floor followed 6 of the last 80 dips, and 8 before, so no cost shows.
+With the first six fixes, ten benchmark scenarios on three seeds each gave the same figures as before, and 4 of 80 meshes of the wide generator missed a condition, as before.
+The recovery campaign (43001-43060) had 9 misses, against 7 before and 8 in a placebo of that.
 
-**Still open.** An uplink doubles its limit once a second, so a dip to a twentieth takes 5 s or more. With dozens of slow uploads, or behind a token bucket, the return can take 6 to 10 s.
+**Still open.** An uplink doubles its limit once a second, so a dip to a twentieth takes 5 s or more. With dozens of slow uploads, or behind a token bucket, the return can take 6 to 10 s. So can a few runs in a hundred with three fast uploads.
 
 **Test.** `test_uploads_recover_from_a_dip_of_the_office_rate` and `test_dip_recovery.py`.

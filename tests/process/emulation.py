@@ -31,10 +31,10 @@ def make_lookups(label="lookup", **fields):
         "connection": "new"} | fields)
 
 
-def write_scenario(directory, *tables, settle_s=1, duration_s=2):
+def write_scenario(directory, *tables, settle_s=1, duration_s=2, seed=1):
     file = directory / "scenario.toml"
     file.write_text(
-        format_keys(name="test", seed=1, settle_s=settle_s, duration_s=duration_s, warmup_s=0)
+        format_keys(name="test", seed=seed, settle_s=settle_s, duration_s=duration_s, warmup_s=0)
         + "".join(f"[[{kind}]]\n{format_keys(**fields)}" for kind, fields in tables))
     return file
 

@@ -98,6 +98,18 @@ def test_fast_interactive_session_passes_the_pulls_of_its_relay(simulate):
     check_accepted_time(metrics, "p50", max_ratio=1.5)
 
 
+@mark_known_bug("requests that exceed a relay's link starve its pulls", is_deterministic=False)
+def test_overload_by_open_connections_leaves_pulls_a_tenth_of_their_relay(simulate):
+    metrics = simulate(
+        *make_relayed_mesh(100), make_traffic("bulk", streams=12, **{"from": "other"}),
+        make_lookups(rate_per_s=1500, arrivals="periodic", connection="persistent", pool_size=128,
+                     start_s=3), duration_s=10)
+    goodput_mbit = sum(second["goodput_mbit"] for second in metrics["seconds"][5:9]) / 4
+
+    assert (metrics["bulk"]["failed_count"], metrics["bulk"]["stalled_count"]) == (0, 0)
+    check_promise(goodput_mbit >= 10, f"{goodput_mbit=}")
+
+
 def test_uploads_recover_from_a_dip_of_the_office_rate(simulate):
     metrics = simulate(
         make_limited_node("office", "office", 100, 100),
