@@ -8,7 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import format_address, wait_until
+import vantage
+from cluster import TIMEOUT, format_address, wait_until
 from members import (add_joined_node, copy_disk, inspect_name, invite, is_ready_after_startup, join,
                      open_stream, restart_with_disk, revoke, wait_until_voting)
 from servers import echo
@@ -115,6 +116,20 @@ def test_override_at_an_office_that_does_not_vote_names_the_voters(cluster, offi
     assert "at london or office-1" in spare.run("force-ready", expected_code=1).stderr
     office.run("force-ready")
     join(cluster, invite(office), "member")
+
+
+def test_new_office_has_saved_its_first_start_once_it_votes(cluster, office):
+    paris = cluster.add_node("paris", "office")
+    issued_state = copy_disk(paris, "office.state")
+    office.start()
+    paris.start(waits_until_ready=False)
+    with vantage.Client(office.socket_path) as client:
+        deadline = time.monotonic() + TIMEOUT
+        # wait_until() polls too slowly.
+        while not client.call("inspect_name", {"name": "paris"}, TIMEOUT)["voter"]:
+            assert time.monotonic() < deadline
+    paris.stop(signal.SIGKILL)
+    assert copy_disk(paris, "office.state") != issued_state
 
 
 def test_office_that_is_issued_again_votes_at_once(cluster, office):

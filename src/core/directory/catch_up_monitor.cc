@@ -410,13 +410,27 @@ void CatchUpMonitor::UpdateState() {
     update_timer_.ArmNoLaterThan(context_.GetNow() + kUpdateInterval);
     if (is_ready_) {
       SaveOfficeState();
+      ActivateLog();
     }
+  }
+}
+
+// The others count an office towards their majority once it is in the log. If it then restarted as
+// a new one, it could not renew their leases, and they could not make it ready.
+void CatchUpMonitor::ActivateLog() {
+  if ((state_receipt_ && *state_receipt_) || context_.GetNow() >= activation_deadline_) {
+    replica_.GetLog().Activate();
+  } else {
+    update_timer_.ArmNoLaterThan(context_.GetNow() + kSaveCheckInterval);
   }
 }
 
 // Without a source, each offline revocation may have been published. That of a valid office is left
 // to the administrator, because it would revoke that office's homes too.
 void CatchUpMonitor::BecomeReady(bool has_source) {
+  if (IsNew() && has_source) {
+    activation_deadline_ = context_.GetNow() + kUpdateInterval;
+  }
   is_ready_ = true;
   compared_offices_.clear();
   if (context_.is_office) {
@@ -454,7 +468,7 @@ void CatchUpMonitor::SaveOfficeState() {
   }
   if (state != office_state_) {
     office_state_ = state;
-    std::ignore = state_store_.SaveInBackground(OfficeState::kStateName, state.Encode());
+    state_receipt_ = state_store_.SaveInBackground(OfficeState::kStateName, state.Encode());
   }
 }
 

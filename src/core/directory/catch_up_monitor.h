@@ -104,6 +104,7 @@ class CatchUpMonitor {
   // `has_source` is false if no other office has told this one which revocations were published.
   void BecomeReady(bool has_source);
   void SaveOfficeState();
+  void ActivateLog();
   void FinishStartup();
 
   const ControlContext& context_;
@@ -118,6 +119,9 @@ class CatchUpMonitor {
   std::function<void()> startup_callback_;
   // As last loaded or saved.
   OfficeState office_state_;
+  SaveReceipt state_receipt_;
+  // Until then, a new office waits for `state_receipt_` before it uses the log.
+  Instant activation_deadline_ = kDistantPast;
   // Set while the founding by this process can be undone.
   std::optional<OfficeState> state_before_founding_;
   Instant start_instant_ = context_.GetNow();

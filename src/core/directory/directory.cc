@@ -433,7 +433,6 @@ void Directory::AnnounceReadiness() {
   contact_timer_.Cancel();
   StatusMessage status = CreateStatus();
   if (context_.is_office) {
-    log_.Activate();
     // The offices that wait for this one may need its log too.
     status.log_digest = log_.GetHead().GetFingerprint();
   }
