@@ -38,17 +38,17 @@ Five unseen seeds, as the median seed, from 12 s after the onset. Before, 50 and
 
 | Bottleneck | Size | Served at 1.3, 3 | p50 / p99 at 3 | Slowest of the onset at 3, s |
 |---|---|---|---|---|
-| A home's downlink | 50 KB | 0.79, 0.82 | 1.36 / 1.57 | 3.8 |
-| | 250 KB | 0.68, 0.81 | 1.37 / 1.59 | 6.2 |
-| | 1 MB | 0.58, 0.80 | 1.32 / 1.62 | 9.5 |
-| A home's uplink | 50 KB | 0.79, 0.81 | 1.37 / 1.55 | 3.5 |
-| | 250 KB | 0.68, 0.83 | 1.30 / 1.58 | 6.1 |
-| | 1 MB | 0.58, 0.78 | 1.34 / 1.65 | 8.9 |
-| An office's uplink, 19 homes | 50 KB | 0.74, 0.83 | 1.35 / 6.1 | 8.6 |
-| | 250 KB | 0.66, 0.76 | 1.32 / 4.7 | 10 |
-| | 1 MB | 0.66, 0.60 | About 4 / 16 | About 30 |
+| A home's downlink | 50 KB | 0.80, 0.81 | 1.39 / 1.57 | 3.6 |
+| | 250 KB | 0.70, 0.83 | 1.35 / 1.60 | 6.0 |
+| | 1 MB | 0.58, 0.80 | 1.37 / 1.63 | 9.8 |
+| A home's uplink | 50 KB | 0.80, 0.85 | 1.34 / 1.54 | 3.4 |
+| | 250 KB | 0.70, 0.83 | 1.31 / 1.58 | 6.3 |
+| | 1 MB | 0.58, 0.80 | 1.28 / 1.60 | 10.5 |
+| An office's uplink, 19 homes | 50 KB | 0.75, 0.84 | 1.33 / 2.0 | 5.3 |
+| | 250 KB | 0.67, 0.78 | 1.30 / 3.0 | 12 |
+| | 1 MB | 0.64, 0.62 | 3.6 / 18 | 24 |
 
-At a load of 0.6, none of 45 runs had a refusal. A mild overload leaves a part of the link idle, because
+At a load of 0.6, only 1 MB had refusals: up to 3%, in the worst seed of two rows. A mild overload leaves a part of the link idle, because
 a queue of a third of a message often runs empty. A longer one would miss P5.
 
 On real daemons at a load of 3 on 10 Mbit/s, 0.89-0.90 of the link completes for 40, 50 and 250 KB and 1 MB. Through forwards over a TCP link, 100 KB
@@ -57,8 +57,10 @@ that were compared, `large_replies` among them, give identical results with and 
 
 ## What remains
 
-- Where many senders share a downlink, each bounds only its own queue. With 19 homes that upload 50 KB at a load of 3, the link carries 0.81, but the p50 is 9.
+- Where many senders share a downlink, each bounds only its own queue. With 19 homes that upload 50 KB at a load of 3, the link carries 0.83, but the p50 is 10.
   With 250 KB, the onset's queue lasts 50 s. The receiver would need each sender's backlog, and a way to pause openers for one service.
+- After a dip from 100 to 20 Mbit/s for 2 s, a link with only large messages keeps the dip's rate for 6 to 17 s in about half of the seeds, and a load of 0.5 is refused that long.
+  The cause is in the link's controller: without admission, the same runs have a median of 65 to 205 times the floor from 5 s after the dip.
 - The onset takes 0.75 s to recognize, so at a load of 10 its slowest message waits 9 s.
 - Clients that start one after another, over more than 0.75 s and behind 64 messages or 5 s, look like an overload until the last has started.
 - A stream of over 1.25 MiB is a transfer, and only `max_streams` bounds those.

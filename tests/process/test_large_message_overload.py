@@ -17,9 +17,10 @@ SIZE_KEYS = ["request_bytes", "response_bytes"]
 
 @pytest.fixture
 def simulate(tmp_path):
-    def run(*tables):
+    def run(*tables, seed=1):
         scenario = write_scenario(tmp_path, *tables, settle_s=10, duration_s=ONSET_S + STEADY_S)
-        metrics = run_scenario(str(BINARY_DIRECTORY / "vantage-sim"), scenario.read_text())
+        text = scenario.read_text().replace("seed = 1", f"seed = {seed}")
+        metrics = run_scenario(str(BINARY_DIRECTORY / "vantage-sim"), text)
         return {label["label"]: label for label in metrics["labels"]}
     return run
 
@@ -106,3 +107,23 @@ def test_large_uploads_of_many_homes_are_refused_at_the_downlink(simulate):
     ratio = decode_number(steady["accepted_floor_ratio"]["p50"])
     assert steady["refused_count"] > 0.5 * steady["time_ms"]["count"] and ratio <= 100
     check_promise(ratio <= 1.5, f"{ratio=}")
+
+
+@mark_known_bug("a link with only large messages regains its rate slowly", is_deterministic=False)
+@pytest.mark.parametrize("seed", [6, 7, 8])
+def test_refusals_of_large_uploads_end_soon_after_a_dip(simulate, seed):
+    fields = {"rate_per_s": 110, "request_bytes": 60_000, "response_bytes": 200}
+    labels = simulate(
+        *(make_node(name, "home" if name == "home" else "office", up_mbit=mbit, down_mbit=mbit,
+                    buffer_ms=100)
+          for name, mbit in [("home", 100), ("office", 500), ("near", 300), ("far", 300)]),
+        *(make_path(name, relay, rtt_ms, loss_percent=0.5)
+          for relay, rtt_ms in [("near", 20), ("far", 30)] for name in ("home", "office")),
+        *(("event", {"at_s": time_s, "action": "set_rate", "node": "home", "up_mbit": mbit,
+                     "down_mbit": mbit}) for time_s, mbit in [(6, 20), (8, 100)]),
+        make_lookups("dip", stop_s=13, **fields),
+        make_lookups("soon", start_s=13, stop_s=25, **fields),
+        make_lookups("later", start_s=25, **fields), seed=seed)
+    assert labels["later"]["failed_count"] <= 0.5 * labels["later"]["time_ms"]["count"]
+    refused_count = labels["soon"]["refused_count"]
+    check_promise(refused_count == 0, f"{refused_count=}")
