@@ -176,17 +176,14 @@ TEST(OverloadedPeerTest, UploadFailsOverWhileTheInputOfALargeOfficeWaits) {
   EXPECT_LT(MeasureStallBehindInputQueue(100ms, kClient, kLargeUpload), 3);
 }
 
-// Known bug: behind a longer wait, a failover misses P2 although the office accepts the circuit.
 TEST(OverloadedPeerTest, PullFailsOverBehindALongInputQueue) {
-  const double stall_s = MeasureStallBehindInputQueue(300ms, kClient, kPull);
-  EXPECT_LT(stall_s, 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 3), "stall_s");
+  EXPECT_LT(MeasureStallBehindInputQueue(180ms, kClient, kPull), 3);
+  EXPECT_LT(MeasureStallBehindInputQueue(300ms, kClient, kPull), 3);
 }
 
-// Known bug: an upload fails there instead.
 TEST(OverloadedPeerTest, UploadFailsOverBehindALongInputQueue) {
-  const double stall_s = MeasureStallBehindInputQueue(300ms, kServer, kLargeUpload);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 3), "stall_s");
+  EXPECT_LT(MeasureStallBehindInputQueue(180ms, kClient, kLargeUpload), 3);
+  EXPECT_LT(MeasureStallBehindInputQueue(300ms, kServer, kLargeUpload), 3);
 }
 
 }  // namespace

@@ -137,7 +137,10 @@ Instant Link::GetWindowReleaseTime(Priority priority) const {
 }
 
 bool Link::IsHoldingBulk() const {
-  return !is_up_ || context_.runtime.GetNow() > GetReportDeadline() + kStallMargin;
+  const Instant now = context_.runtime.GetNow();
+  const Instant deadline = GetReportDeadline() + kStallMargin;
+  // Round trips omit the wait in the peer's socket, so each report of a late peer seems overdue.
+  return !is_up_ || (now > deadline && now > deadline + owner_.GetPeerLoad().GetInputWaitMargin());
 }
 
 bool Link::IsPeerSilent() const {

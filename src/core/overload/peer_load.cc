@@ -96,6 +96,12 @@ bool PeerLoad::IsTimingOutAllRoutes() const {
          runtime_.GetNow() < expiry_ - kLoadLifetime + kFreeSilence;
 }
 
+Duration PeerLoad::GetInputWaitMargin() const {
+  const Instant now = runtime_.GetNow();
+  const Duration peer_lateness = now < expiry_ && IsLate(load_.lateness) ? load_.lateness : 0ms;
+  return std::min(kTimeoutFactor * (peer_lateness + own_load_.GetLateness(now)), kMaxTimeoutMargin);
+}
+
 Duration PeerLoad::GetTotalLateness() const {
   return std::max(IsLate() ? GetLateness() : Duration(), GetQueueDelay()) +
          own_load_.GetLateness(runtime_.GetNow());

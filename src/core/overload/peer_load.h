@@ -62,6 +62,8 @@ class PeerLoad {
   // A smaller `lateness` shows only that the peer throttles its bulk.
   static bool IsLate(Duration lateness) { return lateness > LoadMonitor::kMinLateness * 3 / 4; }
   bool IsLate() const { return IsLate(GetLateness()); }
+  // How much later than usual the peer may answer, because datagrams wait for its CPU.
+  Duration GetInputWaitMargin() const;
   // The peer is shared and has just announced a wait for its CPU that makes any route time out.
   bool IsTimingOutAllRoutes() const;
   // Returns `fallback` if the peer has never announced its load.

@@ -58,7 +58,11 @@ void RouteRace::EndOutage() {
 }
 
 bool RouteRace::NeedsAllCircuits() const {
-  return IsRouteUrgent() && circuits_.GetCircuits().size() <= 2 * kRaceWidth;
+  // The first race skips a route whose circuit is about to fail, and the next may be seconds away.
+  const bool is_first_race_open =
+      first_race_time_ != kDistantFuture && context_.GetNow() < first_race_time_ + kRetryCycle;
+  return (IsRouteUrgent() || is_first_race_open) &&
+         circuits_.GetCircuits().size() <= 2 * kRaceWidth;
 }
 
 void RouteRace::Update(const TrackedCircuit& current, bool is_in_doubt) {
