@@ -168,12 +168,24 @@ bool StreamDispatcher::HasReplacement(const Stream& stream) {
                                 stream.error != nullptr);
 }
 
+bool StreamDispatcher::IsAwaitingOffice(const Stream& stream) const {
+  if (!stream.is_anycast || stream.send.GetAckedOffset() > 0 ||
+      stream.receive.GetHighestOffset() > 0) {
+    return false;
+  }
+  // Any frame opens a stream, so an office can answer and accept one whose first packet was lost.
+  const auto state = states_.find(stream.handle);
+  return stream.is_accepted ? state != states_.end() && state->second.has_early_data
+                            : stream.IsUnanswered() || stream.send.GetWrittenOffset() > 0;
+}
+
 void StreamDispatcher::HandleAccept(Stream& stream) {
   stream.send.SetRetention(false);
   if (stream.datagrams) {
     stream.datagrams->ReleaseRetained();
   }
-  if (states_.contains(stream.handle)) {
+  if (const auto state = states_.find(stream.handle); state != states_.end()) {
+    state->second.has_early_data = stream.send.GetWrittenOffset() > 0;
     policy_.HandleAccept(stream.peer.id, stream.service);
   }
 }

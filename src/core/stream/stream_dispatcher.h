@@ -31,6 +31,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   // The application is about to reset `stream`.
   void HandleReset(const Stream& stream);
   bool HasFailureReport(NodeId peer) const { return policy_.HasFailureReport(peer); }
+  // True for a stream to SERVICE.any whose office has acknowledged nothing, or not its first data.
+  bool IsAwaitingOffice(const Stream& stream) const;
   void HandleAccept(Stream& stream);
   void HandleDestruction(StreamHandle handle) { states_.erase(handle); }
   // Returns true if the stream now waits for another peer, and so must not fail with `error`.
@@ -47,6 +49,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
     // The highest while the stream has waited.
     RestartPhase restart_phase = RestartPhase::kNone;
     bool was_deferred = false;
+    // The application wrote before the accept.
+    bool has_early_data = false;
     // The stream's error if no peer takes it. Never a wrong guess.
     std::optional<Error> first_refusal;
 

@@ -90,16 +90,33 @@ StreamMultiplexer::Expiry StreamMultiplexer::FailExpiredStreams(
                  StreamTable::Notification::kAbort);
     }
   }
+  const StreamDispatcher* dispatcher = table_.GetDispatcher();
+  Expiry expiry{.are_all_idle = true};
+  // A stall can be dated over a second after the route failed, so these count from their opening.
+  if (role_ == Role::kOpener && dispatcher != nullptr && now >= progress.stall_start_time) {
+    const Duration timeout = std::min(timeouts.stall, timeouts.open);
+    for (Stream* stream : ListStreams()) {
+      if (!dispatcher->IsAwaitingOffice(*stream)) {
+        continue;
+      }
+      const Instant open_time =
+          stream->attempt ? stream->attempt->open_time : stream->wait_start_time;
+      if (now >= open_time + timeout) {
+        FailStream(*stream, make_error(StreamWait::kRoute, timeout),
+                   StreamTable::Notification::kAbort);
+      } else {
+        expiry.next_time = std::min(expiry.next_time, open_time + timeout);
+      }
+    }
+  }
   const Duration open_timeout = std::min(timeouts.stall, StreamTimeouts::kOpenTimeout);
   if (const Instant earliest =
           progress.stall_start_time + std::min(open_timeout, min_stall_timeout_);
       now < earliest) {
-    return {earliest};
+    return {std::min(expiry.next_time, earliest)};
   }
-  const StreamDispatcher* dispatcher = table_.GetDispatcher();
   const bool is_peer_down = dispatcher != nullptr && dispatcher->HasFailureReport(peer_);
   peer_down_time_ = is_peer_down ? now : peer_down_time_;
-  Expiry expiry{.are_all_idle = true};
   for (Stream* stream : ListStreams()) {
     // The client of a failed office should reconnect to another before its next request.
     const bool has_lost_office = stream->is_anycast && peer_down_time_ >= progress.stall_start_time;
@@ -107,7 +124,7 @@ StreamMultiplexer::Expiry StreamMultiplexer::FailExpiredStreams(
                                                                                 : StreamWait::kData;
     Duration timeout =
         GetStallTimeout(*stream, wait == StreamWait::kNone ? timeouts.idle : timeouts.stall);
-    if (stream->is_anycast && !stream->is_accepted && (stream->IsUnanswered() || is_peer_down)) {
+    if (stream->is_anycast && !stream->is_accepted && is_peer_down) {
       wait = StreamWait::kRoute;
       timeout = open_timeout;
     }
