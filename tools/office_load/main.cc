@@ -18,10 +18,10 @@ void PrintResults(const OfficeResults& results) {
   }
   fmt::print(
       "office: {:.3f} cores, {:.0f} MB resident, {:.0f} datagrams/s in, {:.0f} out; "
-      "timing error p99 {:.2f} ms\n",
+      "timing error p99 {:.2f} ms; homes behind real time by up to {:.0f} ms\n",
       results.core_count, static_cast<double>(results.resident_size) / 1e6,
       results.received_packets_per_second, results.sent_packets_per_second,
-      ToMilliseconds(results.timing_error));
+      ToMilliseconds(results.timing_error), ToMilliseconds(results.max_home_lag));
 }
 
 }  // namespace

@@ -57,7 +57,8 @@ class OfficeRun {
         exchange_(scenario.nodes.size(), FindOnlyOffice(scenario), thread_count),
         plan_(std::make_shared<WorkloadPlan>(PlanOfficeWorkload(scenario))),
         end_time_(plan_->requests.empty() ? scenario.duration : plan_->requests.back().start),
-        home_timing_errors_(thread_count) {
+        home_timing_errors_(thread_count),
+        home_lags_(thread_count) {
     for (size_t index = 0; index < thread_count; ++index) {
       CreateHomeShard(index);
     }
@@ -92,6 +93,7 @@ class OfficeRun {
       timing_error.Merge(home_timing_error);
     }
     results.timing_error = timing_error.GetQuantile(0.99);
+    results.max_home_lag = std::ranges::max(home_lags_);
     MergeOutcomes(results);
     return results;
   }
@@ -125,6 +127,9 @@ class OfficeRun {
     Simulator& simulator = shards_[shard_index].GetSimulator();
     while (!stop_token.stop_requested()) {
       const Duration now = server_context_.ReadTime();
+      if (now >= Duration::zero()) {
+        home_lags_[shard_index] = std::max(home_lags_[shard_index], now - simulator.GetNow());
+      }
       for (NetworkPacket& packet : exchange_.TakePackets(shard_index)) {
         const Duration lateness = std::max<Duration>(simulator.GetNow() - packet.time, 0s);
         if (now >= scenario_.warmup && now < end_time_) {
@@ -187,6 +192,7 @@ class OfficeRun {
   LoadContext server_context_{.scenario = scenario_};
   TimingHistogram timing_error_;                     // Of the office's link.
   std::vector<TimingHistogram> home_timing_errors_;  // By shard.
+  std::vector<Duration> home_lags_;                  // The same.
 };
 
 }  // namespace

@@ -18,6 +18,9 @@ struct OfficeResults {
   size_t resident_size = 0;
   // The 99th percentile of how late packets reached their thread or the office, after the warm-up.
   Duration timing_error{};
+  // How far the homes' clock has been behind real time. Their round trips grow by as much, so
+  // seconds of it make a healthy office unreachable.
+  Duration max_home_lag{};
 };
 
 // Runs `scenario` in real time. Its only office is the daemon `binary` with a TCP server, in a
