@@ -16,3 +16,12 @@ of suspended homes, and each notice goes to five other offices. Fetching the ope
 **Cost.** After its peer has failed, a session whose streams have all failed looks for a route about every 8 s for 11 minutes, as one with an idle stream does.
 
 **Test.** `IdleStreamTest.AcceptorLearnsOfAnEndDuringALongOutage`, `IdleStreamTest.HomeLearnsOfItsOpenersRestart`.
+
+## Two more ways to forget the reset
+
+A later independent, model-run test found them.
+
+| Trigger | Cause | Fix | Test in `IdleStreamTest` |
+|---|---|---|---|
+| A new stream after 120 s of the outage | It ended the session as expired, although that owed a reset | Only a session that owes nothing expires there | `AcceptorLearnsOfAnEndAfterAFailedAttemptToReconnect` |
+| The opener has a shorter `stall_timeout_s` than the acceptor | It kept the debt for its own idle timeout | It keeps it for 11 minutes at least | `AcceptorLearnsOfAnEndAtTheShorterTimeoutOfItsOpener` |

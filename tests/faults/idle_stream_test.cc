@@ -158,6 +158,31 @@ TEST(IdleStreamTest, AcceptorLearnsOfAnEndDuringALongOutage) {
   }
 }
 
+TEST(IdleStreamTest, AcceptorLearnsOfAnEndAfterAFailedAttemptToReconnect) {
+  FaultHarness harness(MakeScenario(/*has_direct_path=*/true));
+  Connection connection(harness);
+  ASSERT_TRUE(connection.Echo());
+  harness.InjectFault(kClient, Fault::kCut, 140s);
+  connection.Write(kClient, 1);
+  harness.GetSimulator().RunFor(126s);
+  harness.OpenStream(kClient, kServer, kLookup);
+  harness.GetSimulator().RunFor(14s + 15s);
+  EXPECT_TRUE(connection.GetError(kServer));
+}
+
+TEST(IdleStreamTest, AcceptorLearnsOfAnEndAtTheShorterTimeoutOfItsOpener) {
+  FaultHarness harness(MakeScenario(/*has_direct_path=*/true),
+                       {.configure = [](NodeIndex node, NodeConfig& config) {
+                         config.stall_timeout = node == kClient ? 15s : config.stall_timeout;
+                       }});
+  Connection connection(harness);
+  ASSERT_TRUE(connection.Echo());
+  harness.InjectFault(kClient, Fault::kCut, 30s);
+  harness.GetSimulator().RunFor(30s + 15s);
+  EXPECT_EQ(connection.GetError(kClient), ErrorCode::kTimeout);
+  EXPECT_TRUE(connection.GetError(kServer));
+}
+
 TEST(IdleStreamTest, HomeLearnsOfItsOpenersRestart) {
   const std::string homes = FormatNode("home-0", 10, 10, "nat = 'symmetric'\nbuffer_ms = 300") +
                             FormatNode("home-1", 10, 10, "nat = 'symmetric'\nbuffer_ms = 300");

@@ -36,7 +36,7 @@ OpenerSession::OpenerSession(SessionContext& context, NodeId peer)
 StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   const Instant now = runtime_.GetNow();
   // After a suspend, the timers have not yet seen how long the session has been silent.
-  if (now - last_receive_time_ > kIdleTimeout / 2 && streams_->GetStreamCount() == 0) {
+  if (now - last_receive_time_ > kIdleTimeout / 2 && streams_->IsIdle()) {
     Abort({ErrorCode::kTimeout, "the session expired"});
   }
   if (IsClosed()) {

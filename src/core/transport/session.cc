@@ -462,9 +462,10 @@ Instant Session::EnforceTimeouts() {
   if (now < start_time + timeouts.stall) {
     return std::min(expiry.next_time, start_time + timeouts.stall);
   }
-  // An idle stream at the responder would otherwise outlast its end here by minutes.
+  // An idle stream at the responder, which has timeouts of its own, would otherwise outlast its end
+  // here by minutes.
   const bool owes_abort = is_opener_ && keys_.final_secret && streams_->GetAbortCount() > 0 &&
-                          now < start_time + timeouts.idle;
+                          now < start_time + std::max(timeouts.idle, StreamTimeouts().idle);
   if (streams_->GetStreamCount() == 0 && !owes_abort) {
     Close(make_error(StreamWait::kData, timeouts.stall));
   }
