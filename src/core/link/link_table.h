@@ -72,6 +72,7 @@ class LinkTable final : public Neighbors {
   bool IsSharedOffice(NodeId peer) const override;
   bool TryChargeRetry(NodeId peer) override;
   bool TryChargeBackgroundWork(NodeId peer) override;
+  LinkContext& GetContext() { return context_; }
 
  private:
   friend class Neighbor;

@@ -134,9 +134,9 @@ void TcpFallback::FollowUpSend(const SocketAddress& remote, Peer& peer) {
       DialTunnels(remote, peer);
     }
   } else if (!peer.is_blocked) {
-    if (!throttle_.PrefersTcp()) {
-      ReturnToUdp(peer);
-    }
+    // UDP may have been blocked since it was throttled, so the return waits for echoes too.
+    peer.is_blocked = !throttle_.PrefersTcp();
+    peer.next_echo_time = now;
   } else if (now >= peer.next_echo_time) {
     peer.next_echo_time = now + kEchoInterval;
     peer.echo_count = 0;

@@ -155,6 +155,24 @@ TEST_F(TcpFallbackTest, MovesAllOfficesIfTheirSumIsPoliced) {
   }
 }
 
+TEST_F(TcpFallbackTest, StaysOnTcpIfPolicedUdpHasBeenBlockedSince) {
+  passes_echo = passes_packets = true;
+  for (int step = 0; step < 20; ++step) {
+    AddressPair office{kOffice};
+    for (int index = 0; index < 20; ++index) {
+      fallback.HandleDatagram(office, Bytes(1250, kBulkFlags));
+    }
+    fallback.HandleUdpLosses(kOffice, 10, Bandwidth::FromMbps(50));
+    RunFor(100ms);
+  }
+  ASSERT_TRUE(UsesTcp());
+  passes_echo = passes_packets = false;
+  EXPECT_EQ(RunFor(20s), 0s);
+  passes_echo = passes_packets = true;
+  RunFor(2s);
+  EXPECT_FALSE(UsesTcp());
+}
+
 TEST_F(TcpFallbackTest, ReachesAnOfficeWithinASecondOfItsRecovery) {
   RunFor(10s);
   for (Duration outage = 1s; outage < 12s; outage += 1s) {

@@ -280,7 +280,6 @@ LossRecovery::Margins Circuit::GetMargins() const {
   const bool has_large_message = GetBytesInFlight(Priority::kLargeMessage) > 0;
   // The probe of a first timeout is what lets TCP detect a lost last segment.
   const Duration tcp_margin = next_hop_->GetRetransmissionDelay();
-  const std::optional<Duration> max_excess = next_hop_->GetMaxTimeoutExcess(IsSuspected());
   return {.retransmission = limits.retransmission_margin + tcp_margin,
           .health = (ignores_lateness_ ? std::min(limits.health_margin, kBaseHealthMargin)
                                        : limits.health_margin) +
@@ -290,8 +289,20 @@ LossRecovery::Margins Circuit::GetMargins() const {
           .alternative_large_message_rtt =
               has_large_message ? owner_.GetAlternativeRtt(*this, Priority::kLargeMessage) : 1h,
           .alternative_interactive_rtt = owner_.GetAlternativeRtt(*this, Priority::kInteractive),
-          .max_health_timeout =
-              max_excess && IsConfirmed() ? GetMinRtt() + *max_excess + limits.health_margin : 1h};
+          .max_health_timeout = GetMaxHealthTimeout(limits.health_margin)};
+}
+
+Duration Circuit::GetMaxHealthTimeout(Duration health_margin) const {
+  // Nothing beyond the first relay explains its silence, so the probe has only that hop to cross.
+  const bool is_relay_silent = IsSuspected() && !IsFailingOutbound() && !identity_.route.empty() &&
+                               next_hop_->IsPeerSilent();
+  const std::optional<Duration> max_excess =
+      next_hop_->GetMaxTimeoutExcess(IsSuspected() && !is_relay_silent);
+  if (!max_excess || !IsConfirmed()) {
+    return 1h;
+  }
+  return *max_excess + (is_relay_silent ? next_hop_->GetActiveLink()->GetPath().GetBaseRtt()
+                                        : GetMinRtt() + health_margin);
 }
 
 size_t Circuit::DetectLosses(Priority priority) {

@@ -231,6 +231,8 @@ class Circuit {
 
   // Timeouts.
   LossRecovery::Margins GetMargins() const;
+  // Only a first hop over TCP has such a limit.
+  Duration GetMaxHealthTimeout(Duration health_margin) const;
   size_t DetectLosses(Priority priority);
   void DetectAllLosses();
   void ChargeRetry();

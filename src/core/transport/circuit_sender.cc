@@ -95,7 +95,8 @@ double Circuit::GetInteractiveWindow() const {
   const Duration relay_wait = GetRelayWait();
   const Duration duration = GetRtt() - relay_wait + kMaxRelayWait;
   const Bandwidth delivery_rate = interactive_delivery_rate_.GetRate(runtime_.GetNow());
-  if (relay_wait >= kMaxRelayWait) {
+  // A tunnel's retransmissions and the queue of its node's bulk look like such a wait.
+  if (relay_wait >= kMaxRelayWait && !next_hop_->IsOverTcp()) {
     return delivery_rate.GetBytesIn(duration);
   }
   const RouteMetrics& hops = telemetry_.GetOutboundHops();

@@ -265,7 +265,7 @@ bool Session::WriteStreamFrames(Priority priority, size_t max_size, ByteWriter& 
     copy_target->SendCopy(priority, frames.GetWritten());
   }
   // This packet may fill the window.
-  if (priority == Priority::kInteractive && can_overflow_) {
+  if (priority == Priority::kInteractive && (can_overflow_ || IsSharingBacklog())) {
     standby_->Activate(priority);
   }
   if (!IsPaced(priority)) {
@@ -330,7 +330,8 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
       (priority != Priority::kUrgent || std::ranges::any_of(frames.acks, is_data_ack))) {
     stall_.HandleQueuedData(now);
   }
-  if (frames.probe && IsStalled()) {
+  if ((frames.probe && IsStalled()) ||
+      (interactive_ != nullptr && !frames.acks.empty() && IsOvertaken(*interactive_))) {
     SelectCircuits();
   }
   if (&circuit == interactive_ && !frames.acks.empty()) {

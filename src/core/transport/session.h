@@ -139,14 +139,18 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   MessageAdmission::Path GetMessagePath() const override;
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
 
+  // True if `circuit` has long been in doubt while another answers.
+  bool IsOvertaken(const Circuit& circuit) const;
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
   Circuit* FindBestCircuit(std::optional<CircuitNumber> preferred, const Circuit* excluded) const;
   // Returns the interactive circuit, unless another would deliver the waiting large messages much
   // sooner.
   Circuit* SelectLargeMessageCircuit() const;
   bool HasHomeRelay(const Circuit& circuit) const;
-  // True if the standby should carry the interactive data that has to wait for a home relay.
+  // True if the standby should carry interactive data too: what has to wait for a home relay, or
+  // the backlog of an outage.
   bool IsOverflowing() const;
+  bool IsSharingBacklog() const;
   bool CarriesOnlyProbes(const Circuit& circuit) const;
   // True if `circuit` should carry resets although it has failed.
   bool CanCarryAborts(const Circuit& circuit) const;

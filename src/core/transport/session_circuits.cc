@@ -10,8 +10,17 @@ namespace {
 // Large messages leave the interactive circuit for one that takes at most this part of its time.
 // A smaller gain is within the error of the routes' rates.
 constexpr double kMaxMessageTimeRatio = 0.75;
+// After this long without an answer, a suspected circuit yields to one that has delivered a packet
+// from the second half of that time.
+constexpr Duration kMaxUnansweredTime = 700ms;
 // Probes of kBaseDatagramSize end a failover, while the new route's larger MTU may be outdated.
 constexpr Duration kFailoverDuration = 1s;
+// Follows it, so that both cover the 3 s of P2.
+constexpr Duration kBacklogSharingDuration = 2s;
+// A few replies at once are faster on their own route.
+constexpr uint64_t kMinSharedBacklogSize = 64'000;
+// Bounds what has to be sent again if the standby fails too.
+constexpr uint64_t kMaxSharedFlightSize = 128'000;
 
 }  // namespace
 
@@ -48,6 +57,18 @@ Circuit* Session::FindCircuit(CircuitNumber number) const {
   return position != circuits_.end() ? position->get() : nullptr;
 }
 
+// A queue lengthens both timeouts of a circuit, and two failovers must fit into the 3 s of P2.
+bool Session::IsOvertaken(const Circuit& circuit) const {
+  if (!circuit.IsSuspected() || !circuit.IsConfirmed()) {
+    return false;
+  }
+  const Instant deadline = circuit.GetUnansweredSince() + kMaxUnansweredTime;
+  return runtime_.GetNow() >= deadline && std::ranges::any_of(circuits_, [&](const auto& other) {
+           return other->IsUsable() && other->IsAnswering() &&
+                  other->GetDeliveryTime() > deadline - (kMaxUnansweredTime / 2);
+         });
+}
+
 Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
                                   const Circuit* excluded) const {
   // A relay that drains keeps the traffic until its replacement has answered.
@@ -56,7 +77,8 @@ Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
   });
   const auto get_rank = [&](const Circuit& circuit) {
     return std::tuple(!circuit.IsAlive(), is_draining && !circuit.IsConfirmed(),
-                      !circuit.IsUsable(), circuit.GetNumber() != preferred, circuit.IsSuspected(),
+                      !circuit.IsUsable(), IsOvertaken(circuit), circuit.GetNumber() != preferred,
+                      circuit.IsSuspected() || circuit.GetNextHop().IsPeerSilent(),
                       circuit.GetNumber() != roles_.standby, !circuit.IsConfirmed(),
                       circuit.GetRtt());
   };
@@ -138,7 +160,16 @@ bool Session::HasHomeRelay(const Circuit& circuit) const {
 
 // A home relays only a few Mbit/s, and routing needs seconds to notice that a burst exceeds that.
 bool Session::IsOverflowing() const {
-  return can_overflow_ && interactive_->IsInteractiveWindowFull();
+  return (can_overflow_ && interactive_->IsInteractiveWindowFull()) || IsSharingBacklog();
+}
+
+// The streams in the backlog of an outage have used up part of their 3 s. On one route they would
+// also wait for its window, for a new tunnel's slow start, and for both timeouts of its failure.
+bool Session::IsSharingBacklog() const {
+  return runtime_.GetNow() - kBacklogSharingDuration < failover_end_ && standby_ != nullptr &&
+         standby_->IsUsable() && standby_->IsAnswering() &&
+         standby_->GetBytesInFlight(Priority::kInteractive) < kMaxSharedFlightSize &&
+         streams_->GetInteractiveBacklogBytes() > kMinSharedBacklogSize && !HasHomeRelay(*standby_);
 }
 
 void Session::ActivatePriorities() {
