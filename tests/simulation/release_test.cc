@@ -276,6 +276,21 @@ TEST_P(RequestsToASourceTest, TakeTheBestRouteAfterTheDownload) {
 
 INSTANTIATE_TEST_SUITE_P(StartTimes, RequestsToASourceTest, testing::Values(6, 11, 13));
 
+// The swarm's sessions take the slow direct paths, and requests the origin.
+TEST(ReleaseTest, FirstRequestBetweenReadersTakesTheBestRouteDuringARelease) {
+  const Scenario scenario =
+      MakeTestScenario(FormatNode("office", 20, 100, "buffer_ms = 300") +
+                           FormatNode("home-a", 10, 50, "buffer_ms = 300\ncount = 7") +
+                           FormatNode("home-b", 10, 50, "buffer_ms = 300") + FormatRelease(10) +
+                           FormatTraffic("interactive", "home-a*", "home-b",
+                                         "rate_per_s = 1\nstart_s = 3\nstop_s = 5") +
+                           FormatPath("*", "*", 240) + FormatPath("*", "office", 50),
+                       "settle_s = 10\nduration_s = 20");
+  const Metrics metrics = WorkloadRunner(scenario).Run();
+  SCOPED_TRACE(FormatTextReport(metrics));
+  EXPECT_LT(metrics.labels.at(0).time_ms.p99, 220);
+}
+
 // home-holder has the build by 12 s. The office is then too slow to matter.
 class HolderTest : public testing::Test {
  protected:

@@ -54,6 +54,13 @@ void InteractivePlanner::StartConvergence() {
   }
 }
 
+void InteractivePlanner::SelectFirstRoute() {
+  const RouteCandidate best = ranker_.ListCandidates().front();
+  if (best.route != route_ && circuits_.OpenWithoutBudget(best) != nullptr) {
+    SetRoute(best.route);
+  }
+}
+
 void InteractivePlanner::SetState(State state) {
   if (std::exchange(state_, state) == State::kTesting) {
     tester_.Cancel();

@@ -24,6 +24,8 @@ class InteractivePlanner {
   Instant GetDeadline() const { return degradation_.GetDeadline(); }
   // For the next seconds, follows every improvement without a hold-down.
   void StartConvergence();
+  // Takes the best candidate without a trial, as a new session does.
+  void SelectFirstRoute();
   void HandleLinkUp() { race_.HandleLinkUp(); }
 
   // Has a circuit after the first Update(), unless the session refused to add one.

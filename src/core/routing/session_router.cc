@@ -185,10 +185,16 @@ void SessionRouter::TrackReplaceableStreams() {
     }
   }
   // The route was chosen without the origin, which may be the best relay for other streams.
-  if (origins.empty() && ranker_.IsReplaceable()) {
-    interactive_.StartConvergence();
-  }
+  const bool was_replaceable = ranker_.IsReplaceable();
   ranker_.SetOrigins(std::move(origins));
+  if (ranker_.IsReplaceable()) {
+    session_.ReportNextStream();
+  } else if (was_replaceable) {
+    interactive_.StartConvergence();
+    if (!context_.rpc.IsCalling(session_.GetPeer())) {
+      interactive_.SelectFirstRoute();
+    }
+  }
 }
 
 void SessionRouter::UpdateBulkPolicies() {

@@ -45,8 +45,8 @@ StreamMultiplexer* OpenerSession::PrepareForNewStream() {
   last_activity_time_ = now;
   HandleIdleEnd();
   // Routing looks for no route while the session has no stream.
-  if (IsStalled() && keys_.final_secret && interactive_ != nullptr &&
-      streams_->GetStreamCount() == 0) {
+  const bool lacks_route = IsStalled() && keys_.final_secret && streams_->GetStreamCount() == 0;
+  if ((std::exchange(reports_next_stream_, false) || lacks_route) && interactive_ != nullptr) {
     QueuePolicyUpdate(*interactive_);
   }
   ScheduleMaintenance(now + kBulkKeepaliveInterval);

@@ -43,6 +43,7 @@ class OpenerSession final : public Session, public RoutedSession {
   void RemoveCircuit(CircuitNumber number) override;
   void SetRoles(const CircuitRoles& roles) override;
   void ProbeCircuit(CircuitNumber number) override;
+  void ReportNextStream() override { reports_next_stream_ = true; }
   void ExpectRouteChange(Instant time) override { GetAdmission().ExpectRouteChange(time); }
   void HandlePathFault() override { GetAdmission().HandlePathFault(); }
   void Abort(const Error& error) override;
@@ -95,6 +96,7 @@ class OpenerSession final : public Session, public RoutedSession {
   Instant ack_time_ = kDistantPast;
   // Randomizes the periodic probes, so that sessions do not synchronize.
   double interval_factor_ = 1;
+  bool reports_next_stream_ = false;
 
   // The policy may destroy circuits, so it is told from a timer.
   std::vector<CircuitNumber> updated_circuits_;

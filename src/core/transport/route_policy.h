@@ -113,6 +113,8 @@ class RoutedSession {
   virtual void SetRoles(const CircuitRoles& roles) = 0;
   // Refreshes the circuit's metrics. Circuits with a role are probed regularly without this.
   virtual void ProbeCircuit(CircuitNumber number) = 0;
+  // Makes the next new stream cause a circuit update, before any of its data leaves.
+  virtual void ReportNextStream() = 0;
   // Until `time`, new streams wait instead of being refused for the limit of their route.
   virtual void ExpectRouteChange(Instant time) = 0;
   // Another route has lacked the delay of this one, so a limit of this node's downlink ends.
