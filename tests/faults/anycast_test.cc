@@ -311,6 +311,7 @@ TEST(GracefulRestartTest, BacklogOfRestartIsNoOverload) {
   for (uint64_t seed = 1; seed <= 300 && refusal_count == 0; ++seed) {
     refusal_count = CountRefusalsAfterRestart(kMiddle, seed, 1870ms, 8ms);
   }
+  EXPECT_LT(refusal_count, 300);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
 }
 

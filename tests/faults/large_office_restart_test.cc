@@ -65,6 +65,7 @@ TEST(LargeOfficeRestartTest, RequestsWaitWhileTheNextProcessDefersSessions) {
 // Known bug: the new links and sessions alone need more CPU time than a stream may wait.
 TEST(LargeOfficeRestartTest, RequestsWaitForHandshakesThatTakeSeconds) {
   const size_t failure_count = CountRestartFailures(200us);
+  EXPECT_LT(failure_count, 800);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 

@@ -260,6 +260,7 @@ TEST(HomeRelayRecoveryTest, TheOnlyWorkingRelayIsFoundSoonAmongAHundredFailedOne
   for (NodeIndex working = kRelay; working < kRelay + 20 && longest_stall < 3s; ++working) {
     longest_stall = MeasureStallAfterRelayOutage(100, working, 5s);
   }
+  EXPECT_LT(ToSeconds(longest_stall), 6);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(ToSeconds(longest_stall), 3), "longest_stall");
 }
 
