@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import subprocess
+import time
 
 import pytest
 from cluster import TIMEOUT, connect, wait_until
@@ -163,6 +164,32 @@ def test_question_that_a_local_cache_passes_back_on_tcp_is_refused(start_office)
         with cache.accept()[0], connect((RESOLVER_HOST, 53)) as upstream_connection:
             upstream_connection.sendall(frame)
             assert receive_exactly(upstream_connection, len(frame))[5] & 0xF == REFUSED
+
+
+@pytest.mark.parametrize("udp_reply", ["whole", "truncated", "missing", "truncated_in_a_loop"])
+def test_equal_question_on_tcp_gets_a_reply_of_a_local_cache(start_office, udp_reply):
+    start_office(RESOLVER_FIRST)
+    first_frame = len(QUERY).to_bytes(2) + QUERY
+    second_frame = first_frame[:2] + b"id" + QUERY[2:]
+    with (socket.create_server((NEXT_HOST, 53)) as cache, open_udp_socket((NEXT_HOST, 53)) as udp,
+          connect((RESOLVER_HOST, 53)) as first, connect((RESOLVER_HOST, 53)) as second):
+        cache.settimeout(TIMEOUT)
+        first.sendall(first_frame)
+        with cache.accept()[0] as upstream:
+            assert receive_exactly(upstream, len(first_frame)) == first_frame
+            second.sendall(second_frame)
+            query, source = udp.recvfrom(512)
+            if udp_reply == "whole":
+                udp.sendto(query, source)
+            elif udp_reply != "missing":
+                # The wait for the first reply is twice as long.
+                time.sleep(1)
+                udp.sendto(query[:2] + bytes([query[2] | 2]) + query[3:], source)
+                time.sleep(0.1)
+            if udp_reply in ("truncated", "missing"):
+                upstream.sendall(first_frame)
+            reply = receive_exactly(second, len(second_frame))
+    assert reply[5] & 0xF == REFUSED if udp_reply == "truncated_in_a_loop" else reply == second_frame
 
 
 @pytest.mark.parametrize("host_sources", ["files dns", "dns files"])

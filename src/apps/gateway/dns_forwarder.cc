@@ -25,7 +25,7 @@ constexpr Duration kReplyTimeout = 5s;
 // queries, each side waits for the other until a retransmission makes it ask its other servers.
 constexpr Duration kLocalRetransmissionDelay = 50ms;
 // If it does not, the loop ends at this many exchanges. On TCP, where dnsmasq starts a process for
-// each query and has only 20, it ends at the first.
+// each query and has only 20, an equal question continues on UDP.
 constexpr int kMaxEqualUdpQuestionCount = 128;
 
 }  // namespace
@@ -57,11 +57,18 @@ struct DnsForwarder::Exchange final : GatewayConnection {
       : GatewayConnection(forwarder.context_),
         query(std::move(initial_query)),
         timer(forwarder.context_.loop.GetRuntime(),
-              [this, &forwarder] { forwarder.FinishExchange(*this, {}); }),
+              [this, &forwarder] {
+                forwarder.FinishExchange(*this, is_truncated ? query.refusal : ByteView());
+              }),
         retransmission_timer(forwarder.context_.loop.GetRuntime(),
                              [this, &forwarder] { forwarder.SendQuery(*this); }) {}
 
   Query query;
+  // Towards the server.
+  Protocol protocol = query.protocol;
+  Instant send_time;
+  // UDP has not sufficed for a query on TCP, which now waits for the reply to an equal one.
+  bool is_truncated = false;
   std::optional<NameServer> server;
   // Each query has its own, and so a random source port.
   std::optional<WatchedDescriptor> socket;
@@ -96,19 +103,23 @@ bool DnsForwarder::ConnectToServer(Exchange& exchange) {
     return false;
   }
   const auto& [address, scope_id] = *exchange.server;
-  Result<Descriptor> socket = exchange.query.protocol == Protocol::kTcp
+  Result<Descriptor> socket = exchange.protocol == Protocol::kTcp
                                   ? ConnectTcp(address, std::nullopt, /*will_send=*/false, scope_id)
                                   : ConnectUdp(address, /*queues_errors=*/false, scope_id);
   if (!socket) {
     return false;
   }
   if (IsLoopback(address) || GetLocalAddress(socket->Get()).ip == address.ip) {
-    const bool is_udp = exchange.query.protocol == Protocol::kUdp;
+    const bool is_udp = exchange.protocol == Protocol::kUdp;
     const auto equal_count = std::ranges::count_if(exchanges_, [&](const auto& other) {
-      return other->socket && other->query.protocol == exchange.query.protocol &&
+      return other->socket && other->protocol == exchange.protocol &&
              HasSameQuestion(other->query.refusal, exchange.query.refusal);
     });
-    if (equal_count >= (is_udp ? kMaxEqualUdpQuestionCount : 1)) {
+    if (!is_udp && equal_count != 0) {
+      exchange.protocol = Protocol::kUdp;
+      return ConnectToServer(exchange);
+    }
+    if (equal_count >= kMaxEqualUdpQuestionCount) {
       return false;
     }
     // Only the first, because a retransmission can come back as a further exchange.
@@ -121,6 +132,7 @@ bool DnsForwarder::ConnectToServer(Exchange& exchange) {
         readiness == Readiness::kWritable ? SendQuery(exchange) : ReceiveReply(exchange);
       });
   exchange.socket->Wait(Readiness::kWritable);
+  exchange.send_time = context_.loop.GetRuntime().GetNow();
   exchange.timer.ArmAfter(kReplyTimeout);
   return true;
 }
@@ -128,9 +140,9 @@ bool DnsForwarder::ConnectToServer(Exchange& exchange) {
 void DnsForwarder::SendQuery(Exchange& exchange) {
   const Query& query = exchange.query;
   const Bytes output =
-      query.protocol == Protocol::kTcp ? FrameDnsMessage(query.message) : query.message;
+      exchange.protocol == Protocol::kTcp ? FrameDnsMessage(query.message) : query.message;
   if (SendBytes(exchange.socket->Get(), output.data(), output.size()) == std::ssize(output)) {
-    if (query.protocol == Protocol::kTcp) {
+    if (exchange.protocol == Protocol::kTcp) {
       EnableOrderlyClose(exchange.socket->Get());
     }
     exchange.socket->Wait(Readiness::kReadable);
@@ -149,12 +161,32 @@ void DnsForwarder::ReceiveReply(Exchange& exchange) {
   }
   exchange.input.insert(exchange.input.end(), buffer.begin(),
                         buffer.begin() + std::max<ssize_t>(size, 0));
-  if (exchange.query.protocol == Protocol::kUdp && size > 0) {
+  if (exchange.protocol != exchange.query.protocol && IsDnsTruncated(exchange.input)) {
+    // The earlier query needs twice as long on TCP, unless the server waits for this one.
+    const Duration reply_time = context_.loop.GetRuntime().GetNow() - exchange.send_time;
+    exchange.is_truncated = true;
+    exchange.retransmission_timer.Cancel();
+    exchange.timer.ArmAfter(std::min(2 * reply_time + kLocalRetransmissionDelay, kReplyTimeout));
+    exchange.socket.reset();
+  } else if (exchange.protocol == Protocol::kUdp && size > 0) {
     FinishExchange(exchange, exchange.input);
   } else if (const std::optional<Bytes> reply = TakeDnsMessage(exchange.input)) {
+    ShareReply(exchange, *reply);
     FinishExchange(exchange, *reply);
   } else {
     exchange.socket->Wait(Readiness::kReadable);
+  }
+}
+
+void DnsForwarder::ShareReply(const Exchange& exchange, ByteView reply) {
+  for (const std::shared_ptr<Exchange>& other : std::list(exchanges_)) {
+    if (other->protocol == other->query.protocol ||
+        other->query.own_address != exchange.query.own_address) {
+      continue;
+    }
+    if (const auto copy = ReuseDnsReply(reply, exchange.query.message, other->query.message)) {
+      FinishExchange(*other, *copy);
+    }
   }
 }
 

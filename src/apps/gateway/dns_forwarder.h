@@ -51,6 +51,8 @@ class DnsForwarder {
   bool ConnectToServer(Exchange& exchange);
   void SendQuery(Exchange& exchange);
   void ReceiveReply(Exchange& exchange);
+  // Answers the equal queries on TCP that have continued on UDP because of `exchange`.
+  void ShareReply(const Exchange& exchange, ByteView reply);
   // Destroys `exchange`. Sends nothing for an empty `reply`.
   void FinishExchange(Exchange& exchange, ByteView reply);
 

@@ -111,6 +111,22 @@ bool HasSameQuestion(ByteView first_refusal, ByteView second_refusal) {
                             second_refusal.subspan(kHeaderSize));
 }
 
+bool IsDnsTruncated(ByteView reply) {
+  constexpr uint8_t kTruncatedBit = 0x02;
+  return reply.size() > 2 && (reply[2] & kTruncatedBit) != 0;
+}
+
+std::optional<Bytes> ReuseDnsReply(ByteView reply, ByteView query, ByteView other_query) {
+  constexpr size_t kIdSize = 2;
+  if (std::min({reply.size(), query.size(), other_query.size()}) < kIdSize ||
+      !std::ranges::equal(query.subspan(kIdSize), other_query.subspan(kIdSize))) {
+    return std::nullopt;
+  }
+  Bytes other_reply = CopyBytes(reply);
+  std::ranges::copy(other_query.first(kIdSize), other_reply.begin());
+  return other_reply;
+}
+
 Bytes FrameDnsMessage(ByteView message) {
   Bytes frame;
   ByteWriter writer(frame);
