@@ -12,7 +12,6 @@ from background_transfers import (count_started_files, start_commands, wait_for_
                                   wait_until_serving)
 from cluster import TIMEOUT, wait_until
 from disks import requires_fuse, run_file_server
-from known_bugs import check_promise, mark_known_bug
 from shares import add_share, update_share, write_random_file
 from tracing import attach_tracer, requires_strace
 
@@ -29,7 +28,6 @@ def file_server(office, tmp_path):
         yield process
 
 
-@mark_known_bug("a swarm waits 2 minutes for its stalled origin", is_deterministic=False)
 def test_several_readers_leave_an_office_whose_share_stalls(cluster, office, file_server, tmp_path):
     paris = cluster.add_node("paris", "office")
     subprocess.run(["cp", "-a", tmp_path / "export", tmp_path / "paris"], check=True)
@@ -52,8 +50,8 @@ def test_several_readers_leave_an_office_whose_share_stalls(cluster, office, fil
         update_share(paris, allow=["*"])
         deadline = time.monotonic() + 25
         for process in processes:
-            check_promise(wait_for_success(process, deadline - time.monotonic()),
-                          "a get has not succeeded 25 s after the stall")
+            assert wait_for_success(process, deadline - time.monotonic()), (
+                "a get has not succeeded 25 s after the stall")
 
 
 @requires_strace

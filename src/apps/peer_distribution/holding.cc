@@ -255,6 +255,8 @@ void Holding::HandlePiece(swarm::PieceIndex index, ByteView payload, bool is_fro
             swarm::PieceMessage{index}.Encode(), payload);
 }
 
+void Holding::HandleOriginStall() { SendFrame(PeerFrame::kOriginStall, {}); }
+
 void Holding::HandleFailure(const Error& error) {
   Bytes payload;
   ByteWriter writer(payload);

@@ -75,6 +75,7 @@ class Holding final : private swarm::DownloadObserver {
   void SendFrame(transfer::PeerFrame type, ByteView prefix, ByteView content = {});
   void FlushOutput();
   void HandlePiece(swarm::PieceIndex index, ByteView payload, bool is_from_origin) override;
+  void HandleOriginStall() override;
   void HandleFailure(const Error& error) override;
 
   const Context& context_;

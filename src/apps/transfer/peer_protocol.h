@@ -42,6 +42,8 @@ enum class PeerFrame : uint8_t {
   kOriginPiece = 12,
   kPeerPiece = 13,
   kFailure = 14,
+  // See DownloadObserver::HandleOriginStall().
+  kOriginStall = 15,
 };
 
 struct JoinRequest {

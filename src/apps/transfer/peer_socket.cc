@@ -104,6 +104,10 @@ Result<PeerSocket::Frame> PeerSocket::ReceivePiece() {
       }
       return MakeError(ErrorCode::kTimeout, "{}", error.message);
     }
+    if (frame->type == PeerFrame::kOriginStall && options_.has_other_origin) {
+      return MakeError(ErrorCode::kUnreachable, "the disk of the share at {} does not answer",
+                       options_.origin);
+    }
     if (frame->type == PeerFrame::kOriginPiece || frame->type == PeerFrame::kPeerPiece) {
       return std::move(*frame);
     }

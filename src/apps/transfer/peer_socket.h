@@ -18,6 +18,8 @@ struct PeerOptions {
   bool is_volume_permanent = false;
   // A download fails if its daemon sends no piece for this long.
   Duration stall_timeout{};
+  // With `any:`. A download then fails with kUnreachable if the origin's disk has stalled.
+  bool has_other_origin = false;
   std::chrono::steady_clock::time_point resumption_time;
 
   // Call it when a swarm has failed in a way that only the origin's stream can cure or explain.

@@ -299,6 +299,7 @@ class Download {
     command_.request.path = accept.resolved_path;
     version_ = command_.result.version = header.version;
     peers_.origin = command_.node;
+    peers_.has_other_origin = command_.rotation && command_.rotation->HasOtherOffice();
     ASSIGN_OR_RETURN(command_.result.summary, receiver.Receive(messages, header));
     command_.result.manifest = receiver.TakeManifest();
     // The server only logs the result, so it gets no local path and need not receive it.

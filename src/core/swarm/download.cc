@@ -34,6 +34,8 @@ constexpr std::chrono::seconds kGrantRenewalInterval = 1min;
 // Without a new piece: while the origin cannot help, and otherwise.
 constexpr Duration kPeerOnlyTimeout = 10s;
 constexpr Duration kStallTimeout = 2min;
+// The same, until the observer learns that the origin has stalled.
+constexpr Duration kStalledOriginTimeout = 5s;
 constexpr uint64_t kMaxUnverifiedSize = uint64_t{32} << 20;
 
 }  // namespace
@@ -190,6 +192,9 @@ Result<> Download::HandleFrame(SourceLink& source, FrameType type, ByteView payl
       }
     });
   }
+  if (source.is_origin && (type == FrameType::kStall || type == FrameType::kPiece)) {
+    is_origin_stalled_ = type == FrameType::kStall;
+  }
   if (type != FrameType::kPiece && type != FrameType::kReject && type != FrameType::kDecline) {
     return {};
   }
@@ -246,6 +251,9 @@ void Download::CheckProgress() {
   const Instant now = runtime_.GetNow();
   if (!unverified_.empty() || budget_.GetTokens() < 0) {
     progress_time_ = now;
+  }
+  if (now - progress_time_ >= kStalledOriginTimeout && std::exchange(is_origin_stalled_, false)) {
+    observer_.HandleOriginStall();
   }
   // A failure sends the reader back to the origin, which a whole crowd would overload.
   if (now - progress_time_ < std::max(kPeerOnlyTimeout, tracker_interval_)) {

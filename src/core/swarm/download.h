@@ -27,6 +27,8 @@ class DownloadObserver {
   virtual ~DownloadObserver() = default;
   // The observer verifies and stores `payload`, and later calls Download::FinishPiece().
   virtual void HandlePiece(PieceIndex index, ByteView payload, bool is_from_origin) = 0;
+  // The origin's disk has stalled, and no peer supplies a piece. The download keeps waiting.
+  virtual void HandleOriginStall() {}
   // No piece follows. kIo: the swarm cannot supply a piece, so only the origin's stream may.
   // kDenied: the origin has withdrawn its authorization. kTimeout: the origin is gone, and peers
   // lack a piece.
@@ -134,6 +136,8 @@ class Download final : private StreamHandler {
   Instant check_time_ = start_time_;
   Instant replacement_time_ = start_time_;
   bool is_serving_ = options_.is_serving;
+  // The origin has sent kStall, of which the observer has not learned yet.
+  bool is_origin_stalled_ = false;
   bool has_failed_ = false;
   Timer timer_{runtime_, [this] { HandleTimer(); }};
 };

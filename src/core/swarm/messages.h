@@ -167,6 +167,8 @@ enum class FrameType : uint8_t {
   // To the origin: as kRequest, but answered by kDecline if another reader has requested the piece.
   kFirstRequest = 7,
   kDecline = 8,
+  // From the origin, without a payload: its disk has stopped answering. The next kPiece ends that.
+  kStall = 9,
 };
 
 struct Subscription {
@@ -179,7 +181,7 @@ struct Subscription {
   bool operator==(const Subscription&) const = default;
 };
 
-// The payload of the other frames but kHave.
+// The payload of the other frames but kHave and kStall.
 struct PieceMessage {
   PieceIndex index = 0;
   // kRequest: the part of the piece that the reader lacks. kPiece: that part. Only a PieceStore

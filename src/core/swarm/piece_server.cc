@@ -26,6 +26,9 @@ constexpr size_t kMaxQueuedSize = kMaxReadAheadSize + (kMaxRunningReadCount * kM
 // Announcements of pieces wait this long for each other and for a piece that they can precede.
 constexpr Duration kHaveDelay = 40ms;
 constexpr Duration kLimitedWriteInterval = 10ms;
+// The origin's disk has stalled if none of an offer's running reads ends for this long.
+constexpr Duration kReadStallTimeout = 5s;
+constexpr Duration kStallCheckInterval = 1s;
 
 }  // namespace
 
@@ -50,6 +53,8 @@ struct PieceServer::Reader {
   std::optional<Subscription> subscription;
   bool is_grant_verified = false;
   bool is_admitted = false;
+  // The OfferState::read_time of the stall that it has been told of.
+  std::optional<Instant> stall_time;
   std::deque<std::pair<PieceIndex, Bytes>> requests;
   size_t running_read_count = 0;
   size_t last_piece_size = kMaxReadAheadSize;
@@ -328,7 +333,12 @@ void PieceServer::StartReads(Reader& reader, OfferState& offer) {
     auto [index, selection] = std::move(reader.requests.front());
     reader.requests.pop_front();
     ++reader.running_read_count;
-    ++offer.running_read_count;
+    if (offer.running_read_count++ == 0) {
+      offer.read_time = runtime_.GetNow();
+    }
+    if (offer.is_reader_allowed) {
+      stall_timer_.ArmLazilyNoLaterThan(runtime_.GetNow() + kStallCheckInterval);
+    }
     last_served_handle_ = reader.handle;
     auto finish_read = [self = std::weak_ptr(self_), swarm = reader.subscription->swarm,
                         generation = offer.generation, handle = reader.handle,
@@ -347,6 +357,7 @@ void PieceServer::FinishRead(const SwarmId& swarm, uint64_t generation, StreamHa
   if (offer == offers_.end() || offer->second.generation != generation) {
     return;
   }
+  offer->second.read_time = runtime_.GetNow();
   const bool was_exhausted = offer->second.running_read_count-- == kMaxRunningReadCount;
   if (result && result->empty()) {
     offer->second.pieces.Erase(index);
@@ -365,6 +376,27 @@ void PieceServer::FinishRead(const SwarmId& swarm, uint64_t generation, StreamHa
   }
   if (was_exhausted) {
     AdvanceReaders();
+  }
+}
+
+// A reader cannot tell a stalled disk from an uplink that many others share.
+void PieceServer::ReportStalls() {
+  const Instant now = runtime_.GetNow();
+  for (const auto& [swarm, offer] : offers_) {
+    if (!offer.is_reader_allowed || offer.running_read_count == 0) {
+      continue;
+    }
+    stall_timer_.ArmLazilyNoLaterThan(now + kStallCheckInterval);
+    if (now - offer.read_time < kReadStallTimeout) {
+      continue;
+    }
+    for (const auto& [handle, reader] : readers_) {
+      if (reader->is_admitted && reader->subscription->swarm == swarm &&
+          std::exchange(reader->stall_time, offer.read_time) != offer.read_time) {
+        reader->channel.QueueFrame(FrameType::kStall, {});
+        WriteOutput(*reader, offer);
+      }
+    }
   }
 }
 

@@ -76,6 +76,8 @@ class PieceServer final : private StreamListener, private StreamHandler {
 
     uint64_t generation = 0;
     size_t running_read_count = 0;
+    // When a read last ended, or began with no other running.
+    Instant read_time;
     // Denial::origin_time by reader, until its earlier grants have expired.
     std::map<NodeId, WallTime> denial_times;
   };
@@ -102,6 +104,7 @@ class PieceServer final : private StreamListener, private StreamHandler {
   void FinishRead(const SwarmId& swarm, uint64_t generation, StreamHandle handle, PieceIndex index,
                   std::optional<Bytes> result);
   void WriteOutput(Reader& reader, const OfferState& offer);
+  void ReportStalls();
 
   Runtime& runtime_;
   StreamHost& streams_;
@@ -115,6 +118,7 @@ class PieceServer final : private StreamListener, private StreamHandler {
   // AdvanceReaders() starts after this reader, so that scarce reads and bytes go round.
   StreamHandle last_served_handle_{};
   Timer timer_{runtime_, [this] { AdvanceReaders(); }};
+  Timer stall_timer_{runtime_, [this] { ReportStalls(); }};
   // Expires with the server, which a store's callback can outlive.
   std::shared_ptr<PieceServer*> self_ = std::make_shared<PieceServer*>(this);
 };
