@@ -10,6 +10,6 @@ Reading the code showed two more defects: a TCP client that half-closed lost its
 **Fix.** One retransmission ends that wait, and a bound on equal questions ends the loop of a cache that does not merge. [The options](unknown_host_names.md#a-local-cache-as-the-next-server).
 A TCP stream ends after its last reply, and a server's scope is passed to `connect`.
 
-**Cost.** A lookup that the cache passes back takes 50 ms longer. One that takes the cache over 50 ms is sent to it twice. Equal concurrent questions on TCP are still refused.
+**Cost.** A lookup that the cache passes back takes 50 ms longer. One that takes the cache over 50 ms is sent to it twice. Equal concurrent questions on TCP were [still refused](bug_equal_tcp_question_was_refused.md).
 
 **Test.** The tests of `test_resolver_dns.py` whose names have `local_cache`, `half_closes` or `link_local`.

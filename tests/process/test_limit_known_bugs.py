@@ -11,9 +11,8 @@ import vantage
 from background_transfers import (count_started_files, start_commands, wait_for_success,
                                   wait_until_serving)
 from cluster import TIMEOUT, connect, format_address, wait_until
-from known_bugs import check_promise, mark_known_bug
 from servers import echo
-from shares import add_share, write_random_file, write_texts
+from shares import add_share, describe_tree, write_random_file, write_texts
 from tracing import attach_tracer, requires_strace
 
 WINDOW_SIZE = 128 << 10
@@ -154,6 +153,20 @@ def test_puts_wait_at_the_descriptor_limit(office, home, tmp_path):
             assert wait_for_success(process, deadline - time.monotonic()), process.returncode
 
 
+def test_puts_of_deep_trees_resume_at_the_descriptor_limit(office, home, tmp_path):
+    share = add_share(office, tmp_path / "share")
+    for root in [tmp_path, *(share / str(index) for index in range(60))]:
+        for index in range(4):
+            write_random_file(root / "tree" / ("d/" * 120) / str(index), 10_000)
+    office.start(["prlimit", "--nofile=1024"])
+    home.start()
+    with start_commands(home, [["put", "--force", tmp_path / "tree", f"london:builds/{index}/tree"]
+                               for index in range(60)]) as processes:
+        for index, process in enumerate(processes):
+            assert wait_for_success(process, 120), process.returncode
+            assert describe_tree(share / f"{index}/tree") == describe_tree(tmp_path / "tree")
+
+
 def check_put_cost(office, home, system_call):
     """Compares the office's calls for a put into the directory "full" and into an empty one."""
     source = write_random_file(home.cluster.directory / "small", 1)
@@ -164,7 +177,7 @@ def check_put_cost(office, home, system_call):
                                     f"--output={trace}"]):
             home.run("put", source, f"london:builds/{name}/small")
         counts[name] = trace.read_text().count(f" {system_call}")
-    check_promise(counts["full"] <= 1.5 * counts["empty"], f"{system_call=}, {counts=}")
+    assert counts["full"] <= 1.5 * counts["empty"], f"{system_call=}, {counts=}"
 
 
 @pytest.fixture
@@ -175,7 +188,6 @@ def full_directory(share):
 
 
 @requires_strace
-@mark_known_bug("a put reads the record of each other put in its directory", is_deterministic=False)
 def test_cost_of_a_put_does_not_grow_with_other_puts(office, home, full_directory, tmp_path):
     source = write_random_file(tmp_path / "frame", 2_000_000)
     with start_commands(home, [["put", "--max-rate-mbit=1", source, f"london:builds/full/{index}"]
@@ -185,7 +197,6 @@ def test_cost_of_a_put_does_not_grow_with_other_puts(office, home, full_director
 
 
 @requires_strace
-@mark_known_bug("a put lists its directory several times", is_deterministic=False)
 def test_cost_of_a_put_does_not_grow_with_its_directory(office, home, full_directory):
     for index in range(5000):
         (full_directory / f"{index:0200}").touch()

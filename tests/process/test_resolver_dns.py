@@ -189,7 +189,10 @@ def test_equal_question_on_tcp_gets_a_reply_of_a_local_cache(start_office, udp_r
             if udp_reply in ("truncated", "missing"):
                 upstream.sendall(first_frame)
             reply = receive_exactly(second, len(second_frame))
-    assert reply[5] & 0xF == REFUSED if udp_reply == "truncated_in_a_loop" else reply == second_frame
+    if udp_reply == "truncated_in_a_loop":
+        assert reply[5] & 0xF == REFUSED
+    else:
+        assert reply == second_frame
 
 
 @pytest.mark.parametrize("host_sources", ["files dns", "dns files"])

@@ -142,7 +142,10 @@ class Planner {
   Result<> EnterDirectory(Parent& parent, bool reads_markers = true) {
     RETURN_IF_ERROR(options_.check_lock(*parent.directory, parent.path));
     parent.traits = parent.directory->GetVolumeTraits();
-    ASSIGN_OR_RETURN(auto children, parent.directory->ListChildren());
+    // The other names in the home of a lone file are out of scope.
+    ASSIGN_OR_RETURN(auto children, IsInScope(parent.path)
+                                        ? parent.directory->ListChildren()
+                                        : parent.directory->ListHiddenChildren());
     for (DirectoryEntry& child : children) {
       parent.is_uncommitted |= child.name == kUncommittedName && child.is_directory;
       if (!IsReservedName(child.name)) {
@@ -162,9 +165,9 @@ class Planner {
     ASSIGN_OR_RETURN(const auto marker, ReadMarker(*parent.directory, name));
     const bool is_in_scope = IsInScope(parent.path);
     if (!marker) {
-      const bool is_old_staging = name.size() == GetOldStagingName("").size();
-      if (is_in_scope ? is_old_staging && destination_.options.deletes_extra_entries
-                      : name == GetOldStagingName(destination_.name)) {
+      const bool is_old_staging = name.size() == kReservedPrefix.size() + kStagedNameSize;
+      if (is_old_staging && (is_in_scope ? destination_.options.deletes_extra_entries
+                                         : name == GetOldStagingName(destination_.name))) {
         plan_.garbage.emplace(parent.path, name);
       }
     } else if (marker->kind != ContainerKind::kLock && marker->IsActive()) {

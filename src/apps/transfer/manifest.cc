@@ -170,7 +170,8 @@ Result<Sha256Digest> Manifest::ComputeDirectoryDigest(std::string_view path) con
 }
 
 bool IsReservedName(std::string_view name) {
-  return name.starts_with('.') && FoldCase(name).starts_with(kReservedPrefix);
+  return name.starts_with(kReservedPrefix) ||
+         (name.starts_with('.') && FoldCase(name).starts_with(kReservedPrefix));
 }
 
 bool IsValidName(std::string_view name) {

@@ -46,7 +46,8 @@ std::optional<ContainerKind> GetContainerKind(std::string_view name) {
       return static_cast<ContainerKind>(index);
     }
   }
-  return name == GetOldStagingName("") ? std::optional(ContainerKind::kOld) : std::nullopt;
+  static const std::string kOldTreeName = GetOldStagingName("");
+  return name == kOldTreeName ? std::optional(ContainerKind::kOld) : std::nullopt;
 }
 
 std::string GetStagedName(std::string_view path) {

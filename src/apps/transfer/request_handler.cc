@@ -189,6 +189,7 @@ Result<Summary> RunUpload(MessageStream& messages, const AuthorizedRequest& auth
                    request.allows_empty_source ? DeletionGuard::kNone : DeletionGuard::kEmptySource,
                .check_location =
                    std::bind_front(CheckUploadLocation, std::cref(share), std::cref(request)),
+               .registry = share.upload_registry,
            },
        .cache = share.cache,
        .progress = progress,

@@ -4,6 +4,7 @@
 #include "transfer/download_server.h"
 #include "transfer/share_root.h"
 #include "transfer/transfer_cache.h"
+#include "transfer/upload_registry.h"
 
 namespace vantage::transfer {
 
@@ -25,6 +26,7 @@ struct OpenShare {
   TransferCache& cache;
   // Calls OpenShareRoot() again. It owns what it needs, because a Source keeps it.
   std::function<Result<ShareRoot>()> reopen_root;
+  UploadRegistry* upload_registry = nullptr;
 
   Result<OpenShare> Reopen() const;
 };

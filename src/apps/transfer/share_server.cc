@@ -102,6 +102,7 @@ ShareServer::ShareServer(const Config& config, std::shared_ptr<TransferLog> log,
       max_upload_count_(std::max<size_t>(RaiseDescriptorLimit() / kUploadDescriptorCount, 1)),
       cache_(config.state_directory),
       accept_thread_(config.socket_path, kServiceName, "shares") {
+  GetNativeFileSystem().IndexLargeDirectories();
   Reconfigure(config);
 }
 
@@ -428,7 +429,8 @@ Result<OpenShare> ShareServer::OpenRequestedShare(const Worker& worker) {
                    root.layout,
                    MakeShareRetention(shared_state_, share, root.directory),
                    cache_,
-                   open_root};
+                   open_root,
+                   &upload_registry_};
 }
 
 void ShareServer::ServeRequest(Worker& worker) {

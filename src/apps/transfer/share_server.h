@@ -134,6 +134,7 @@ class ShareServer {
   // Of each share.
   const size_t max_upload_count_;
   TransferCache cache_;
+  UploadRegistry upload_registry_;
   DownloadBatcher download_batcher_;
   // The next three members belong to `accept_thread_`. These workers have no request yet.
   std::map<uint64_t, Worker*> new_workers_;

@@ -52,14 +52,29 @@ Result<> VisitNearbyTransactions(
                          })
                        : ResolvePath(*destination.options.base, destination.target_path));
   const auto visit_home = [&](const DirectoryPointer& home) {
+    // A running upload concerns only the transactions that it overlaps.
+    const auto erase_unrelated = [&](std::vector<DirectoryEntry>& children) {
+      const UploadRegistry* registry = destination.options.registry;
+      if (registry == nullptr || children.empty()) {
+        return;
+      }
+      home->ResolvePath().map([&](const std::string& path) {
+        const std::optional<std::string> own_path = GetRelativePath(target_path, path);
+        registry->EraseUnrelated(children, [&](const std::string& name) {
+          return own_path && GetOverlap(name, *own_path) == Overlap::kNone;
+        });
+      });
+    };
     return TransactionDirectory::VisitAll(
-        destination.options.file_system, home, [&](TransactionDirectory& other) -> Result<> {
+        destination.options.file_system, home,
+        [&](TransactionDirectory& other) -> Result<> {
           ASSIGN_OR_RETURN(const std::string path, home->ResolvePath());
           return other.GetId() == id
                      ? Result<>()
                      : visit(other,
                              GetOverlap(JoinPath(path, other.GetRecord().name), target_path));
-        });
+        },
+        /*is_history=*/false, erase_unrelated);
   };
   for (const DirectoryPointer& ancestor : ancestors) {
     RETURN_IF_ERROR(visit_home(ancestor));

@@ -21,6 +21,7 @@ enum class Overlap : uint8_t { kNone, kAbove, kEqual, kBelow };
 Result<std::vector<DirectoryPointer>> ListEnclosingDirectories(const Destination& destination);
 
 // Visits this user's transactions other than `id` in those directories and in the nested homes.
+// It omits the running uploads of TransactionOptions::registry that have Overlap::kNone.
 Result<> VisitNearbyTransactions(
     const Destination& destination, const std::string& id,
     const std::function<Result<>(TransactionDirectory& other, Overlap overlap)>& visit);

@@ -76,7 +76,7 @@ class FileTransaction final : public Transaction {
                      directory_->LoadFile(directory_->GetDirectory(), kObservedName));
     RETURN_IF_ERROR(content.empty() ? Result<>() : destination_.observed.Decode(content));
     is_observed_ = true;
-    staging_.emplace(destination_, *directory_);
+    StartStaging();
     return directory_->HasExclusiveLock()
                ? Result<>()
                : RetryWithSpace([&] { return directory_->WriteRecord(record); });
@@ -116,8 +116,10 @@ class FileTransaction final : public Transaction {
     const ActivityObserver observer([this] { ReportProgress(); });
     RETURN_IF_ERROR(is_observed_ ? Result<>() : Observe());
     RETURN_IF_ERROR(directory_ && !is_backdated_ ? ExplainLoss(BackdateObservation()) : Result<>());
+    UploadRegistry::Handle turn = WaitForHome();
     RETURN_IF_ERROR(directory_ ? ExplainLoss(staging_->RecoverTransactions()) : Result<>());
     ASSIGN_OR_RETURN(plan_, Validate(RehashScope::kAll));
+    turn.reset();
     RETURN_IF_ERROR(directory_ ? RetryWithSpace([this] { return SaveObservation(); }) : Result<>());
     RETURN_IF_ERROR(VisitNewEntries(destination_, manifest, *plan_, [&](const Entry& entry) {
       if (entry.type != EntryType::kFile) {
@@ -204,6 +206,7 @@ class FileTransaction final : public Transaction {
 
   Result<std::optional<Summary>> Commit() override {
     const ActivityObserver observer([this] { ReportProgress(); });
+    const UploadRegistry::Handle turn = WaitForHome();
     for (int attempt_count = 1;; ++attempt_count) {
       const Result<bool> is_committed =
           RetryWithSpace([&] { return TryCommit(attempt_count == 1); });
@@ -234,6 +237,7 @@ class FileTransaction final : public Transaction {
       static_cast<void>(std::exchange(record.is_upload, false) ? directory_->WriteRecord(record)
                                                                : Result<>());
     }
+    registration_.reset();
     staging_.reset();
     directory_.reset();
     static_cast<void>(RemovePlaceholder(file_system_, *destination_.home, id_));
@@ -269,6 +273,27 @@ class FileTransaction final : public Transaction {
   Result<T> ExplainLoss(Result<T> result) {
     RETURN_IF_ERROR(result ? Result<>() : MakeValidator().CheckIdentity());
     return result;
+  }
+
+  void StartStaging() {
+    staging_.emplace(destination_, *directory_);
+    if (options_.registry != nullptr) {
+      registration_ = options_.registry->AddUpload(directory_->GetName(), destination_.name);
+    }
+  }
+
+  UploadRegistry::Handle WaitForHome() {
+    return options_.registry != nullptr && directory_
+               ? options_.registry->WaitForTurn(
+                     destination_.home->GetStatus().value_or(FileStatus{}))
+               : nullptr;
+  }
+
+  // An upload that has lacked descriptors or memory resumes its commit, as after a crash.
+  ErrorCode ClassifyInterruption(const Error& error) const {
+    return options_.retention && error.code == ErrorCode::kOverloaded && IsRecovering()
+               ? ErrorCode::kOverloaded
+               : ErrorCode::kOutcomeUnknown;
   }
 
   Result<> Observe() {
@@ -327,7 +352,7 @@ class FileTransaction final : public Transaction {
                        return TransactionDirectory::Create(file_system_, destination_.home, id_,
                                                            record, is_disk_full_);
                      }));
-    staging_.emplace(destination_, *directory_);
+    StartStaging();
     static_cast<void>(directory_->GetDirectory().OpenFile(kChangesName, OpenMode::kCreate));
     // A missing file is an empty observation.
     ASSIGN_OR_RETURN(const Bytes content, SnapshotTable().Encode());
@@ -455,7 +480,7 @@ class FileTransaction final : public Transaction {
       return tl::unexpected(plan.error());
     }
     if (Result<> result = Finish(committer, *plan); !result) {
-      return MakeError(ErrorCode::kOutcomeUnknown,
+      return MakeError(ClassifyInterruption(result.error()),
                        "{} has its new content, but that may not be durable: {}",
                        QuoteText(GetDisplayPath()), result.error().message);
     }
@@ -511,8 +536,9 @@ class FileTransaction final : public Transaction {
         HasFileError(result, FileError::kNotFound)) {
       return result;
     }
-    return MakeError(ErrorCode::kOutcomeUnknown, "{} may be incomplete; repeat the transfer: {}",
-                     QuoteText(GetDisplayPath()), result.error().message);
+    return MakeError(ClassifyInterruption(result.error()),
+                     "{} may be incomplete; repeat the transfer: {}", QuoteText(GetDisplayPath()),
+                     result.error().message);
   }
 
   Result<> UpdateMarkers(const CommitPlan& plan) {
@@ -639,9 +665,10 @@ class FileTransaction final : public Transaction {
   std::optional<Sha256Digest> saved_observation_;
   bool is_disk_full_ = false;
   bool has_swept_share_ = false;
-  // These two are set once it is registered.
+  // These three are set once it is registered.
   std::optional<TransactionDirectory> directory_;
   std::optional<StagingArea> staging_;
+  UploadRegistry::Handle registration_;
   const Manifest* manifest_ = nullptr;
   std::optional<CommitPlan> plan_;
   // Set while it may hold locks.

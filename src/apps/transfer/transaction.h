@@ -15,6 +15,7 @@
 #include "transfer/manifest.h"
 #include "transfer/retention.h"
 #include "transfer/stored_format.h"
+#include "transfer/upload_registry.h"
 
 namespace vantage::transfer {
 
@@ -69,6 +70,8 @@ struct TransactionOptions {
   std::function<Result<>(const std::string& target_path)> check_location = [](const std::string&) {
     return Result<>();
   };
+  // Optional, for an upload.
+  UploadRegistry* registry = nullptr;
 };
 
 // Call Begin() or Resume(), Register(), Plan(), stage the missing files, and call Commit(). After

@@ -110,11 +110,14 @@ Result<std::optional<TransactionDirectory>> TransactionDirectory::Open(FileSyste
 
 Result<> TransactionDirectory::VisitAll(FileSystem& file_system, const DirectoryPointer& directory,
                                         const std::function<Result<>(TransactionDirectory&)>& visit,
-                                        bool is_history) {
-  const auto children = directory->ListChildren();
+                                        bool is_history, const ListingFilter& filter) {
+  auto children = is_history ? directory->ListChildren() : directory->ListHiddenChildren();
   if (!children) {
     return HasFileError(children, FileError::kNoPermission) ? Result<>()
                                                             : tl::unexpected(children.error());
+  }
+  if (filter) {
+    filter(*children);
   }
   for (const DirectoryEntry& child : *children) {
     if (is_history || child.name.starts_with(kReservedPrefix)) {
@@ -281,7 +284,7 @@ Result<std::vector<Marker>> TransactionDirectory::RevokeMarkers(const Directory&
     if (lock && lock->GetOwner() == id_) {
       RETURN_IF_ERROR(RevokeMarker(*file_system_, parent, lock_name));
     }
-    ASSIGN_OR_RETURN(const auto children, parent.ListChildren());
+    ASSIGN_OR_RETURN(const auto children, parent.ListHiddenChildren());
     std::vector<Marker> markers;
     bool is_missed = false;
     bool has_revoked = false;

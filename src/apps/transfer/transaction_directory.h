@@ -58,10 +58,12 @@ class TransactionDirectory {
   static Result<std::optional<TransactionDirectory>> Open(FileSystem& file_system,
                                                           DirectoryPointer parent,
                                                           const std::string& name);
-  // Visits those in a home, or with `is_history` those in a history, oldest first.
+  // Visits those in a home, or with `is_history` those in a history, oldest first. `filter` may
+  // erase names before any is opened.
+  using ListingFilter = std::function<void(std::vector<DirectoryEntry>& children)>;
   static Result<> VisitAll(FileSystem& file_system, const DirectoryPointer& directory,
                            const std::function<Result<>(TransactionDirectory&)>& visit,
-                           bool is_history = false);
+                           bool is_history = false, const ListingFilter& filter = nullptr);
 
   const std::string& GetId() const { return id_; }
   const Directory& GetDirectory() const { return *directory_; }

@@ -10,6 +10,14 @@ std::string FileHandle::GetDisplayPath(std::string_view path) const {
   return fmt::format("{}{}{}", display_path_, needs_separator ? "/" : "", path);
 }
 
+Result<std::vector<DirectoryEntry>> Directory::ListHiddenChildren() const {
+  return ListChildren().map([](std::vector<DirectoryEntry> children) {
+    std::erase_if(children,
+                  [](const DirectoryEntry& child) { return !child.name.starts_with('.'); });
+    return children;
+  });
+}
+
 std::chrono::nanoseconds FileSystem::GetUptime() { return ReadMonotonicClock().time_since_epoch(); }
 
 }  // namespace vantage::transfer

@@ -166,6 +166,9 @@ class Directory : public FileHandle {
 
   // Sorted by the bytes of the names.
   virtual Result<std::vector<DirectoryEntry>> ListChildren() const = 0;
+  // Only the names that start with ".". Like ListChildren(), it can miss an entry that is renamed
+  // during the call.
+  virtual Result<std::vector<DirectoryEntry>> ListHiddenChildren() const;
   virtual Result<FileStatus> GetChildStatus(const std::string& name) const = 0;
   virtual Result<std::string> ReadSymlink(const std::string& name) const = 0;
   // Without `mode`, the user's default applies. Fails with kExists.
@@ -224,6 +227,9 @@ class FileSystem {
                                             Confinement confinement) = 0;
   // Fails if this platform would misread `name`, or cannot store an entry of that type.
   virtual Result<> CheckEntry(std::string_view /*name*/, FileType /*type*/) const { return {}; }
+  // For a long-running process: where it can, ListHiddenChildren() then reads a large directory
+  // only once, and follows its changes.
+  virtual void IndexLargeDirectories() {}
   virtual uint32_t GetUserId() const = 0;
   // Cached state is valid for one boot. Empty if it is unknown.
   virtual std::string GetBootId() const = 0;

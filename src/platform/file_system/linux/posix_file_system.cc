@@ -21,6 +21,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
@@ -34,6 +35,7 @@
 #include "base/units.h"
 #include "file_system/activity.h"
 #include "file_system/file_errors.h"
+#include "file_system/linux/hidden_name_index.h"
 
 namespace vantage::transfer {
 namespace {
@@ -45,6 +47,11 @@ constexpr Duration kOpenRetryDelay = 10ms;
 constexpr int kMaxOpenAttemptCount = 50s / kOpenRetryDelay;
 // STATX_MNT_ID_UNIQUE. Linux before 6.8 returns an ID that a later mount may reuse.
 constexpr unsigned kUniqueMountIdMask = 0x4000;
+// That of about 1,000 entries. A smaller directory is listed by one call.
+constexpr off_t kMinIndexedDirectorySize = off_t{32} << 10;
+
+// Never destroyed, because threads that are blocked on a disk can outlive main().
+std::atomic<HiddenNameIndex*> hidden_name_index = nullptr;
 
 Result<FileStatus> ReadStatus(const FileHandle& handle, int descriptor, const std::string& name) {
   struct statx status{};
@@ -315,12 +322,39 @@ class PosixDirectory final : public PosixHandle<Directory> {
   }
 
   Result<std::vector<DirectoryEntry>> ListChildren() const override {
+    return ReadEntries(OpenForListing(), "");
+  }
+
+  Result<std::vector<DirectoryEntry>> ListHiddenChildren() const override {
+    Descriptor descriptor = OpenForListing();
+    const auto read_entries = [&] { return ReadEntries(std::move(descriptor), "."); };
+    HiddenNameIndex* const index = hidden_name_index;
+    return index != nullptr && descriptor.IsOpen() && IsIndexed()
+               ? index->ListNames(descriptor.Get(), read_entries)
+               : read_entries();
+  }
+
+  // Elsewhere, inotify can miss a change.
+  bool IsIndexed() const {
+    struct stat status;
+    struct statfs file_system;
+    return fstat(GetDescriptor(), &status) == 0 && status.st_size >= kMinIndexedDirectorySize &&
+           (GetVolumeTraits().is_native ||
+            (fstatfs(GetDescriptor(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC));
+  }
+
+  Descriptor OpenForListing() const {
     Descriptor descriptor(openat(GetDescriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     // Another user's directory may be readable but not searchable.
     if (!descriptor.IsOpen()) {
       descriptor = Descriptor(open(fmt::format("/proc/self/fd/{}", GetDescriptor()).c_str(),
                                    O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     }
+    return descriptor;
+  }
+
+  Result<std::vector<DirectoryEntry>> ReadEntries(Descriptor descriptor,
+                                                  std::string_view prefix) const {
     const std::unique_ptr<DIR, int (*)(DIR*)> stream(
         descriptor.IsOpen() ? fdopendir(descriptor.Get()) : nullptr, closedir);
     if (!stream) {
@@ -329,11 +363,13 @@ class PosixDirectory final : public PosixHandle<Directory> {
     descriptor.Release();
     std::vector<DirectoryEntry> children;
     for (errno = 0; const dirent* child = readdir(stream.get()); errno = 0) {
-      if (const std::string name = child->d_name; name != "." && name != "..") {
+      if (const std::string_view name = child->d_name;
+          name.starts_with(prefix) && name != "." && name != "..") {
         children.push_back(
-            {name, child->d_type == DT_UNKNOWN
-                       ? GetChildStatus(name).value_or(FileStatus{}).type == FileType::kDirectory
-                       : child->d_type == DT_DIR});
+            {child->d_name,
+             child->d_type == DT_UNKNOWN
+                 ? GetChildStatus(child->d_name).value_or(FileStatus{}).type == FileType::kDirectory
+                 : child->d_type == DT_DIR});
       }
       ReportActivity();
     }
@@ -574,6 +610,11 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Time GetTime() override { return std::chrono::system_clock::now(); }
+  void IndexLargeDirectories() override {
+    static HiddenNameIndex* const kIndex = new HiddenNameIndex();
+    hidden_name_index = kIndex;
+  }
+
   void Sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
 
   uint64_t DrawRandom() override {

@@ -1,0 +1,13 @@
+# Puts of deep trees failed at the descriptor limit
+
+**Found by** an independent, model-run test.
+
+**Symptom.** At a limit of 1,024, 29 of 300 simultaneous puts of a tree of depth 120 ended with `outcome_unknown`.
+
+**Cause.** A walk holds a descriptor for each level, which the admission does not count. Before the first change a shortage was `overloaded`, and the command retried. After it, every error was final.
+
+**Fix.** A shortage stays `overloaded`, and the command resumes the commit as after a crash. All 300 succeed. If it gives up, it reports `outcome_unknown` as before.
+
+**What remains.** The depth is unknown at the admission, so such puts still reach a low limit and repeat work: those 300 took over two minutes on a busy machine.
+
+**Test.** `test_puts_of_deep_trees_resume_at_the_descriptor_limit`.
