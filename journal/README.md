@@ -61,9 +61,10 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Relays that fail, return or become lossy](relay_churn.md)
 - [A relay's owner comes first](relay_owner.md)
 - [Failover where the remaining routes are narrow](mass_failure.md)
-- [SERVICE.any and graceful restarts](anycast.md)
+- [Failovers that took over 3 s on real daemons](failover_deadline.md)
+- [SERVICE.any and graceful restarts](anycast.md), and [late errors after lost first packets](bug_late_anycast_errors.md)
 - [When a home's network changes](home_network_changes.md)
-- [Routes to the peers of a release](routes_to_peers.md)
+- [Routes to the peers of a release](routes_to_peers.md), and [the first request to one](bug_first_request_took_the_route_of_pieces.md)
 
 ## Overload, CPU and scale
 
@@ -98,6 +99,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Deferring sessions in a cold start](cold_start.md)
 - [Serving a queue that drains](draining_queues.md)
 - [A deferred session delayed its streams' errors](bug_deferral_delayed_errors.md)
+- [A late office stopped bulk on its links](bug_late_peer_stopped_bulk.md)
+- [`vantage-office-load` reported its own lag](bug_office_load_reported_its_own_lag.md)
 - [Lost rejections made a running office unreachable](bug_lost_session_rejections.md)
 - [One member's load got another's requests refused](bug_one_member_got_others_refused.md)
 - [A queue at a large office blocked failovers](bug_input_queue_blocked_failover.md)
