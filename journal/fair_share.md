@@ -42,3 +42,38 @@ While refusals counted only for 3 s, five cases of `SharedDownlinkOverloadTest` 
 often under 90% of the mean by chance, and its streams then pass whatever the delay is. With the later refusals, as many cases of that test and of `SixfoldOverloadTest` fail in 12 placebos as before: 5.
 
 Averaging over 0.5 or 2 s instead of 1 s changed little (13 and 12 seeds, at 70%): the first refuses more in the steady state, and the second at the onset.
+
+## Fresh seeds and real daemons
+
+Seeds 1001-1200, with [the limit at relays](open_stream_limit.md#an-earlier-limit-and-one-at-relays). Except for the first column, each cell is the mean of the seeds.
+
+| | Seeds with a refusal | Refused at the onset; later | Median; p99 of the accepted, over the floor | Completed requests; bulk, of the link |
+|---|---|---|---|---|
+| Before | 103 | 11.3%; 27.1% | 1.57; 3.0 | 1.03; 0.041 |
+| Now | 7 | 0.15%; 0.29% | 1.51; 3.2 | 1.03; 0.040 |
+
+Completed requests include those that end after the run's 22 s. In all seven seeds the light members upload too, with over a quarter of an equal share (known issue O14). In one that was traced, bulk filled the link and the
+controller's limit was so low that the heavy member used no more than they did.
+
+On real daemons, the two reported cases refused no lookup: in 11 runs of the downloads through a relay, 4 of the uploads, and 3 of the downloads on new connections. The heavy member kept its rate.
+
+**Cost.** In an even overload, the served load is unchanged within 0.025, and p99 / floor from 4 s on within 0.04. At 1.2 times the capacity, the first queue drains more slowly: p99 / floor from 1 to 4 s is 1.77 instead
+of 1.16 for `downlink_shared`, and 1.21 instead of 1.15 for `uplink`. These are the medians of five seeds.
+
+## What the share does not give
+
+Admission decides only who is refused. The heavy member's messages still pass all bulk, and keep a queue of 25 ms or more in each hop that they fill. Those are known issues L18 and O13.
+
+A prototype paced them: once a session's backlog of short messages had been served for 1 s without running out, each message after a stream's first took a paced priority.
+The 40 seeds of 1-60 with keep-alive connections gave these means:
+
+| Priority of those messages | Light members' median; p99 over the floor | Their bulk, of the link | Completed requests |
+|---|---|---|---|
+| **Interactive** | 1.79; 3.9 | 4.7% | 100% |
+| Large message | 1.54; 3.1 | 7.1% | 95% |
+| Bulk | 1.51; 2.9 | 8.0% | 93% |
+
+It was not kept. The gain is small, probably because a closed loop often has its whole queue in the network and no backlog at its sender, and because bulk is shared per stream, of which the heavy member has dozens.
+It would also add a demotion that can outlast a dip. A fix needs a weight per member for bulk, and a signal from the bottleneck.
+
+`RelayAdmission`'s exemption of sessions without delay stays. It covers a healthy home that uses more than the slow homes of its relay, and so has no spare share.

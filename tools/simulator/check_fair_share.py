@@ -52,6 +52,8 @@ class Outcome:
     # The completed requests' large messages that cross the overloaded direction, as a fraction of
     # the link. It includes those that complete after DURATION_S.
     served_load: float
+    # The goodput of the light members' bulk after the onset, as a fraction of the link.
+    bulk_load: float
 
 
 def generate_case(seed: int) -> Case:
@@ -128,13 +130,15 @@ def measure_case(program: str, case: Case) -> Outcome:
         return float(labels[label]["failed_count"] / max(1, labels[label]["time_ms"]["count"]))
 
     ratios = labels["steady"]["accepted_floor_ratio"]
+    seconds = metrics["seconds"][START_S + ONSET_S:DURATION_S]
     light_load = case.light_load * case.light_count / (case.light_count + 1)
     served_load = HEAVY_LOAD * (1 - compute_failed_fraction("heavy"))
     if case.is_light_upload == case.is_upload:
         served_load += light_load * (1 - compute_failed_fraction("steady"))
     return Outcome(compute_failed_fraction("onset"), compute_failed_fraction("steady"),
                    decode_number(ratios["p50"]), decode_number(ratios["p99"]),
-                   served_load)
+                   served_load,
+                   statistics.mean(second["goodput_mbit"] for second in seconds) / case.link_mbit)
 
 
 def describe_case(case: Case) -> str:

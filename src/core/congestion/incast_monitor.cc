@@ -35,6 +35,9 @@ constexpr int kOverflowPacketCount = 64;
 // fraction of it.
 constexpr Duration kMaxUnlimitedDuration = 1s;
 constexpr double kMinOpenStreamLoad = 0.25;
+// A relay cannot tell which streams are open. Refusals end most incasts of new ones within this
+// time.
+constexpr Duration kMaxDrainDuration = 2s;
 // The sender limit grows by a factor of e in this time while the downlink is idle. Twice the
 // longest feedback delay keeps that loop stable.
 constexpr Duration kLimitGrowthTime = 500ms;
@@ -145,7 +148,10 @@ void IncastMonitor::FinishWindow(Instant now, Duration common_delay, bool is_own
                      ? std::optional(Bandwidth::FromBytes(period_.byte_count, service_time))
                      : std::nullopt;
   if (incast_rate_ && is_last_hop_full && duration > kMaxUnlimitedDuration &&
-      sender_divisor_ <= 1 && open_stream_rate_.GetRate(now) > *incast_rate_ * kMinOpenStreamLoad) {
+      sender_divisor_ <= 1 &&
+      open_stream_rate_.GetRate(now) +
+              (duration > kMaxDrainDuration ? forwarded_rate_.GetRate(now) : Bandwidth()) >
+          *incast_rate_ * kMinOpenStreamLoad) {
     sender_divisor_ = period_.data_link_count;
   }
 }

@@ -37,6 +37,8 @@ class IncastMonitor {
   void SetDownlinkLimit(Bandwidth limit) { downlink_limit_ = limit; }
   // Counts interactive data for this node that no refusal could have prevented.
   void AddOpenStreamBytes(Instant now, double size) { open_stream_rate_.Add(now, size); }
+  // Counts interactive packets that this node relays.
+  void AddForwardedBytes(Instant now, double size) { forwarded_rate_.Add(now, size); }
 
   // Returns the queue of an incast, or zero if there is none.
   Duration GetIncastDelay(Instant now) const;
@@ -95,6 +97,7 @@ class IncastMonitor {
   Duration incast_delay_{};
   std::optional<Bandwidth> incast_rate_;
   RateMeter open_stream_rate_{300ms};
+  RateMeter forwarded_rate_{300ms};
   Bandwidth downlink_limit_ = Bandwidth::Unlimited();
   // Each sender may use `downlink_limit_` divided by this. At most 1 while there is no limit.
   double sender_divisor_ = 0;

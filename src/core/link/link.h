@@ -98,6 +98,9 @@ class Link {
   const DhPublicKey& GetPeerSetupKey() const { return peer_setup_key_; }
   const LinkPath& GetPath() const { return path_; }
   void SetRateCapWait(Duration wait) { path_.SetRateCapWait(wait); }
+  void AddRelayedPacket(size_t size, Bandwidth circuit_rate) {
+    path_.AddRelayedPacket(size, circuit_rate);
+  }
   LinkPacer& GetPacer() { return path_.GetPacer(); }
   PreemptionToken ComputePreemptionToken(Direction direction) const;
   // The creation time until a packet arrives.

@@ -33,6 +33,9 @@ constexpr Duration kMaxUnblockedDelay = 15ms;
 constexpr Duration kFullTunnelMemory = 500ms;
 // What a tunnel that is not full is assumed to carry, unless it carries half of that already.
 constexpr Bandwidth kMinTunnelRate = Bandwidth::FromMbps(20);
+// A relayed circuit under its share may exceed its rate by this factor. Small packets need much of
+// that for their headers and copies.
+constexpr double kCircuitHeadroom = 4;
 
 }  // namespace
 
@@ -387,6 +390,13 @@ void LinkPath::SetRateCapWait(Duration wait) {
   rate_cap_wait_expiry_ = context_.runtime.GetNow() + kRateCapWaitLifetime;
 }
 
+void LinkPath::AddRelayedPacket(size_t size, Bandwidth circuit_rate) {
+  const Bandwidth share = context_.downlink.GetIncastMonitor().GetSenderLimit();
+  circuit_share_rate_.Add(
+      context_.runtime.GetNow(),
+      static_cast<double>(size) * (share / std::max(share / kCircuitHeadroom, circuit_rate)));
+}
+
 Duration LinkPath::GetReportedIncastDelay() const {
   const Instant now = context_.runtime.GetNow();
   return std::max(context_.downlink.GetIncastMonitor().GetIncastDelay(now),
@@ -416,7 +426,8 @@ DelayReport LinkPath::TakeReport() {
                    context_.runtime.GetNow(), receive_rate_.GetRate(context_.runtime.GetNow()),
                    context_.downlink.GetSenderCount()));
   report.capacity = context_.downlink.GetEstimator().GetCapacity().value_or(Bandwidth::Unlimited());
-  report.interactive_limit = context_.downlink.GetIncastMonitor().GetSenderLimit();
+  report.interactive_limit = std::max(context_.downlink.GetIncastMonitor().GetSenderLimit(),
+                                      circuit_share_rate_.GetRate(context_.runtime.GetNow()));
   report.incast_delay = GetReportedIncastDelay();
   return report;
 }

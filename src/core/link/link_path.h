@@ -46,6 +46,10 @@ class LinkPath {
   Instant GetOldestElicitingTime() const;
   // Relayed requests for this link wait for the relay's rate cap, which is reported as an incast.
   void SetRateCapWait(Duration wait);
+  // Call for each urgent or interactive packet of a relayed circuit that the link brings, with the
+  // rate of such packets on its circuit. Each circuit adds its share to the link's interactive
+  // limit.
+  void AddRelayedPacket(size_t size, Bandwidth circuit_rate);
   // See DeliveryWindow.
   Instant GetWindowReleaseTime(Priority priority) const;
 
@@ -167,6 +171,9 @@ class LinkPath {
   DownlinkAllocator::Sender downlink_share_;
   LossEstimator inbound_loss_;
   RateMeter receive_rate_{1s};
+  // The sum of the relayed circuits' rates with their headroom, each up to
+  // IncastMonitor::GetSenderLimit().
+  RateMeter circuit_share_rate_{500ms};
   Duration rate_cap_wait_{};
   Instant rate_cap_wait_expiry_ = kDistantPast;
   std::optional<uint64_t> highest_received_;

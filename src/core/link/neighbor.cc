@@ -106,6 +106,12 @@ bool Neighbor::TryAdmitCircuit() {
   return !is_impaired || circuit_budget_.TryConsume(runtime_.GetNow());
 }
 
+void Neighbor::AddRelayedPacket(size_t size, Bandwidth circuit_rate) {
+  if (active_link_ != nullptr) {
+    active_link_->AddRelayedPacket(size, circuit_rate);
+  }
+}
+
 void Neighbor::SetRateCapWait(Duration wait) {
   if (active_link_ != nullptr) {
     active_link_->SetRateCapWait(wait);

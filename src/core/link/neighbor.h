@@ -62,6 +62,8 @@ class Neighbor final : public EgressPort, private Link::Owner {
   bool TryAdmitCircuit();
   // See LinkPath.
   void SetRateCapWait(Duration wait);
+  // See LinkPath.
+  void AddRelayedPacket(size_t size, Bandwidth circuit_rate);
 
   // Queues one unreliable packet at urgent priority.
   void SendPayload(PayloadKind kind, ByteView payload);

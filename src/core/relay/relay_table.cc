@@ -244,6 +244,10 @@ void RelayTable::EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& 
         now, header.priority, payload.bytes.size(), is_data, is_office_,
         interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad,
         max_circuit_rate_);
+    context_.downlink.GetIncastMonitor().AddForwardedBytes(
+        now, static_cast<double>(payload.bytes.size()));
+    from.AddRelayedPacket(payload.bytes.size(),
+                          leg.interactive_rate.GetRate(now) + leg.control_rate.GetRate(now));
     if (header.priority == Priority::kInteractive && configured_max_rate_ &&
         interactive_rate_.GetRate(now) > *configured_max_rate_ * kGreedyLoad &&
         queue->GetWaitTime() > kMinReportedCapWait) {

@@ -160,6 +160,8 @@ struct Stream {
   Priority priority : 2 = Priority::kUrgent;
   Exchange exchange : 2 = Exchange::kComplete;
   bool was_quiescent : 1 = false;
+  // The peer has sent data, this end has written, and the peer has sent more.
+  bool is_reused : 1 = false;
   // For MessageBacklog: it counts the stream's unsent data, or never does.
   bool has_counted_message : 1 = false;
   bool is_presumed_transfer : 1 = false;

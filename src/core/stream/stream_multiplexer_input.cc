@@ -169,7 +169,8 @@ Result<> StreamMultiplexer::ApplyFrame(Stream& stream, const StreamDataFrame& fr
       !inserted) {
     return inserted;
   }
-  growth_.AddRange(old_highest_offset, receive.GetHighestOffset());
+  stream.is_reused |= old_offset > 0 && !stream.classifier.HasReceivedSinceWrite();
+  growth_.AddRange(old_highest_offset, receive.GetHighestOffset(), stream.is_reused);
   if (reply_predictor_) {
     reply_predictor_->HandleReplyData(GetNow(), stream.handle,
                                       receive.GetHighestOffset() - old_highest_offset);

@@ -94,6 +94,11 @@ bool Circuit::HandlePacket(const CircuitHeader& header, MutableByteView body,
     SendProbe();
   }
   interactive_bytes_received_ += priority == Priority::kInteractive ? payload.bytes.size() : 0;
+  if (!IsPaced(priority) && !identity_.route.empty()) {
+    relayed_receive_rate_.Add(last_receive_time_, static_cast<double>(payload.bytes.size()));
+    next_hop_->AddRelayedPacket(payload.bytes.size(),
+                                relayed_receive_rate_.GetRate(last_receive_time_));
+  }
   if (priority == Priority::kInteractive && !identity_.route.empty()) {
     context_.downlink.GetIncastMonitor().AddRelayedPacket(
         last_receive_time_, is_opener_ ? keys_.responder : keys_.opener, payload.bytes.size(),

@@ -304,6 +304,8 @@ class Circuit {
   bool was_last_packet_overtaken_ = false;
   uint64_t bulk_bytes_received_ = 0;
   uint64_t interactive_bytes_received_ = 0;
+  // Of urgent and interactive packets, if the circuit has a relay.
+  RateMeter relayed_receive_rate_{1s};
   uint8_t received_weight_code_ = 0;
 
   LossRecovery recovery_{GetBasePacketSize()};
