@@ -122,6 +122,9 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Enrolment and renewal](enrolment.md)
 - [Replicating the directory](directory.md)
 - [Transfers as transactions](transfer_transactions.md)
+- [The cost of one put](cost_of_a_put.md), beside [other puts](bug_simultaneous_puts_nearly_stopped.md), [many files](bug_put_listed_its_whole_directory.md) and [few descriptors](bug_deep_puts_had_unknown_outcomes.md)
+- Waiting for [the first answer](bug_transfer_failed_before_the_first_answer.md), [a stalled origin](bug_swarm_waited_for_a_stalled_origin.md), [a stalled hash cache](bug_stalled_state_disk_stopped_shares.md) and [an equal DNS question](bug_equal_tcp_question_was_refused.md)
+- The limits of [queued writes](bug_first_writes_exceeded_the_memory_limit.md), [a tree's depth](bug_deepest_directory_took_no_file.md) and [the access log](bug_burst_exceeded_the_access_log_size.md)
 - [The precondition starts with the command](command_age.md)
 - [Telling a missing source from an empty one](absence_is_not_deletion.md)
 - [A record holds only for the storage that it was written for](storage_identity.md)
