@@ -13,4 +13,5 @@
 
 Dating every stall by acknowledgments was not tried. It would also move the timeouts of established streams, which the campaigns show to be right.
 
-**Test.** `AnycastRecoveryTest.RequestWhoseStartWasLostFailsWithinThreeSecondsOfItsOpening`.
+**Test.** `AnycastRecoveryTest.RequestWhoseStartWasLostFailsWithinThreeSecondsOfItsOpening`, for the second cause: 10.1 s without the fix. The first has no test of its own.
+Seed 77303 had no late error in 270 faults afterwards, against seven streams in 300 before.

@@ -30,10 +30,12 @@ Episodes with a stall of 3 s, or a late error with `--anycast`, by the number of
 |---|---|---|---|---|
 | Default | 1 in 300 | 0 in 280 | 3.05 and 2.97 s | 2 in 500, up to 3.9 s |
 | `--tcp` | 2 in 750 | 1 in 450 | 5.2 and 3.7 s | 1 in 620, 3.1 s, and four needless refusals |
-| `--anycast` | 3 in 300 | 0 in 120 | 11.5 s; none late | 0 in 500 |
-| `--firewalls`, seed 9602 | 2 in 150 | 3 in 410 | 3.3 and 3.7 s | |
+| `--anycast` | 3 in 300 | 0 in 270 | 11.5 s; none late | 0 in 500 |
+| `--firewalls`, seed 9602 | 2 in 150 | 3 in 410 | 3.3 and 3.7 s | 3 in 620, up to 4.0 s |
+| `--firewalls`, seed 9605 | 2 in 260 | 7 in 390 | 4.3 and 4.0 s | |
 
-**These counts are too small to show that stalls of 3 s became rarer, and the target of none in 500 faults is met only with `--anycast`.** The directed tests show each gain. The fresh seeds were not run before the changes.
+**These counts are too small to show that stalls of 3 s became rarer, and the target of none in 500 faults is met only with `--anycast`.** Seed 9605 had more of them afterwards; one of those runs had only three cores for two campaigns.
+The directed tests show each gain. The fresh seeds were not run before the changes.
 
 Simulated, 748 meshes from seed 7000000 in five modes had no violation before or after. The p90 of the longest stall fell from 1.40 to 1.27 s with `--wide`, and moved by at most 0.01 s in the others.
 

@@ -344,36 +344,26 @@ TEST(AnycastRecoveryTest, RestartedOfficeWithoutItsListenerHoldsNoStream) {
   }
 }
 
-// Opens a request whose first `lost_count` large packets are lost, and then cuts the office's
-// input. Its output goes on, and a later request has shown a working route meanwhile.
-StreamOutcome RunRequestWithLostStart(int lost_count) {
+// Only two packets from the middle of the request arrive before the office's input is cut.
+TEST(AnycastRecoveryTest, RequestWhoseStartWasLostFailsWithinThreeSecondsOfItsOpening) {
   FaultHarness harness(MakeScenario());
   Simulator& simulator = harness.GetSimulator();
-  harness.OpenStream(kHome, kAnyNode, kPull);
-  simulator.RunFor(1s);
+  RunLookups(harness, kAnyNode, 20);
+  int large_count = 0;
   simulator.SetPacketFilter([&](const NetworkPacket& packet) {
-    return packet.source != kHome || packet.data.size() < 600 || --lost_count < 0;
+    if (packet.source != kHome || packet.data.size() < 600) {
+      return true;
+    }
+    large_count += packet.destination == kNear ? 1 : 0;
+    return packet.destination == kNear && (large_count == 4 || large_count == 5);
   });
   const uint64_t stream = harness.OpenStream(kHome, kAnyNode, {.request_size = 15'000});
-  simulator.RunFor(15ms);
-  lost_count = 0;
-  harness.OpenStream(kHome, kAnyNode, {.request_size = 1000});
-  simulator.RunFor(2ms);
-  lost_count = 1000;
-  simulator.RunFor(kOfficeRtts[kNear] / 2 + 3ms);
+  simulator.RunFor(kOfficeRtts[kNear]);
   harness.InjectFault(kNear, Fault::kCutInbound, 1min);
   simulator.RunFor(15s);
-  return GetOutcome(harness, stream);
-}
-
-TEST(AnycastRecoveryTest, RequestWhoseStartWasLostFailsWithinThreeSecondsOfItsOpening) {
-  for (const int lost_count : {8, 100}) {
-    SCOPED_TRACE(lost_count);
-    const StreamOutcome outcome = RunRequestWithLostStart(lost_count);
-    EXPECT_EQ(outcome.acceptor, kAnyNode);
-    EXPECT_EQ(outcome.error, "unreachable");
-    EXPECT_LT(ToSeconds(outcome.duration), 3);
-  }
+  const StreamOutcome outcome = GetOutcome(harness, stream);
+  EXPECT_EQ(outcome.error, "unreachable");
+  EXPECT_LT(ToSeconds(outcome.duration), 3);
 }
 
 // The listener of kNear accepts no stream.

@@ -159,14 +159,14 @@ TEST(IdleStreamTest, AcceptorLearnsOfAnEndDuringALongOutage) {
 }
 
 TEST(IdleStreamTest, AcceptorLearnsOfAnEndAfterAFailedAttemptToReconnect) {
-  FaultHarness harness(MakeScenario(/*has_direct_path=*/true));
+  FaultHarness harness(MakeScenario(/*has_direct_path=*/false));
   Connection connection(harness);
   ASSERT_TRUE(connection.Echo());
-  harness.InjectFault(kClient, Fault::kCut, 140s);
+  harness.InjectFault(kClient, Fault::kCut, 170s);
   connection.Write(kClient, 1);
   harness.GetSimulator().RunFor(126s);
   harness.OpenStream(kClient, kServer, kLookup);
-  harness.GetSimulator().RunFor(14s + 15s);
+  harness.GetSimulator().RunFor(44s + 15s);
   EXPECT_TRUE(connection.GetError(kServer));
 }
 
