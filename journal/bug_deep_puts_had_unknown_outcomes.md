@@ -8,6 +8,6 @@
 
 **Fix.** A shortage stays `overloaded`, and the command resumes the commit as after a crash. All 300 succeed. If it gives up, it reports `outcome_unknown` as before.
 
-**What remains.** The depth is unknown at the admission, so such puts still reach a low limit and repeat work: those 300 took over two minutes on a busy machine.
+**What remains.** The depth is unknown at the admission, so such puts still reach a low limit and repeat work: those 300 took 52 s, and once over two minutes on a busier machine, against about 35 s with the failures.
 
 **Test.** `test_puts_of_deep_trees_resume_at_the_descriptor_limit`.
