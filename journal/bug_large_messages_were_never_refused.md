@@ -10,7 +10,7 @@
 For 40 KB, the route's delay was that of the last packet, which had waited for its own message. It exceeded the target, so streams were refused, and no
 packet renewed it.
 
-**Fix.** [`MessageAdmission`](large_message_admission.md) bounds the queue of large messages: 448 complete in either direction, the slowest in 2.3 s.
+**Fix.** [`MessageAdmission`](large_message_admission.md) bounds the queue of large messages: about 450 complete in either direction, and none is left waiting.
 In an overload, a route with nothing in flight has no delay.
 
 **Tests.** `test_large_message_overload.py`, `MessageAdmissionTest`, `RouteWithNothingInFlightHasNoDelay`.

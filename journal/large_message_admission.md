@@ -32,8 +32,24 @@ messages form a virtual queue that drains while the link is idle. Its length say
 | Six steps of growth behind 16 messages are an overload | On real daemons, 64 clients that fetch 1 KB to 1 MB in a loop had 2,904 refusals: one after another, they all reach a large reply. Eight clients that started next inherited the overload | A step also needs more open streams, the first refusal 64 messages, and refusals are forgotten after a pause. The onset of 50 KB takes 3.8 s instead of 2.2 |
 | The share divides by the sessions that were admitted | With 1 MB, it counted 2-6 of 19 homes, which then all seemed light | Refused sessions count too |
 
-## Results
+## Pools of clients
 
+The [first version refused pools](bug_pools_of_clients_were_refused.md). Until its last client has started, a pool of N clients sends the same requests at the same times as an
+overload, so a node that serves such pools cannot refuse before N messages wait. Its retries are then the same as a continuing overload, so only serving them
+shows the difference. An error in plain use is worse than a wait in an overload: N is 100, and the limit ends after 30 s.
+
+| A lasting load of 3, three seeds of 300 s | Served | p50 / p99 | Slowest of the onset, s |
+|---|---|---|---|
+| A home's link, 50 KB | 0.82-0.84 | 1.4 / 43 | 5 |
+| 250 KB | 0.78 | 1.6 / 90 | 26 |
+| 1 MB | 0.64, without 85 that still wait | 82 / - | 105 |
+| An office's uplink, 19 homes, 50 KB | 0.85 | 1.4 / 96 | 14 |
+| 250 KB | 0.80 | 30 / 180 | 54 |
+| 19 homes that upload 50 KB | 0.72 | 340 / 1,100 | 156 |
+
+## Results of the first version
+
+It refused behind 64 messages or 5 s, and kept its limit. The latencies still hold while the limit does.
 Five unseen seeds, as the median seed, from 12 s after the onset. Before, 50 and 250 KB at a load of 3 completed next to nothing by then.
 
 | Bottleneck | Size | Served at 1.3, 3 | p50 / p99 at 3 | Slowest of the onset at 3, s |
@@ -52,15 +68,15 @@ At a load of 0.6, only 1 MB had refusals: up to 3%, in the worst seed of two row
 a queue of a third of a message often runs empty. A longer one would miss P5.
 
 On real daemons at a load of 3 on 10 Mbit/s, 0.89-0.90 of the link completes for 40, 50 and 250 KB and 1 MB. Through forwards over a TCP link, 100 KB
-complete at 0.88 in each direction, with a p99 of 3.7. Ten kinds of 8 to 64 clients that wait for their replies had no refusal. The nine benchmark scenarios
+complete at 0.88 in each direction, with a p99 of 3.7. The nine benchmark scenarios
 that were compared, `large_replies` among them, give identical results with and without it.
 
 ## What remains
 
-- Where many senders share a downlink, each bounds only its own queue. With 19 homes that upload 50 KB at a load of 3, the link carries 0.83, but the p50 is 10.
-  With 250 KB, the onset's queue lasts 50 s. The receiver would need each sender's backlog, and a way to pause openers for one service.
+- Where many senders share a downlink, each bounds only its own queue, so 19 homes queue 1,900 messages. The receiver would need each sender's backlog, and a way
+  to pause openers for one service.
 - After a dip from 100 to 20 Mbit/s for 2 s, a link with only large messages keeps the dip's rate for 6 to 17 s in about half of the seeds, and a load of 0.5 is refused that long.
   The cause is in the link's controller: without admission, the same runs have a median of 65 to 205 times the floor from 5 s after the dip.
-- The onset takes 0.75 s to recognize, so at a load of 10 its slowest message waits 9 s.
-- Clients that start one after another, over more than 0.75 s and behind 64 messages or 5 s, look like an overload until the last has started.
+- The onset takes 0.75 s to recognize, so at a load of 10 its slowest message waits at least 9 s.
+- A pool or a batch of over 100 messages that starts over more than 0.75 s is refused, and so are the small requests to its service.
 - A stream of over 1.25 MiB is a transfer, and only `max_streams` bounds those.

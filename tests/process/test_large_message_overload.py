@@ -17,8 +17,8 @@ SIZE_KEYS = ["request_bytes", "response_bytes"]
 
 @pytest.fixture
 def simulate(tmp_path):
-    def run(*tables, seed=1):
-        scenario = write_scenario(tmp_path, *tables, settle_s=10, duration_s=ONSET_S + STEADY_S)
+    def run(*tables, seed=1, onset_s=ONSET_S):
+        scenario = write_scenario(tmp_path, *tables, settle_s=10, duration_s=onset_s + STEADY_S)
         text = scenario.read_text().replace("seed = 1", f"seed = {seed}")
         metrics = run_scenario(str(BINARY_DIRECTORY / "vantage-sim"), text)
         return {label["label"]: label for label in metrics["labels"]}
@@ -33,12 +33,17 @@ def make_mesh(home_mbit, office_mbit, home_count=1):
             make_path("home", "office", RTT_MS)]
 
 
-def make_load(load, size_key, size, home_count=1):
+def make_load(load, size_key, size, home_count=1, onset_s=ONSET_S):
     """Offers `load` times RATE_MBIT, under the labels "onset" and "steady"."""
     fields = {"rate_per_s": load * RATE_MBIT * 125_000 / size / home_count, "from": "home*",
               "request_bytes": 200, "response_bytes": 200, size_key: size}
-    return [make_lookups("onset", stop_s=ONSET_S, **fields),
-            make_lookups("steady", start_s=ONSET_S, **fields)]
+    return [make_lookups("onset", stop_s=onset_s, **fields),
+            make_lookups("steady", start_s=onset_s, **fields)]
+
+
+def compute_onset_s(size, message_count):
+    """Returns the time in which a load of 3 queues `message_count` messages, and they drain."""
+    return 4 + 1.25 * message_count * size / (RATE_MBIT * 125_000)
 
 
 def check_overload(labels, size, max_ratio):
@@ -54,14 +59,25 @@ def check_overload(labels, size, max_ratio):
 @pytest.mark.parametrize("size_key", SIZE_KEYS)
 @pytest.mark.parametrize("size", [1000, 40_000, 50_000, 250_000, 1_000_000])
 def test_overload_of_a_route_is_refused_at_every_size(simulate, size_key, size):
-    labels = simulate(*make_mesh(RATE_MBIT, 200), *make_load(3, size_key, size))
-    check_overload(labels, size, max_ratio=1.75)
+    onset_s = compute_onset_s(size, 100)
+    labels = simulate(*make_mesh(RATE_MBIT, 200), *make_load(3, size_key, size, 1, onset_s),
+                      onset_s=onset_s)
+    check_overload(labels, size, max_ratio=2)
 
 
-@pytest.mark.parametrize("size", [50_000, 250_000])
-def test_large_replies_to_many_homes_are_refused_at_the_uplink(simulate, size):
-    labels = simulate(*make_mesh(100, RATE_MBIT, 20), *make_load(3, "response_bytes", size, 20))
+@pytest.mark.parametrize(("size", "onset_s"), [(50_000, 17), (250_000, 40)])
+def test_large_replies_to_many_homes_are_refused_at_the_uplink(simulate, size, onset_s):
+    labels = simulate(*make_mesh(100, RATE_MBIT, 20),
+                      *make_load(3, "response_bytes", size, 20, onset_s), onset_s=onset_s)
     check_overload(labels, size, max_ratio=3)
+
+
+@pytest.mark.parametrize("size_key", SIZE_KEYS)
+def test_batch_that_starts_slowly_is_not_refused(simulate, size_key):
+    labels = simulate(*make_mesh(RATE_MBIT, 200), make_lookups(rate_per_s=3, **{"from": "home*"}),
+                      make_lookups("batch", rate_per_s=8, stop_s=6, **{
+                          "from": "home*", "response_bytes": 200, size_key: 1_000_000}))
+    assert labels["batch"]["failed_count"] == labels["lookup"]["failed_count"] == 0
 
 
 def test_overload_by_large_replies_causes_no_refusal_at_a_light_home(simulate):
@@ -102,10 +118,12 @@ def test_overload_that_follows_the_start_of_many_transfers_is_refused(simulate):
 
 @mark_known_bug("large uploads of many homes queue at one downlink")
 def test_large_uploads_of_many_homes_are_refused_at_the_downlink(simulate):
-    labels = simulate(*make_mesh(100, RATE_MBIT, 20), *make_load(3, "request_bytes", 50_000, 20))
+    onset_s = compute_onset_s(50_000, 1.5 * 100 * 6)
+    labels = simulate(*make_mesh(100, RATE_MBIT, 6),
+                      *make_load(3, "request_bytes", 50_000, 6, onset_s), onset_s=onset_s)
     steady = labels["steady"]
     ratio = decode_number(steady["accepted_floor_ratio"]["p50"])
-    assert steady["refused_count"] > 0.5 * steady["time_ms"]["count"] and ratio <= 100
+    assert steady["refused_count"] > 0.5 * steady["time_ms"]["count"] and ratio <= 1000
     check_promise(ratio <= 1.5, f"{ratio=}")
 
 

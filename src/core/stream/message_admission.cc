@@ -6,13 +6,18 @@
 namespace vantage {
 namespace {
 
-// An overload begins behind more messages than a usual pool of clients has, which may start one
-// after another.
-constexpr int kMaxClientCount = 64;
+// Clients that start one after another and wait for their replies look like an overload until the
+// last has started. So one begins only behind more messages than usual pools have clients, in all
+// and for each session, however long they take.
+constexpr int kMaxClientCount = 100;
+constexpr int kMaxSessionClientCount = 8;
+// Their retries look like its continuation. So it has to show again once the queue has been short
+// for this long.
+constexpr Duration kMaxLimitDuration = 30s;
 // It lasts while more would wait than Poisson arrivals at 70% utilization queue once in 50,000
 // times.
 constexpr double kMaxChanceCount = 16;
-// Both counts are adjusted to a wait within these bounds, but not below the last value, which such
+// That count is adjusted to a wait within these bounds, but not below the last value, which such
 // arrivals exceed once in 300 times.
 constexpr Duration kMinLongWait = 500ms;
 constexpr Duration kMaxWait = 5s;
@@ -101,7 +106,9 @@ void MessageAdmission::AddArrival(Instant now, Duration rtt, size_t stream_count
       std::max(kRateAveragingTime, Scale(GetMessageTime(), kMaxChanceCount))) {
     refused_count_ = 0;
   }
-  has_grown_ = has_grown_ && (refused_count_ > 0 || IsOverloaded());
+  long_queue_time_ = GetQueuedCount() > GetLongCount(kMaxChanceCount) ? now : long_queue_time_;
+  has_grown_ = has_grown_ && (refused_count_ > 0 || IsOverloaded()) &&
+               now - long_queue_time_ < kMaxLimitDuration;
   DetectGrowth(now, rtt, stream_count);
 }
 
@@ -118,15 +125,17 @@ void MessageAdmission::DetectGrowth(Instant now, Duration rtt, size_t stream_cou
                         (message_count_ > kMaxClientCount && GetWait() > kMaxWait);
   step_count_ = std::clamp(step_count_ + (are_messages && is_steep ? 1 : -1), 0, kGrowthStepCount);
   step_ = {.time = now, .message_count = message_count_, .stream_count = stream_count};
-  has_grown_ =
-      has_grown_ || (step_count_ == kGrowthStepCount &&
-                     GetQueuedCount() >
-                         GetLongCount(kMaxClientCount, std::max(GetMeanSize(), GetCompleteSize())));
+  const int max_client_count =
+      std::max(kMaxClientCount, kMaxSessionClientCount * waiting_session_count_);
+  if (step_count_ == kGrowthStepCount &&
+      GetQueuedCount() > std::max<double>(max_client_count, GetLongCount(0))) {
+    has_grown_ = true;
+    long_queue_time_ = now;
+  }
 }
 
 bool MessageAdmission::IsOverloaded() const {
-  return has_grown_ &&
-         GetQueuedCount() + refused_count_ > GetLongCount(kMaxChanceCount, GetMeanSize());
+  return has_grown_ && GetQueuedCount() + refused_count_ > GetLongCount(kMaxChanceCount);
 }
 
 bool MessageAdmission::NeedsPriority(Instant now) const {
@@ -151,9 +160,8 @@ void MessageAdmission::RecordAdmission(Instant now) {
 
 void MessageAdmission::RecordRefusal(Instant now) {
   refusal_time_ = now;
-  refused_count_ =
-      std::min(refused_count_ + GetMessagesPerStream(),
-               GetLongCount(kMaxChanceCount, GetMeanSize()) + GetLongCount(0, GetMeanSize()));
+  refused_count_ = std::min(refused_count_ + GetMessagesPerStream(),
+                            GetLongCount(kMaxChanceCount) + GetLongCount(0));
 }
 
 bool MessageAdmission::IsExpired(Instant now) const {
@@ -177,19 +185,18 @@ void MessageAdmission::ChargeShare(Instant now, Share& share) {
       std::clamp(share.finish_time, now - std::min(interval, kMaxWait), now) + interval;
 }
 
-double MessageAdmission::GetCompleteSize() const {
-  return static_cast<double>(complete_bytes_) / std::max(1, complete_count_);
-}
-
 double MessageAdmission::GetMeanSize() const {
-  return std::max(1.0, ended_count_ > 0 ? ended_bytes_ / ended_count_ : GetCompleteSize());
+  return std::max(1.0, ended_count_ > 0
+                           ? ended_bytes_ / ended_count_
+                           : static_cast<double>(complete_bytes_) / std::max(1, complete_count_));
 }
 
 double MessageAdmission::GetMessagesPerStream() const {
   return std::min(1.0, started_count_ / std::max(1.0, admitted_count_));
 }
 
-double MessageAdmission::GetLongCount(double count, double size) const {
+double MessageAdmission::GetLongCount(double count) const {
+  const double size = GetMeanSize();
   return std::max(kMinLongCount, std::clamp(count, capacity_.GetBytesIn(kMinLongWait) / size,
                                             capacity_.GetBytesIn(kMaxWait) / size));
 }

@@ -41,6 +41,9 @@ class MessageAdmission {
   };
 
   void ReplaceEntry(Instant now, Entry previous, Entry entry);
+  bool HasMessages() const { return message_count_ > 0; }
+  // For all sessions: counts those that have messages.
+  void AddWaitingSessions(int count) { waiting_session_count_ += count; }
   void HandleMessageStart();
   // The last byte of a message has left. Not for one that has turned out to be a transfer.
   void HandleMessageEnd(uint64_t size);
@@ -77,10 +80,8 @@ class MessageAdmission {
   double GetMeanSize() const;
   Duration GetMessageTime() const { return capacity_.GetTransferTime(GetMeanSize()); }
   double GetMessagesPerStream() const;
-  // Returns `count`, within the bounds of a long queue of messages of `size` bytes.
-  double GetLongCount(double count, double size) const;
-  // Of those that wait. The mean of those that have ended lags behind a new load.
-  double GetCompleteSize() const;
+  // Returns `count`, within the bounds of a long queue.
+  double GetLongCount(double count) const;
   // Of those that wait for the capacity.
   double GetQueuedCount() const { return message_count_ - remote_count_; }
   Duration GetWait() const;
@@ -126,6 +127,8 @@ class MessageAdmission {
   } step_;
   int step_count_ = 0;
   bool has_grown_ = false;
+  Instant long_queue_time_ = kDistantPast;
+  int waiting_session_count_ = 0;
 
   // The sessions that have had a message in this period, and in the previous one.
   uint64_t period_number_ = 1;

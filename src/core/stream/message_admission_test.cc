@@ -67,6 +67,22 @@ class MessageQueueModel {
     }
   }
 
+  // Offers a load of 3 until it is refused and its queue has drained.
+  void DrainOnset() {
+    do {
+      OfferLoad(3, 500ms);
+    } while (refused_count == 0 || unsent_sizes_.size() > 1);
+  }
+
+  // Each client waits for its reply, and retries a refusal at once.
+  void RunPool(size_t client_count, Duration duration) {
+    for (const Instant end_time = now_ + duration; now_ < end_time; AdvanceTick()) {
+      if (unsent_sizes_.size() < client_count) {
+        OpenStream();
+      }
+    }
+  }
+
   bool is_route_working = true;
   size_t idle_stream_count = 0;
   int refused_count = 0;
@@ -86,20 +102,41 @@ class MessageAdmissionTest : public testing::TestWithParam<uint32_t> {};
 
 TEST_P(MessageAdmissionTest, OverloadKeepsTheQueueShortAndTheRouteBusy) {
   MessageQueueModel model(GetParam());
+  model.DrainOnset();
   model.OfferLoad(3, 20s);
-  model.OfferLoad(3, 100s);
   EXPECT_LE(model.max_queued_count, 2U);
-  EXPECT_GE(model.sent_bytes, 0.8 * kRate.GetBytesIn(100s));
+  EXPECT_GE(model.sent_bytes, 0.75 * kRate.GetBytesIn(20s));
 
   model.OfferLoad(0.4, 20s);
   model.OfferLoad(0.4, 100s);
   EXPECT_EQ(model.refused_count, 0);
 }
 
-TEST_P(MessageAdmissionTest, MildOverloadHasABoundedQueue) {
+TEST_P(MessageAdmissionTest, LastingOverloadHasABoundedQueue) {
+  for (const double load : {1.05, 3.0}) {
+    MessageQueueModel model(GetParam());
+    model.OfferLoad(load, 1h);
+    EXPECT_LT(model.max_queued_count, 150U) << "load=" << load;
+    EXPECT_GE(model.sent_bytes, 0.8 * kRate.GetBytesIn(1h)) << "load=" << load;
+  }
+}
+
+TEST_P(MessageAdmissionTest, PoolThatStartsSlowlyIsNotRefused) {
   MessageQueueModel model(GetParam());
-  model.OfferLoad(1.05, 1h);
-  EXPECT_LT(kRate.GetTransferTime(static_cast<double>(model.max_queued_count) * GetParam()), 15s);
+  for (int client_count = 1; client_count <= 100; ++client_count) {
+    model.RunPool(client_count, 200ms);
+  }
+  model.RunPool(100, 300s);
+  EXPECT_EQ(model.refused_count, 0);
+}
+
+TEST_P(MessageAdmissionTest, RetriesOfAPoolDoNotSustainAnOverload) {
+  MessageQueueModel model(GetParam());
+  model.DrainOnset();
+  model.RunPool(12, 31s);
+  model.refused_count = 0;
+  model.RunPool(12, 60s);
+  EXPECT_EQ(model.refused_count, 0);
 }
 
 TEST_P(MessageAdmissionTest, BurstIsNotRefused) {

@@ -27,6 +27,14 @@ Result<> MakeRefusal(std::string_view bottleneck, const MessageAdmission& admiss
 
 }  // namespace
 
+void MessageBacklog::Service::ReplaceEntry(Instant now, MessageAdmission::Entry previous,
+                                           MessageAdmission::Entry entry) {
+  const bool had_messages = route.HasMessages();
+  route.ReplaceEntry(now, previous, entry);
+  uplink->ReplaceEntry(now, previous, entry);
+  uplink->AddWaitingSessions((route.HasMessages() ? 1 : 0) - (had_messages ? 1 : 0));
+}
+
 MessageBacklog::Service& MessageBacklog::GetService(Instant now, const std::string& name) {
   if (const auto entry = services_.find(name); entry != services_.end()) {
     return entry->second;
@@ -62,8 +70,7 @@ void MessageBacklog::UpdateStream(Instant now, Stream& stream) {
     entry = {stream.classifier.WasWriteBlocked() ? State::kPartial : State::kComplete,
              static_cast<uint32_t>(send.GetUnsentBytes())};
   }
-  service.route.ReplaceEntry(now, message.entry, entry);
-  service.uplink->ReplaceEntry(now, std::exchange(message.entry, entry), entry);
+  service.ReplaceEntry(now, std::exchange(message.entry, entry), entry);
 }
 
 void MessageBacklog::RemoveMessage(Instant now, Stream& stream, bool has_ended) {
@@ -74,11 +81,11 @@ void MessageBacklog::RemoveMessage(Instant now, Stream& stream, bool has_ended) 
   const Message message = messages_.at(&stream);
   messages_.erase(&stream);
   Service& service = GetService(now, stream.service);
-  for (MessageAdmission* admission : {&service.route, service.uplink.get()}) {
-    admission->ReplaceEntry(now, message.entry, {});
-    if (has_ended) {
-      admission->HandleMessageEnd(stream.send.GetWrittenOffset() - message.start_offset);
-    }
+  service.ReplaceEntry(now, message.entry, {});
+  if (has_ended) {
+    const uint64_t size = stream.send.GetWrittenOffset() - message.start_offset;
+    service.route.HandleMessageEnd(size);
+    service.uplink->HandleMessageEnd(size);
   }
 }
 

@@ -46,6 +46,8 @@ class MessageBacklog {
 
  private:
   struct Service {
+    void ReplaceEntry(Instant now, MessageAdmission::Entry previous, MessageAdmission::Entry entry);
+
     MessageAdmission route;
     std::shared_ptr<MessageAdmission> uplink;
     MessageAdmission::Share uplink_share;
