@@ -18,18 +18,19 @@ to 1.0, and no request failed.
 
 [Replies to fewer homes](bug_mild_overload_of_relay_cap.md) had two further causes.
 
-**The recurring queue.** The accepted p99 was 2-8 times the floor, and more on short paths. The cap passed 100 ms of excess without a delay, so the
-admission limit overshot it and a queue of up to a second recurred. An overdraft of 10 ms lowered the geometric mean of that p99 from 4.8 to
+**Still open.** The accepted p99 is 2-8 times the floor, and more on short paths. The cap passes 100 ms of excess without a delay, so the
+admission limit overshoots it and a queue of up to a second recurs. An overdraft of 10 ms lowered the geometric mean of that p99 from 4.8 to
 2.4, but raised it from 1.07 to 2.4 at 40% load. Raising the limit to only 1.4 times the carried rate gave 3.2, but doubled the late refusals
-after dips. The overdraft is now 10 ms only for 5 s after interactive packets of 70% of the cap have had to wait, which a light load does not cause.
-At twice the cap, the accepted p99 of eight placebos:
+after dips. Neither is included. `CappedRelayTest.ExcessOfRepliesToEightHomesIsRefused` is the expected failure.
 
-| Overdraft in an overload | Replies to 2, 8, 30 homes | Uploads of 2, 8, 30 homes | Accepted uploads of 30 |
-|---|---|---|---|
-| 100 ms | 1.6-2.0, 1.8-2.7, 2.0-4.3 | 4.6-5.7, 5.0-5.8, 4.8-6.1 | 1,023 |
-| **10 ms** | 1.5, 1.8-2.3, 1.6-2.1 | 1.7-4.6, 1.6-4.1, 1.7-2.7 | 1,289 |
-| 3 ms | 1.3-1.5, 1.5-1.8, 1.5-1.7 | 1.3-5.2, 1.4-5.5, 6.8-8.7 | 930 |
+**An overdraft that shrinks in an overload was undone.** It was 10 ms for 5 s after interactive packets of 70% of the cap had had to wait. At twice the cap,
+the accepted p99 of eight placebos:
 
-It costs 10% of the accepted replies to two homes. `CappedRelayTest.OverloadByUploadsLeavesNoRecurringQueue` fails without it.
+| Overdraft in an overload | Replies to 2, 8, 30 homes | Uploads of 2, 8, 30 homes |
+|---|---|---|
+| 100 ms | 1.6-2.0, 1.8-2.7, 2.0-4.3 | 4.6-5.7, 5.0-5.8, 4.8-6.1 |
+| 10 ms | 1.5, 1.8-2.3, 1.6-2.1 | 1.7-4.6, 1.6-4.1, 1.7-2.7 |
+| 3 ms | 1.3-1.5, 1.5-1.8, 1.5-1.7 | 1.3-5.2, 1.4-5.5, 6.8-8.7 |
 
-**Still open.** That p99 exceeds 1.5. `CappedRelayTest.ExcessOfRepliesToEightHomesIsRefused` is the expected failure.
+But an independent, model-run test found that Poisson loads of 44-67% of the cap kept that state on. Their medians rose by 1.3 to 2.3 times, and at 67% some were refused.
+An admitted overload carries no more than such a load, so the relay cannot tell them apart by their rate. The endpoints would have to say that they refuse streams.

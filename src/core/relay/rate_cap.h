@@ -9,14 +9,15 @@ namespace vantage {
 // A limit on the rate of relayed packets. Unlimited by default.
 class RateCap {
  public:
-  explicit RateCap(const Runtime& runtime) : runtime_(runtime) {}
+  // Packets pass while the cap is overdrawn by up to `allowed_debt`.
+  RateCap(const Runtime& runtime, Duration allowed_debt)
+      : runtime_(runtime), allowed_debt_(allowed_debt) {}
 
   void SetRate(Bandwidth rate) { rate_ = rate; }
   Bandwidth GetRate() const { return rate_; }
-  // A result that is not after the current time allows a packet. Packets pass while the cap is
-  // overdrawn by up to `allowed_debt`.
-  Instant GetReleaseTime(Duration allowed_debt = {}) {
-    return Refill() ? budget_.GetReleaseTime(rate_.GetBytesIn(allowed_debt)) : kDistantPast;
+  // A result that is not after the current time allows a packet.
+  Instant GetReleaseTime() {
+    return Refill() ? budget_.GetReleaseTime(rate_.GetBytesIn(allowed_debt_)) : kDistantPast;
   }
   void Charge(size_t size) {
     if (Refill()) {
@@ -39,6 +40,7 @@ class RateCap {
   }
 
   const Runtime& runtime_;
+  Duration allowed_debt_;
   Bandwidth rate_ = Bandwidth::Unlimited();
   TokenBucket budget_;
 };

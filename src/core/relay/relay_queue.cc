@@ -21,11 +21,6 @@ constexpr Duration kMaxUnreportedWait = 250ms;
 constexpr double kMaxWeight = 1024;
 // Interactive packets may overdraw the rate cap by this much; bulk repays it.
 constexpr Duration kInteractiveRateDebt = 100ms;
-// Admission cannot see that overdraft, and would overshoot the cap by it. So it is only this for a
-// while after interactive packets of this fraction of a configured cap have had to wait.
-constexpr Duration kOverloadedRateDebt = 10ms;
-constexpr double kMinOverloadFraction = 0.7;
-constexpr Duration kOverloadMemory = 5s;
 constexpr double kReservedBulkFraction = 0.05;
 
 }  // namespace
@@ -34,9 +29,9 @@ RelayResources::RelayResources(Runtime& runtime, NodeCounters& counters, const R
     : runtime_(runtime),
       counters_(counters),
       quota_(quota),
-      bulk_cap_(runtime),
-      interactive_cap_(runtime),
-      reserved_bulk_cap_(runtime),
+      bulk_cap_(runtime, Duration()),
+      interactive_cap_(runtime, kInteractiveRateDebt),
+      reserved_bulk_cap_(runtime, Duration()),
       release_timer_(runtime, [this] { ActivateWaitingQueues(); }) {}
 
 void RelayResources::SetMaxRates(const SpareRates& max_rates, bool reserves_bulk) {
@@ -46,24 +41,14 @@ void RelayResources::SetMaxRates(const SpareRates& max_rates, bool reserves_bulk
   interactive_cap_.SetRate(max_rates.interactive);
 }
 
-Instant RelayResources::GetInteractiveReleaseTime() {
-  return interactive_cap_.GetReleaseTime(
-      runtime_.GetNow() < overload_end_time_ ? kOverloadedRateDebt : kInteractiveRateDebt);
-}
-
 bool RelayResources::CheckRateCap(RelayQueue& queue) {
-  const Instant now = runtime_.GetNow();
   const bool is_paced = IsPaced(queue.GetPriority());
-  Instant release_time = is_paced ? bulk_cap_.GetReleaseTime() : GetInteractiveReleaseTime();
+  Instant release_time = (is_paced ? bulk_cap_ : interactive_cap_).GetReleaseTime();
   if (is_paced && reserves_bulk_) {
     release_time = std::min(release_time, reserved_bulk_cap_.GetReleaseTime());
   }
-  if (release_time <= now) {
+  if (release_time <= runtime_.GetNow()) {
     return true;
-  }
-  if (!is_paced && reserves_bulk_ &&
-      interactive_rate_.GetRate(now) > interactive_cap_.GetRate() * kMinOverloadFraction) {
-    overload_end_time_ = now + kOverloadMemory;
   }
   if (WaitHook& hook = queue; !hook.is_linked()) {
     waiting_queues_.push_back(hook);
@@ -78,7 +63,7 @@ void RelayResources::ActivateWaitingQueues() {
 }
 
 bool RelayResources::TryChargeResend(size_t ip_size) {
-  if (quota_.IsExhausted() || GetInteractiveReleaseTime() > runtime_.GetNow()) {
+  if (quota_.IsExhausted() || interactive_cap_.GetReleaseTime() > runtime_.GetNow()) {
     return false;
   }
   ChargePacket(Priority::kInteractive, ip_size);
@@ -91,8 +76,6 @@ void RelayResources::ChargePacket(Priority priority, size_t ip_size) {
   interactive_cap_.Charge(ip_size);
   if (IsPaced(priority)) {
     reserved_bulk_cap_.Charge(ip_size);
-  } else if (reserves_bulk_) {
-    interactive_rate_.Add(runtime_.GetNow(), static_cast<double>(ip_size));
   }
 }
 

@@ -3,7 +3,6 @@
 #include <boost/intrusive/list.hpp>
 
 #include "base/counters.h"
-#include "base/rate_meter.h"
 #include "link/link.h"
 #include "relay/owner_priority.h"
 #include "relay/packet_pool.h"
@@ -34,7 +33,6 @@ class RelayResources {
 
   // Returns false, and activates `queue` later, if the rate cap holds it back.
   bool CheckRateCap(RelayQueue& queue);
-  Instant GetInteractiveReleaseTime();
   void ActivateWaitingQueues();
   void ChargePacket(Priority priority, size_t ip_size);
 
@@ -45,9 +43,6 @@ class RelayResources {
   // Each is charged for the packets of all priorities.
   RateCap bulk_cap_;
   RateCap interactive_cap_;
-  // Only under a configured cap.
-  RateMeter interactive_rate_{500ms};
-  Instant overload_end_time_ = kDistantPast;
   // Charged only for the paced priorities.
   RateCap reserved_bulk_cap_;
   bool reserves_bulk_ = false;
