@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <sys/inotify.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -21,7 +22,7 @@ constexpr uint32_t kArrivalEvents = IN_CREATE | IN_MOVED_TO;
 // which this takes.
 bool WaitForRunningChanges(int descriptor) {
   dirent64 entry{};
-  const bool has_read = getdents64(descriptor, &entry, sizeof(entry)) >= 0;
+  const bool has_read = syscall(SYS_getdents64, descriptor, &entry, sizeof(entry)) >= 0;
   return lseek(descriptor, 0, SEEK_SET) == 0 && has_read;
 }
 
