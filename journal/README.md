@@ -73,6 +73,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Admission by queueing time](queue_time_admission.md)
 - [Admission of large messages](large_message_admission.md)
 - [An overload by large messages was never refused](bug_large_messages_were_never_refused.md)
+- [Trials of many downloads starved pulls](bug_trials_starved_pulls.md)
 - [Pools of clients were refused as an overload](bug_pools_of_clients_were_refused.md)
 - [Two queues that were in the test's client](stalled_test_clients.md)
 - [Overloads that admission could not see or stop](open_stream_limit.md)

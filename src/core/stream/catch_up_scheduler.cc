@@ -40,8 +40,10 @@ double CatchUpScheduler::Interval::GetInputRatio(const Progress& progress) const
 CatchUpScheduler::Verdict CatchUpScheduler::HandleSend(Instant now, Duration rtt,
                                                        const Progress& progress) {
   Entry& entry = entries_[progress.stream_id];
-  // A measurement does not span a time in which the stream was not bulk, or had no route.
-  if (now - kMeasurementTime > std::exchange(entry.last_send_time, now) && !progress.is_in_trial) {
+  // A measurement does not span a time in which the stream was not bulk, had no route, or yielded
+  // to a trial.
+  const bool has_paused = now - kMeasurementTime > std::exchange(entry.last_send_time, now);
+  if ((has_paused || entry.interval.start_time < trial_deadline_) && !progress.is_in_trial) {
     entry.interval = {now, progress.sent_offset, progress.received_offset};
     return Verdict::kBulk;
   }
@@ -60,10 +62,10 @@ CatchUpScheduler::Verdict CatchUpScheduler::UpdateMeasurement(Instant now, const
   const Bandwidth rate = Bandwidth::FromBytes(
       static_cast<double>(progress.sent_offset - interval.sent_offset), now - interval.start_time);
   const double input_ratio = interval.GetInputRatio(progress);
-  const bool is_due = now >= entry.retry_time || rate / kRecoveryGain > entry.bulk_rate;
+  const bool is_due =
+      now >= std::max(entry.retry_time, retry_time_) || rate / kRecoveryGain > entry.bulk_rate;
   const bool has_backlog = now - interval.start_time - interval.busy_time < kMaxBackloggedIdleTime;
-  if (!is_due || !has_backlog || now < trial_deadline_ ||
-      (!progress.has_sustainable_pace && input_ratio < kMinInputRatio)) {
+  if (!is_due || !has_backlog || (!progress.has_sustainable_pace && input_ratio < kMinInputRatio)) {
     return Verdict::kBulk;
   }
   entry.bulk_rate = rate;
@@ -89,6 +91,7 @@ CatchUpScheduler::Verdict CatchUpScheduler::UpdateTrial(Instant now, Duration rt
                                 : std::clamp(std::max(wait_time, kBackoffGain * entry.backoff),
                                              kMinBackoff, kMaxBackoff);
   entry.retry_time = now + std::max(wait_time, entry.backoff);
+  retry_time_ = has_caught_up ? kDistantPast : now + wait_time;
   entry.interval = {now, progress.sent_offset, progress.received_offset};
   trial_deadline_ = trial_stream_id_ == progress.stream_id ? now : trial_deadline_;
   return has_caught_up ? Verdict::kCaughtUp : Verdict::kBulk;

@@ -61,6 +61,8 @@ class CatchUpScheduler {
   // The latest trial's stream, and when that trial ends at the latest.
   uint64_t trial_stream_id_ = 0;
   Instant trial_deadline_ = kDistantPast;
+  // After a failed trial all streams wait, so that together they take a fifth of the time at most.
+  Instant retry_time_ = kDistantPast;
 };
 
 }  // namespace vantage

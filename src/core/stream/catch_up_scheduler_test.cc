@@ -107,6 +107,25 @@ TEST_F(CatchUpTest, TrialsOfADownloadBesideRequestsBecomeRare) {
   EXPECT_LT(MeasureGain([&] { SendPeriodically(*receiver, kRequestSize, 60s); }), 1.02);
 }
 
+TEST_F(CatchUpTest, TrialsOfManyDownloadsLeavePullsMostOfTheirShare) {
+  std::vector<TestApplication*> clients;
+  for (size_t index = 0; index < kPullCount; ++index) {
+    OpenStream();
+    sender->Send(kEndless);
+    clients.push_back(receiver);
+  }
+  const TestApplication& pull = *pair.server.applications.front();
+  const uint64_t old_bytes = pull.read;
+  for (Duration time{}; time < 60s; time += 50ms) {
+    for (TestApplication* client : clients) {
+      client->Send(kRequestSize);
+    }
+    pair.RunFor(50ms);
+  }
+  EXPECT_GT(static_cast<double>(pull.read - old_bytes),
+            0.7 * kRate.GetBytesIn(60s) / (2 * kPullCount));
+}
+
 // The parameter is the duration of the dip in seconds.
 class CatchUpAfterDipTest : public CatchUpTest, public testing::WithParamInterface<int> {
  protected:
