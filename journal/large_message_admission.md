@@ -79,4 +79,4 @@ that were compared, `large_replies` among them, give identical results with and 
   The cause is in the link's controller: without admission, the same runs have a median of 65 to 205 times the floor from 5 s after the dip.
 - The onset takes 0.75 s to recognize, so at a load of 10 its slowest message waits at least 9 s.
 - A pool or a batch of over 100 messages that starts over more than 0.75 s is refused, and so are the small requests to its service.
-- A stream of over 1.25 MiB is a transfer, and only `max_streams` bounds those.
+- A stream of over 1.25 MiB is a transfer, and only `max_streams` bounds those. If a tenth of the replies are, they hold all read-ahead, and the others count as transfers too.

@@ -145,3 +145,15 @@ def test_refusals_of_large_uploads_end_soon_after_a_dip(simulate, seed):
     assert labels["later"]["failed_count"] <= 0.5 * labels["later"]["time_ms"]["count"]
     refused_count = labels["soon"]["refused_count"]
     check_promise(refused_count == 0, f"{refused_count=}")
+
+
+@mark_known_bug("transfers among the replies hide an overload", is_deterministic=False)
+def test_overload_by_replies_and_transfers_is_refused(simulate):
+    labels = simulate(
+        *make_mesh(RATE_MBIT, 200), make_lookups(rate_per_s=3, **{"from": "home*"}),
+        make_lookups("reply", rate_per_s=18, response_bytes=100_000, **{"from": "home*"}),
+        make_lookups("transfer", rate_per_s=2, response_bytes=2_000_000, **{"from": "home*"}))
+    assert labels["lookup"]["failed_count"] == labels["lookup"]["refused_count"]
+    replies = labels["reply"]
+    check_promise(replies["failed_count"] == replies["refused_count"] > 0,
+                  f"{replies['failed_count']=}, {replies['refused_count']=}")
