@@ -62,3 +62,8 @@ Each case has two histories that leave the same bytes, times and records at ever
 
 A publication grows by 16 bytes for each restart of its origin, up to 1 KiB, and by its changes: one for a moved symlink, at most 64. A scanner keeps 8 bytes for each directory.
 After a loss, each new offer that leaves the root in place costs one manifest. Touching one file no longer confirms the other files of a restored build. None of this was timed.
+
+## Campaign
+
+`RestoreCampaign` in `test_mirror_campaign.py` adds snapshots, renewed backups and moves of the publisher, and uploads beside `latest`. On seeds 500 to 507, a mirror went back in 3 runs of f494bddf and in none with epochs.
+The earlier campaign passed the same seeds. Of the 23 tests in `test_mirror_lost_states.py`, 17 fail on f494bddf, some of them only for the text of the refusal. The others guard what it already did.

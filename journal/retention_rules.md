@@ -60,3 +60,5 @@ Three alternating runs on tmpfs, on four cores of a busy machine, in ms. The new
 | `history` of the share, which retains 10,000 directories | 32, 22, 19 | 98, 71, 75 |
 
 The last row is the search of displaced trees. A [field of the record](bug_history_walked_retained_trees.md) now avoids it, but not for the records of 0.3.0.
+
+`test_share_campaign.py` applies these faults to real daemons, and adds deleted sources and unmounted disks. Release 0.3.0 lost files in all 4 seeds that were tried, and this release in none of 12 (500 to 511).
