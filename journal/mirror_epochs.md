@@ -37,6 +37,8 @@ Only the last of each table was built. The others failed on paper.
 
 We first assumed that a copy does not keep the times of symlinks, and listed them too. It does, unless only the time has changed, and the list covers that.
 
+The first version took a new `ctime` for a write, although the table above rejects that, and reported too many changes as their directory. [An independent test](bug_first_version_of_epochs.md) broke both.
+
 ## An office without `delete`
 
 Such an office never verified the storage ID of a restored origin, so its mirrors refused every deletion. But the origin cannot remove a file from that copy. The copy now has an ID of its own, which is new
@@ -49,21 +51,22 @@ Each case has two histories that leave the same bytes, times and records at ever
 - **Independent origins.** London has had only X. Paris gets Y later, by `cp`. In one history Y was built after X, in the other before, on a machine outside the mesh. A rule that takes Y goes back in the second.
   One that refuses Y never fails over in the first, which 0.3.0 promises. The mirror takes Y, unless any office that it has surveyed has had both and so breaks the tie.
 - **A move of the origin.** London had 1 and 2 and has given up the share. Paris has 1, published later. That is a rollback after a move, or a late upload before a removal. Nobody will ever offer 2 again, and a new mirror gets 1,
-  so the mirror takes it. It needs London's own record without the share, or the offices' denial of that member. An origin that is only down or unknown keeps its copy in place.
-- **A restore without times, or without `state_dir`,** leaves the disk as an owner's `cp -r` of the old build does. Only a history with the same identity tells them apart, and that sets the reset time.
+  so the mirror takes it, unless it has seen London with the share after that publication, which rules the first history out. It needs London's own record without the share, or the offices' denial of that member. An origin that is only down or unknown keeps its copy in place.
+- **A restore without times, or without `state_dir`,** leaves the disk as an owner's `cp -r` of the old build does. A history with the same identity tells them apart, and sets the reset time.
+  Without any history, a build that the copy has replaced is refused until it is published once more. One that the mirror never had is taken.
 
 ## Limits that could be narrowed
 
 - A process that is resumed from a snapshot of its memory begins an epoch only when its wall clock steps forward against its uptime. If both clocks advance together, only the old rule of ancestors remains. No real snapshot of memory was tested.
 - After 64 restarts of the origin, a mirror that is still refusing takes any later change. One that was off for that long is not stuck.
-- A deletion has no time. After a loss it needs a new symlink or directory above it, or `allow_empty_source`. So do over 64 changed children of the root with old times, beside unchanged ones.
+- A deletion has no time. After a loss it needs a new symlink or tree at the source's path, or `allow_empty_source`. So do over 64 replaced files with old times beside unchanged ones, and a rename or `chmod` before the first scan.
 
 ## Cost
 
-A publication grows by 16 bytes for each restart of its origin, up to 1 KiB, and by its changes: one for a moved symlink, at most 64. A scanner keeps 8 bytes for each directory.
+A publication grows by 16 bytes for each restart of its origin, up to 1 KiB, and by its changes: one for a moved symlink, at most 64. A scanner keeps 8 bytes for each entry, and each update writes a synced table of its entries.
 After a loss, each new offer that leaves the root in place costs one manifest. Touching one file no longer confirms the other files of a restored build. None of this was timed.
 
 ## Campaign
 
 `RestoreCampaign` in `test_mirror_campaign.py` adds snapshots, renewed backups and moves of the publisher, and uploads beside `latest`. On seeds 500 to 507, a mirror went back in 3 runs of f494bddf and in none with epochs.
-The earlier campaign passed the same seeds. Of the 23 tests in `test_mirror_lost_states.py`, 17 fail on f494bddf, some of them only for the text of the refusal. The others guard what it already did.
+The earlier campaign passed the same seeds. Of the first 24 tests in `test_mirror_lost_states.py`, 18 fail on f494bddf, some of them only for the text of the refusal. The others guard what it already did.

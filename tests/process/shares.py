@@ -89,6 +89,14 @@ def make_user_wrapper(user_id):
     return ["setpriv", f"--reuid={user_id}", "--regid=0", "--clear-groups"]
 
 
+def make_clock_wrapper(offset):
+    """Returns a wrapper that shifts the wall clock. Unlike `faketime`, it leaves no process."""
+    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
+                                      text=True).strip()
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
+            "NO_FAKE_STAT=1"]
+
+
 def allow_group_access(directory):
     """Lets the group root reach `directory`, which pytest keeps private."""
     for path in [directory, *directory.parents]:

@@ -194,9 +194,9 @@ def test_share_that_blocks_only_writes_is_named(office, tmp_path):
             # The documented time for a file system that does not answer, and one more probe.
             time.sleep(25)
             assert not office.get_status()["healthy"]
+            office.stop()
         finally:
             subprocess.run(["/sbin/fsfreeze", "--unfreeze", disk], check=True)
-            office.stop()
 
 
 @requires_root

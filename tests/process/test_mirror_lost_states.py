@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -212,6 +213,95 @@ def test_content_that_was_never_announced_is_not_rolled_back(studio):
     wait_until(lambda: "lags" in get_mirror(studio.home)["problem"]
                or read_texts(studio.copy) == {"a": "1"}, "the mirror has asked london")
     assert read_texts(studio.copy) != {"a": "1"}
+
+
+def test_restart_after_content_that_was_never_announced_is_no_restore(studio):
+    def has_temporary_file() -> bool:
+        write_texts(studio.share / "latest", {"build.tmp": "1"})
+        time.sleep(0.2)
+        return "build.tmp" in read_texts(studio.copy)
+
+    write_texts(studio.share / "latest", {"a": "1"})
+    set_mirror(studio.home, studio.copy, delete=True)
+    studio.cluster.start()
+    studio.wait_for_build("1")
+    write_texts(studio.copy, {"stray": "1"})
+    wait_until(has_temporary_file, "the repair has fetched build.tmp")
+    studio.london.stop(signal.SIGKILL)
+    (studio.share / "latest/build.tmp").unlink()
+    write_texts(studio.share / "latest", {"a": "2"})
+    studio.london.start()
+    studio.wait_for_build("2")
+
+
+def lose_change(studio: Studio, change: Callable[[], object]) -> None:
+    """The home mirrors london's share, has followed `change`, and is off after the restore."""
+    write_texts(studio.share, {"assets/hero": "1", "tools/run": "1"})
+    set_mirror(studio.home, studio.copy, "london:builds", delete=True)
+    studio.cluster.start()
+    wait_for_state(studio.home, "current")
+    restore = back_up(studio.london, studio.share)
+    change()
+    write_texts(studio.share, {"notes": "1"})
+    wait_for_texts(studio.copy, read_texts(studio.share))
+    wait_for_state(studio.home, "current")
+    studio.home.stop()
+    restore()
+    studio.london.start()
+    write_texts(studio.share, {"notes": "2"})
+
+
+@pytest.mark.parametrize("action", ["uploads", "chown"])
+def test_writes_beside_a_lost_file_do_not_publish_it(studio, action):
+    lose_change(studio, lambda: write_texts(studio.share, {"assets/hero": "2"}))
+    if action == "uploads":
+        write_texts(studio.share / "assets", {str(index): "new" for index in range(100)})
+    else:
+        for path in studio.share.rglob("*"):
+            os.chown(path, os.getuid(), os.getgid())
+    studio.home.start()
+    wait_for_refusal(studio.home, "assets/hero")
+
+
+def test_lost_mode_is_not_rolled_back(studio):
+    lose_change(studio, lambda: (studio.share / "tools/run").chmod(0o755))
+    studio.home.start()
+    wait_for_refusal(studio.home, "tools/run")
+    (studio.share / "tools/run").chmod(0o700)
+    wait_for_texts(studio.copy, read_texts(studio.share))
+
+
+def test_edit_of_the_copy_is_no_lost_publication(studio):
+    lose_change(studio, lambda: None)
+    write_texts(studio.copy, {"assets/hero": "edited"})
+    (studio.copy / "tools/run").unlink()
+    studio.home.start()
+    wait_for_texts(studio.copy, read_texts(studio.share))
+
+
+def test_new_directory_publishes_its_hard_links_to_the_first_scan(studio):
+    lose_change(studio, lambda: None)
+    (studio.share / "next").mkdir()
+    os.link(studio.share / "assets/hero", studio.share / "next/hero")
+    studio.home.start()
+    wait_for_texts(studio.copy, read_texts(studio.share))
+
+
+@pytest.mark.parametrize("has_new_office", [False, True])
+def test_reinstalled_origin_without_times_rolls_no_mirror_back(studio, has_new_office):
+    studio.cluster.start()
+    studio.deliver("12")
+    reinstall_share_state(studio.london)
+    shutil.rmtree(studio.london.state_directory / "share-publications", ignore_errors=True)
+    studio.publish("1")
+    studio.london.start()
+    studio.expect_refusal("2", "london lags")
+    if has_new_office:
+        studio.mirror_at_paris("")
+        studio.fail_over()
+        studio.wait_for_build("1", studio.paris)
+        studio.expect_refusal("2")
+    studio.deliver("1")
 
 
 def accumulate_at_paris(studio: Studio, path: str) -> None:

@@ -8,7 +8,7 @@ import time
 
 import pytest
 from cluster import wait_until
-from shares import write_texts
+from shares import make_clock_wrapper, write_texts
 from test_mirror_order import ANY_SOURCE, Studio, back_up
 from test_mirror_updates import wait_for_running_update
 from test_mirrors import format_hours, get_mirror, publish_build, set_mirror, wait_for_texts
@@ -44,12 +44,7 @@ def test_removed_exclude_pattern_fetches_its_files(studio):
 
 def test_history_from_a_clock_that_was_ahead_outranks_no_later_build(studio):
     studio.mirror_at_paris("")
-    # The program `faketime` would stay between the test and the daemon.
-    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
-                                      text=True).strip()
-    studio.london.start(["env", f"LD_PRELOAD={library}", "FAKETIME=+240",
-                         "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"],
-                        waits_until_ready=False)
+    studio.london.start(make_clock_wrapper("+240"), waits_until_ready=False)
     studio.cluster.start()
     studio.deliver("1")
     studio.wait_for_build("1", studio.paris)
@@ -61,6 +56,40 @@ def test_history_from_a_clock_that_was_ahead_outranks_no_later_build(studio):
     studio.deliver("3")
     studio.fail_over()
     studio.expect_refusal("3")
+
+
+@pytest.mark.parametrize("offset", ["+240", "+1d"])
+def test_clock_that_was_ahead_before_the_backup_rolls_no_mirror_back(studio, offset):
+    set_mirror(studio.home, studio.copy, delete=True)
+    studio.cluster.start()
+    studio.deliver("0")
+    studio.london.stop()
+    studio.london.start(make_clock_wrapper(offset), waits_until_ready=False)
+    studio.deliver("31")
+    restore = back_up(studio.london, studio.share)
+    studio.deliver("2")
+    restore()
+    studio.london.start()
+    studio.expect_refusal("2", "london lags")
+    studio.deliver("1")
+
+
+def test_clock_that_is_ahead_after_a_restore_rolls_no_mirror_back(studio):
+    set_mirror(studio.home, studio.copy, delete=True)
+    studio.cluster.start()
+    studio.deliver("0")
+    studio.home.stop()
+    studio.london.stop()
+    studio.publish("1")
+    studio.london.start()
+    restore = back_up(studio.london, studio.share)
+    studio.publish("2")
+    studio.home.start()
+    studio.wait_for_build("2")
+    restore()
+    studio.london.start(make_clock_wrapper("+600"), waits_until_ready=False)
+    studio.expect_refusal("2", "london lags")
+    studio.deliver("3")
 
 
 def restore_origin_that_lacks_a_history(studio, has_clock):
@@ -193,9 +222,32 @@ def test_rollback_follows_the_revocation_of_the_origin(studio):
     studio.open_paris()
     studio.paris.run("ca", "revoke", "london", "--revoke-homes", "--dir",
                      studio.cluster.ca_directory)
+    # The home would otherwise follow london until it learns of the revocation.
+    studio.london.stop()
     publish_build(studio.paris_share, "1", {})
     studio.home.config["seeds"] = [studio.paris.config["listen"]]
     studio.home.start()
+    studio.wait_for_build("1")
+
+
+@pytest.mark.parametrize("home_state", ["following", "off", "denied"])
+def test_late_upload_before_the_origin_leaves_is_no_rollback(studio, home_state):
+    studio.cluster.start()
+    studio.deliver("12")
+    publish_build(studio.paris_share, "1", {"a": "1"})
+    studio.open_paris()
+    if home_state == "off":
+        studio.home.stop()
+    elif home_state == "denied":
+        studio.fail_over()
+        studio.expect_refusal("2")
+    del studio.london.config["share"]
+    studio.london.reload()
+    studio.cluster.start()
+    studio.expect_refusal("2")
+    time.sleep(3)
+    studio.expect_refusal("2")
+    publish_build(studio.paris_share, "1", {})
     studio.wait_for_build("1")
 
 

@@ -19,7 +19,8 @@ from pathlib import Path
 import pytest
 from cluster import Node
 from disks import mount_directory
-from shares import ThrottledCommand, read_texts, requires_root, write_random_file, write_texts
+from shares import (ThrottledCommand, make_clock_wrapper, read_texts, requires_root,
+                    write_random_file, write_texts)
 
 STEP_COUNT = 40
 FILE_PATHS = ["a", "b", "maps/c", "art/d", "art/hero/e"]
@@ -120,15 +121,10 @@ class Campaign:
         assert old_texts & set(read_texts(game).values()) <= set(read_texts(self.copy).values())
 
     def step_clock(self) -> None:
-        # The program `faketime` would stay between the test and the daemon.
-        library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
-                                          text=True).strip()
         with self.pause_put():
             self.office.stop(signal.SIGKILL)
             offset = self.random.choice(["-400d", "-30d", "+8d", "+400d"])
-            self.office.start(["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}",
-                               "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"],
-                              waits_until_ready=False)
+            self.office.start(make_clock_wrapper(offset), waits_until_ready=False)
             # A start sweeps every share.
             time.sleep(1)
             self.office.stop(signal.SIGKILL)

@@ -28,8 +28,7 @@ Result<> CheckDiskAcceptsWrites(const transfer::Directory& directory) {
 Result<> CheckDirectory(const transfer::Directory& directory, bool writes_block) {
   RETURN_IF_ERROR(CheckDiskAcceptsWrites(directory));
   RETURN_IF_ERROR(directory.CheckAccess(/*includes_writing=*/true));
-  directory.WaitUntilThawed();
-  return writes_block ? directory.WriteProbe() : Result<>();
+  return directory.ProbeWrites(writes_block);
 }
 
 }  // namespace

@@ -10,10 +10,10 @@
 
 namespace vantage::transfer {
 
-uint64_t FindChangeTime(const ChangeList& changes, std::string_view path) {
+uint64_t FindChangeTime(const ChangeList& changes, std::string_view path, ChangeScope scope) {
   uint64_t time_ns = 0;
   for (const PathChange& change : changes) {
-    if (GetRelativePath(path, change.path)) {
+    if (change.scope >= scope && GetRelativePath(path, change.path)) {
       time_ns = std::max(time_ns, change.time_ns);
     }
   }
@@ -23,12 +23,13 @@ uint64_t FindChangeTime(const ChangeList& changes, std::string_view path) {
 ChangeList MergeChanges(ChangeList first, const ChangeList& second) {
   first.insert(first.end(), second.begin(), second.end());
   std::ranges::sort(first, [](const PathChange& left, const PathChange& right) {
-    return std::tie(right.time_ns, left.path) < std::tie(left.time_ns, right.path);
+    return std::tie(right.time_ns, left.path, right.scope) <
+           std::tie(left.time_ns, right.path, left.scope);
   });
   ChangeList merged;
   for (PathChange& change : first) {
     if (merged.size() < PathChange::kMaxCount &&
-        FindChangeTime(merged, change.path) < change.time_ns) {
+        FindChangeTime(merged, change.path, change.scope) < change.time_ns) {
       merged.push_back(std::move(change));
     }
   }
@@ -40,72 +41,81 @@ ChangeList SelectChanges(const ChangeList& changes, std::string_view path,
   ChangeList inner_changes;
   for (const PathChange& change : changes) {
     if (std::optional<std::string> inner_path = GetRelativePath(change.path, resolved_path)) {
-      inner_changes.push_back({*std::move(inner_path), change.time_ns});
+      inner_changes.push_back({*std::move(inner_path), change.time_ns, change.scope});
+    } else if (GetRelativePath(path, change.path) || GetRelativePath(resolved_path, change.path)) {
+      inner_changes.push_back({"", change.time_ns, change.scope});
     }
   }
-  return MergeChanges(std::move(inner_changes), {{"", FindChangeTime(changes, path)},
-                                                 {"", FindChangeTime(changes, resolved_path)}});
+  return MergeChanges(std::move(inner_changes), {});
 }
 
-void ChangeDetector::BeginScan(uint64_t time_ns) { scan_ = {.time_ns = time_ns}; }
+void ChangeDetector::BeginScan(uint64_t time_ns) {
+  time_ns_ = time_ns;
+  fingerprints_.clear();
+  open_entries_.assign(1, {});
+}
 
 void ChangeDetector::AddEntry(const std::string& path, const FileStatus& status) {
-  const bool has_new_status = ConvertToNs(status.change_time) > baseline_ns_;
-  if (status.type == FileType::kDirectory) {
-    // Any upload into a directory changes its status, so only another inode replaces it.
-    const uint64_t fingerprint = ComputeFingerprint(EncodeFields(path, status.inode));
-    scan_.fingerprints.push_back(fingerprint);
-    if (fingerprints_ && !std::ranges::binary_search(*fingerprints_, fingerprint) &&
-        (has_new_status || path.empty())) {
-      AddChange(path);
-    }
-  } else if (has_new_status &&
-             // A new hard link, as from a backup program, changes the status too.
-             (status.link_count <= 1 || GetModificationTimeNs(status) > baseline_ns_)) {
-    scan_.has_written_file = true;
-    AddChange(path);
-  } else {
-    scan_.has_unwritten_file = true;
+  while (open_entries_.size() > 1 && !GetRelativePath(path, open_entries_.back().path)) {
+    CloseEntry();
   }
+  // Any upload into a directory modifies it, so only another inode replaces it.
+  const bool is_directory = status.type == FileType::kDirectory;
+  const uint64_t fingerprint = ComputeFingerprint(
+      is_directory ? EncodeFields(path, status.inode)
+                   : EncodeFields(path, status.inode, status.mode, status.modification_time));
+  fingerprints_.push_back(fingerprint);
+  OpenEntry entry{path};
+  if (!old_fingerprints_) {
+    if (ConvertToNs(status.birth_time) > baseline_ns_ ||
+        (!is_directory && GetModificationTimeNs(status) > baseline_ns_)) {
+      entry.scope = ChangeScope::kEntries;
+    }
+  } else if (!std::ranges::binary_search(*old_fingerprints_, fingerprint) &&
+             // Some file systems number an inode anew whenever the kernel has dropped it.
+             (path.empty() || ConvertToNs(status.change_time) > baseline_ns_)) {
+    entry.scope = path.empty() ? ChangeScope::kTree : ChangeScope::kEntries;
+  }
+  if (entry.scope && status.type == FileType::kSymlink) {
+    entry.scope = ChangeScope::kTree;
+  }
+  entry.has_unwritten_file = !is_directory;
+  open_entries_.push_back(std::move(entry));
 }
 
-void ChangeDetector::AddChange(std::string path) {
-  while (SplitPath(path).size() > scan_.max_depth || path.size() > PathChange::kMaxPathSize) {
-    path = GetParentPath(path);
+void ChangeDetector::CloseEntry() {
+  OpenEntry entry = std::move(open_entries_.back());
+  open_entries_.pop_back();
+  if (!entry.scope && !entry.has_unwritten_file && entry.has_unlisted_change) {
+    entry.scope = ChangeScope::kEntries;
   }
-  for (std::string ancestor = path; !scan_.paths.contains(ancestor);
-       ancestor = GetParentPath(ancestor)) {
-    if (ancestor.empty()) {
-      scan_.paths.insert(path);
-      break;
+  if (entry.scope || entry.has_unlisted_change) {
+    // The changes of other directories need room too.
+    entry.changes.resize(entry.scope ? 0
+                                     : std::min(entry.changes.size(), PathChange::kMaxCount / 2));
+    entry.changes.insert(entry.changes.begin(),
+                         {entry.path, time_ns_, entry.scope.value_or(ChangeScope::kAdditions)});
+  }
+  OpenEntry& parent = open_entries_.back();
+  parent.has_unwritten_file |= entry.has_unwritten_file && !entry.scope;
+  for (PathChange& change : entry.changes) {
+    if (parent.changes.size() < PathChange::kMaxCount &&
+        change.path.size() <= PathChange::kMaxPathSize) {
+      parent.changes.push_back(std::move(change));
+    } else {
+      parent.has_unlisted_change = true;
     }
-  }
-  if (scan_.paths.size() <= PathChange::kMaxCount) {
-    return;
-  }
-  // The root would also cover the entries that nobody has written.
-  if (scan_.max_depth == 1) {
-    scan_.paths.erase(path);
-    return;
-  }
-  --scan_.max_depth;
-  for (const std::string& old_path : std::exchange(scan_.paths, {})) {
-    AddChange(old_path);
   }
 }
 
 ChangeList ChangeDetector::FinishScan() {
-  ChangeList changes;
-  for (const std::string& path : scan_.paths) {
-    changes.push_back({path, scan_.time_ns});
+  while (open_entries_.size() > 1) {
+    CloseEntry();
   }
-  if (scan_.has_written_file && !scan_.has_unwritten_file) {
-    changes.push_back({"", scan_.time_ns});
-  }
-  baseline_ns_ = scan_.time_ns;
-  std::ranges::sort(scan_.fingerprints);
-  fingerprints_ = std::move(scan_.fingerprints);
-  return MergeChanges(std::move(changes), {});
+  baseline_ns_ = time_ns_;
+  std::ranges::sort(fingerprints_);
+  old_fingerprints_ = std::exchange(fingerprints_, {});
+  return MergeChanges(std::move(open_entries_.front().changes), {});
 }
 
 }  // namespace vantage::transfer

@@ -8,8 +8,9 @@ namespace {
 
 constexpr uint64_t kBaselineNs = 100;
 constexpr uint64_t kScanTimeNs = 300;
+constexpr FileStatus kDirectory{.type = FileType::kDirectory};
 constexpr FileStatus kOldFile{.change_time = {0, 50}};
-constexpr FileStatus kWrittenFile{.change_time = {0, 200}};
+constexpr FileStatus kCreatedFile{.change_time = {0, 200}, .birth_time = {0, 200}};
 
 TEST(ChangeListTest, PathInsideACopyGetsOnlyItsOwnChanges) {
   const ChangeList changes = {{"tools", 4}, {"2/a", 3}, {"latest", 2}, {"2/b", 1}};
@@ -17,32 +18,38 @@ TEST(ChangeListTest, PathInsideACopyGetsOnlyItsOwnChanges) {
   EXPECT_EQ(SelectChanges(changes, "late", "late"), ChangeList());
 }
 
-TEST(ChangeDetectorTest, TooManyChangesNeverCoverAnotherChildOfTheRoot) {
-  for (const std::string_view prefix : {"", "3/data/"}) {
+TEST(ChangeDetectorTest, TooManyChangesNeverCoverAnUnwrittenFile) {
+  for (const bool has_unwritten_file : {false, true}) {
     ChangeDetector detector(kBaselineNs);
     detector.BeginScan(kScanTimeNs);
-    detector.AddEntry("latest", kOldFile);
+    detector.AddEntry("", kDirectory);
+    detector.AddEntry("assets", kDirectory);
     for (size_t index = 0; index < 2 * PathChange::kMaxCount; ++index) {
-      detector.AddEntry(fmt::format("{}{}", prefix, index), kWrittenFile);
+      detector.AddEntry(fmt::format("assets/{}", index), kCreatedFile);
     }
+    detector.AddEntry("assets/hero", has_unwritten_file ? kOldFile : kCreatedFile);
+    detector.AddEntry("latest", kOldFile);
     const ChangeList changes = detector.FinishScan();
-    EXPECT_EQ(changes.size(), prefix.empty() ? PathChange::kMaxCount : 1);
-    EXPECT_EQ(FindChangeTime(changes, fmt::format("{}0", prefix)), kScanTimeNs);
-    EXPECT_EQ(FindChangeTime(changes, "latest"), 0);
+    EXPECT_EQ(FindChangeTime(changes, "assets/127", ChangeScope::kAdditions), kScanTimeNs);
+    EXPECT_EQ(FindChangeTime(changes, "assets/hero", ChangeScope::kEntries),
+              has_unwritten_file ? 0 : kScanTimeNs);
+    EXPECT_EQ(FindChangeTime(changes, "assets", ChangeScope::kTree), 0);
+    EXPECT_EQ(FindChangeTime(changes, "latest", ChangeScope::kEntries), 0);
   }
 }
 
-TEST(ChangeDetectorTest, DirectoryChangesOnlyWithItsInodeAndAFileNotWithANewLink) {
+TEST(ChangeDetectorTest, NewStatusCountsOnlyWithAnotherInodeOrMode) {
   ChangeDetector detector(kBaselineNs);
-  for (const uint64_t inode : {1, 2}) {
+  for (const uint16_t number : {1, 2}) {
     detector.BeginScan(kBaselineNs);
-    FileStatus status{.type = FileType::kDirectory, .change_time = {0, 200}};
-    detector.AddEntry("kept", status);
-    status.inode = inode;
-    detector.AddEntry("replaced", status);
-    detector.AddEntry("linked", {.change_time = {0, 200}, .link_count = 2});
-    EXPECT_EQ(detector.FinishScan(),
-              (inode == 1 ? ChangeList() : ChangeList{{"replaced", kBaselineNs}}));
+    detector.AddEntry("", {.type = FileType::kDirectory, .change_time = {0, 200}});
+    detector.AddEntry("chmod", {.mode = number, .change_time = {0, 200}});
+    detector.AddEntry("chown", {.change_time = {0, 200}, .owner_id = number});
+    detector.AddEntry("replaced",
+                      {.type = FileType::kDirectory, .change_time = {0, 200}, .inode = number});
+    const ChangeList expected = {{"chmod", kBaselineNs, ChangeScope::kEntries},
+                                 {"replaced", kBaselineNs, ChangeScope::kEntries}};
+    EXPECT_EQ(detector.FinishScan(), number == 1 ? ChangeList() : expected);
   }
 }
 

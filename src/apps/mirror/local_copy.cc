@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "file_system/native_file_system.h"
 #include "io/durable_file.h"
+#include "mirror/restore_check.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/file_operations.h"
 #include "transfer/marker.h"
@@ -17,6 +18,8 @@ namespace vantage::transfer {
 namespace {
 
 constexpr size_t kMaxStorageCount = 256;
+constexpr std::string_view kEntriesSuffix = ".entries";
+constexpr size_t kMaxEntriesFileSize = size_t{1} << 30;
 constexpr const char* kRecordAttributeName = "vantage.publication";
 
 // True if `actual`, at `path` in `base`, has the attributes that a transfer of `expected` leaves.
@@ -181,11 +184,34 @@ bool LocalCopy::Matches(const SourceIdentity& identity, EmptinessMarkers markers
           (*actual == *stored || StoreRecord(*actual)));
 }
 
-Result<Manifest> LocalCopy::ListEntries() {
+// The file has the version, and then the table. Without it, an edit can only refuse an update.
+void LocalCopy::StoreEntries(const Version& version, const Manifest& manifest) const {
+  static_cast<void>(DescribeEntries(manifest, /*has_modes=*/true)
+                        .and_then(&SnapshotTable::Encode)
+                        .and_then([&](Bytes content) {
+                          content.insert(content.begin(), version.begin(), version.end());
+                          return WriteDurableFile(
+                              GetMirrorRecordPath(mirror_, state_directory_, kEntriesSuffix),
+                              content, ExistingFile::kReplace);
+                        }));
+}
+
+Result<SnapshotTable> LocalCopy::LoadEntries(const Version& version) {
+  const Bytes content =
+      ReadBoundedFile(GetMirrorRecordPath(mirror_, state_directory_, kEntriesSuffix),
+                      kMaxEntriesFileSize)
+          .value_or(Bytes());
+  ByteReader reader(content);
+  if (SnapshotTable table;
+      reader.ReadArray<sizeof(Version)>() == version && table.Decode(reader.ReadRemaining())) {
+    return table;
+  }
+  if (IsMissingPath(mirror_.path) || IsCopyEmpty(mirror_) == true) {
+    return SnapshotTable();
+  }
   Record record;
-  return IsMissingPath(mirror_.path) || IsCopyEmpty(mirror_) == true
-             ? Manifest()
-             : HashCopy(record, EmptinessMarkers::kIgnore);
+  ASSIGN_OR_RETURN(const Manifest entries, HashCopy(record, EmptinessMarkers::kIgnore));
+  return DescribeEntries(entries, /*has_modes=*/false);
 }
 
 std::optional<Publication> LocalCopy::DescribeContent() {

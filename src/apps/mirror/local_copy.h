@@ -7,6 +7,7 @@
 #include "mirror/source_state.h"
 #include "transfer/fill_record.h"
 #include "transfer/source.h"
+#include "transfer/stored_format.h"
 
 namespace vantage::transfer {
 
@@ -38,8 +39,10 @@ class LocalCopy {
   bool MayMatch(const SourceIdentity& identity) const;
   bool Matches(const SourceIdentity& identity,
                EmptinessMarkers markers = EmptinessMarkers::kRefuse);
-  // Hashes the copy. The result is empty if that is missing.
-  Result<Manifest> ListEntries();
+  // Keeps DescribeEntries() of what an update has committed, whatever edits the copy gets later.
+  void StoreEntries(const Version& version, const Manifest& manifest) const;
+  // Returns that for `version`, or else the present entries of the copy.
+  Result<SnapshotTable> LoadEntries(const Version& version);
   // Returns the version and the times of a copy whose origin is unknown, or nothing if it is empty.
   std::optional<Publication> DescribeContent();
   // Call it after a transfer has committed `manifest` without failures. Records nothing if another

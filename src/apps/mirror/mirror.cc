@@ -93,6 +93,15 @@ Error Mirror::FollowAnyNode() {
         SourceWatch::Run(*client, node, mirror_, stop_.get_token(),
                          [&](SourceWatch& watch) { return FollowNode(*client, watch); });
     survey_.ForgetOffer(node);
+    // An origin that denies this member but still lists the share has not left it.
+    if (mirror_.from.IsAnycast() && status.error().code == ErrorCode::kDenied &&
+        tracker_.IsOrigin(node) &&
+        std::ranges::count(
+            ListShareOffices(*client, mirror_.from.share).value_or(std::vector<std::string>()),
+            node) != 0) {
+      tracker_.RecordContact();
+    }
+    tracker_.StoreContactTime();
     if (!first_error || status.error().code == ErrorCode::kConflict) {
       first_error = status.error();
     }
@@ -118,8 +127,14 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
   if (checked_identity_ && copy_.MayMatch(*checked_identity_)) {
     checked_identity_.reset();
   }
+  bool has_contact = false;
   for (Duration timeout{};; timeout = kTickInterval) {
-    RETURN_IF_ERROR(watch.Poll(timeout));
+    const Result<> poll_status = watch.Poll(timeout);
+    // The origin was there until the end of its stream.
+    if (std::exchange(has_contact, false)) {
+      tracker_.RecordContact();
+    }
+    RETURN_IF_ERROR(poll_status);
     if (ReadMonotonicClock() >= review_time_) {
       ReviewCopy();
     }
@@ -128,6 +143,7 @@ Result<> Mirror::FollowNode(client::Client& client, SourceWatch& watch) {
       continue;
     }
     const Result<Publication> next = SelectPublication(watch, queries);
+    has_contact = next && !state.is_stale && next->origin_node == state.publication->origin_node;
     if (!next) {
       RETURN_IF_ERROR(list_nodes() != std::vector{node} ? tl::unexpected(next.error())
                                                         : Result<>());
@@ -336,6 +352,7 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
     const Result<> failures = CheckFailures(transferred.summary);
     // The source can have changed since `identity` was sent. Its next state then differs too.
     const SourceIdentity committed{transferred.version, identity.attribute_digest};
+    copy_.StoreEntries(transferred.version, transferred.manifest.value());
     RETURN_IF_ERROR(tracker_.RecordCommit(committed, /*has_failures=*/!failures));
     RETURN_IF_ERROR(RecordFill(storage, transferred.manifest.value().GetUnavailablePath()
                                             ? FillKind::kDeletionsPending

@@ -79,6 +79,8 @@ void PublicationHistory::EvictOldestFile() const {
 
 Publication AppendPublication(const std::optional<Publication>& latest, Publication scanned) {
   if (!latest) {
+    scanned.history_start_time_ns =
+        std::max(scanned.discovery_time_ns, scanned.discovery_epoch.last_scan_time_ns);
     return scanned;
   }
   // A backup keeps the times, or rounds them down.
@@ -88,8 +90,14 @@ Publication AppendPublication(const std::optional<Publication>& latest, Publicat
     unchanged.reset_time_ns = std::max(latest->reset_time_ns, scanned.reset_time_ns);
     return unchanged;
   }
-  scanned.changes = MergeChanges(std::move(scanned.changes), latest->changes);
+  // A change from a clock that was ahead would hide the later ones.
+  ChangeList old_changes = latest->changes;
+  std::erase_if(old_changes, [&](const PathChange& change) {
+    return change.time_ns > scanned.discovery_epoch.last_scan_time_ns;
+  });
+  scanned.changes = MergeChanges(std::move(scanned.changes), old_changes);
   scanned.reset_time_ns = std::max(latest->reset_time_ns, scanned.reset_time_ns);
+  scanned.history_start_time_ns = latest->history_start_time_ns;
   scanned.ancestors = latest->ancestors;
   // Repetitions of one version must not displace the others.
   if (scanned.ancestors.empty() || scanned.ancestors.back() != latest->identity.version) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "transfer/fill_record.h"
 
 namespace vantage::transfer {
 namespace {
@@ -42,16 +43,23 @@ bool HasSameOrigin(const Publication& first, const Publication& second) {
   return first.origin_node == second.origin_node && first.origin_path == second.origin_path;
 }
 
-// True if the origin of both has lost one of them, and one wall clock has set their times.
-bool HaveDiverged(const Publication& first, const Publication& second, uint64_t now_ns) {
-  const uint64_t limit_ns = now_ns + kMaxClockError.count();
-  return HasSameOrigin(first, second) && !first.Follows(second) && !second.Follows(first) &&
-         (first.scan_time_ns > limit_ns) == (second.scan_time_ns > limit_ns);
+bool IsInFuture(const Publication& publication, uint64_t now_ns) {
+  return publication.scan_time_ns > now_ns + kMaxClockError.count();
+}
+
+// True if the origin of both has lost one of them, and a write can have a time after `current`.
+bool HaveDiverged(const Publication& current, const Publication& offered, uint64_t now_ns) {
+  return HasSameOrigin(current, offered) && !current.Follows(offered) &&
+         !offered.Follows(current) && (!IsInFuture(current, now_ns) || IsInFuture(offered, now_ns));
 }
 
 // What `offered` has from before this time can be from a backup that is older than `current`.
 uint64_t GetDivergenceTime(const Publication& current, const Publication& offered) {
-  return std::max(current.scan_time_ns, offered.reset_time_ns);
+  // A reinstalled origin finds an old build anew, possibly with the times of its restoration.
+  const bool is_old_build = CountAlternations(current, offered.identity.version) > 1 &&
+                            (offered.storage_id ^ current.storage_id) > SourceStorage::kVerifiedBit;
+  return std::max({current.scan_time_ns, offered.reset_time_ns,
+                   is_old_build ? offered.history_start_time_ns : 0});
 }
 
 // True if anything in `offered`, whose origin has lost `current`, is more recent than that.
@@ -59,12 +67,13 @@ bool HasLaterWrite(const Publication& current, const Publication& offered,
                    const OrderContext& context) {
   const uint64_t time_ns = GetDivergenceTime(current, offered);
   const auto is_later = [&](const PathChange& change) { return change.time_ns > time_ns; };
-  // A deletion leaves no time, and a reinstalled origin discovers an old build anew.
-  const bool may_have_deletion =
-      offered.discovery_time_ns > time_ns &&
-      (!offered.ancestors.empty() || CountAlternations(current, offered.identity.version) == 1);
-  return offered.change_time_ns > time_ns || std::ranges::any_of(offered.changes, is_later) ||
-         (context.trusts_restored_origin && may_have_deletion);
+  // Whatever its times say, the origin had this publication before the copy's.
+  const bool is_old_publication =
+      offered.discovery_epoch.id != 0 && current.FollowsEpoch(offered.discovery_epoch);
+  // A deletion leaves no time but that of its discovery.
+  return !is_old_publication &&
+         (offered.change_time_ns > time_ns || std::ranges::any_of(offered.changes, is_later) ||
+          (context.trusts_restored_origin && offered.discovery_time_ns > time_ns));
 }
 
 // A process that is resumed from a snapshot of its memory continues its epoch if no clock shows
@@ -78,17 +87,21 @@ bool HasForgotten(const Publication& current, const Publication& offered) {
 
 bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
                        const OrderContext& context) {
+  const size_t current_count = CountAlternations(current, offered.identity.version);
+  const size_t offered_count = CountAlternations(offered, current.identity.version);
+  const bool may_be_later = offered_count > current_count || current_count == 1;
   if (HaveDiverged(current, offered, context.now_ns)) {
-    return HasLaterWrite(current, offered, context);
+    // A clock that is ahead also makes the writes of a lost state look recent.
+    return HasLaterWrite(current, offered, context) &&
+           (may_be_later ||
+            IsInFuture(offered, context.now_ns) == IsInFuture(current, context.now_ns));
   }
   if (HasSameOrigin(current, offered) && (current.epoch_id != 0 || offered.epoch_id != 0) &&
       (offered.Follows(current) || current.Follows(offered))) {
     return offered.Follows(current) && !HasForgotten(current, offered);
   }
-  const size_t current_count = CountAlternations(current, offered.identity.version);
-  const size_t offered_count = CountAlternations(offered, current.identity.version);
   if (context.has_named_source) {
-    return !HasSameOrigin(current, offered) || offered_count > current_count || current_count == 1;
+    return !HasSameOrigin(current, offered) || may_be_later;
   }
   if (offered.identity.version == current.identity.version) {
     return !IsRepeated(current) || IsRepeated(offered);
@@ -102,10 +115,14 @@ bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
   if (offered.change_time_ns <= current.change_time_ns) {
     return false;
   }
+  // Only what was published after the origin had left can be a rollback, and no late upload.
+  if (context.has_origin_retired && offered.change_time_ns > context.origin_contact_time_ns) {
+    return true;
+  }
   // If neither origin has had the other's version, only the files can tell.
-  return context.has_origin_retired ||
-         (current_count == 1 && !context.has_witness_of_reverse_order &&
-          offered.file_time_ns > current.file_time_ns);
+  return current_count == 1 && !context.has_witness_of_reverse_order &&
+         (offered.file_time_ns > current.file_time_ns ||
+          (offered.file_time_ns == current.file_time_ns && context.has_origin_retired));
 }
 
 // Adds the versions and the epochs of `current` that the origin of `successor` has missed or
@@ -157,7 +174,8 @@ std::optional<uint64_t> GetRequiredWriteTime(const Publication& current, const P
                                              const OrderContext& context) {
   const uint64_t time_ns = GetDivergenceTime(current, offered);
   return offered.identity != current.identity && HaveDiverged(current, offered, context.now_ns) &&
-                 !context.trusts_restored_origin && FindChangeTime(offered.changes, "") <= time_ns
+                 !context.trusts_restored_origin &&
+                 FindChangeTime(offered.changes, "", ChangeScope::kTree) <= time_ns
              ? std::optional(time_ns)
              : std::nullopt;
 }

@@ -15,7 +15,8 @@ struct OrderContext {
   bool trusts_restored_origin = false;
   // Some office has had the offered version before the copy's, and not since.
   bool has_witness_of_reverse_order = false;
-  // Since 1970.
+  // When that origin was last seen to publish the path. Both times count from 1970.
+  uint64_t origin_contact_time_ns = 0;
   uint64_t now_ns = 0;
 };
 

@@ -79,6 +79,8 @@ TEST(PublicationOrderTest, LaterEpochFollowsOnlyWhatItsClockHasKept) {
   const Publication restored = Restart(old, current.scan_time_ns - 1);
   EXPECT_FALSE(IsTaken(current, restored));
   EXPECT_FALSE(IsTaken(current, Restart(restored, kNowNs)));
+  EXPECT_FALSE(ComputeSuccessor(current, Restart(restored, kNowNs, kFutureNs),
+                                {.has_named_source = true, .now_ns = kNowNs}));
   EXPECT_FALSE(
       ComputeSuccessor(current, restored, {.trusts_restored_origin = true, .now_ns = kNowNs}));
 }
@@ -95,6 +97,10 @@ TEST(PublicationOrderTest, OriginThatHasLostTheCopyNeedsLaterWrites) {
   EXPECT_FALSE(GetRequiredWriteTime(current, offered, {.now_ns = kNowNs}));
   // The lost state, from an office that still has it.
   EXPECT_FALSE(IsTaken(offered, current));
+  // The change is from a clock that was ahead.
+  offered.discovery_epoch = {1, 11};
+  EXPECT_FALSE(IsTaken(current, offered));
+  offered.discovery_epoch = {};
   offered.reset_time_ns = 200;
   EXPECT_FALSE(IsTaken(current, offered));
 }
@@ -173,10 +179,10 @@ TEST(PublicationOrderTest, WrongClockAtAnOriginBarsNoLaterBuild) {
 }
 
 TEST(PublicationOrderTest, OldBuildAtAReinstalledOriginIsNoRollback) {
-  Publication restored = Publish("london", "1");
+  Publication restored = Publish("london", "1", 200);
   Publication republished = Publish("london", "11", 200);
+  restored.storage_id = republished.storage_id = 3;
   restored.epoch_id = republished.epoch_id = 2;
-  restored.scan_time_ns = restored.discovery_time_ns = 201;
   EXPECT_FALSE(ComputeSuccessor(Publish("london", "12"), restored,
                                 {.trusts_restored_origin = true, .now_ns = kNowNs}));
   EXPECT_FALSE(IsTaken(Publish("london", "12"), restored));
@@ -184,12 +190,15 @@ TEST(PublicationOrderTest, OldBuildAtAReinstalledOriginIsNoRollback) {
 }
 
 TEST(PublicationOrderTest, RetiredOriginYieldsToALaterPublicationWithFixedTimes) {
-  const OrderContext context{.has_origin_retired = true, .now_ns = kNowNs};
+  OrderContext context{.has_origin_retired = true, .now_ns = kNowNs};
   const Publication current = Publish("london", "12");
   EXPECT_TRUE(ComputeSuccessor(current, Publish("paris", "3", 200), context));
   EXPECT_FALSE(ComputeSuccessor(current, Publish("paris", "3"), context));
   EXPECT_TRUE(ComputeSuccessor(current, Publish("paris", "1", 200), context));
   EXPECT_FALSE(ComputeSuccessor(current, Publish("paris", "1"), context));
+  context.origin_contact_time_ns = 300;
+  EXPECT_TRUE(ComputeSuccessor(current, Publish("paris", "3", 200), context));
+  EXPECT_FALSE(ComputeSuccessor(current, Publish("paris", "1", 200), context));
 }
 
 TEST(ScanClockTest, RestartAndClockStepFollowOnlyTheTimesBeforeThem) {
@@ -206,7 +215,7 @@ TEST(ScanClockTest, RestartAndClockStepFollowOnlyTheTimesBeforeThem) {
   const Publication first = scan(clock, kHourNs);
   // What the process announced after a snapshot of its memory.
   Publication lost = first;
-  ++lost.scan_time_ns;
+  lost.scan_time_ns += 2;
   const Publication resumed = scan(clock, 2 * kHourNs);
   ScanClock next_clock(directory / "share");
   const Publication restarted = scan(next_clock, /*wall_time_ns=*/1);

@@ -3,24 +3,35 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "io/durable_file.h"
 #include "io/system.h"
 #include "mirror/publication_order.h"
 #include "mirror/restore_check.h"
+#include "transfer/field_codec.h"
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
 
-// A check of the entries makes the source send its manifest. Unless the offer changes, only an edit
-// of the copy can give it another result.
+// A check of the entries makes the source send its manifest. Its result seldom changes unless the
+// offer does.
 constexpr int kEntryCheckIntervalFactor = 100;
 constexpr Duration kMinEntryCheckInterval = 1min;
 constexpr Duration kEntryCheckRetryDelay = 5s;
+constexpr std::string_view kContactSuffix = ".contact";
+constexpr uint64_t kContactStoreIntervalNs = 1h / 1ns;
 
 }  // namespace
 
 Result<> PublicationTracker::Load() {
   overtaken_update_.reset();
+  if (contact_time_ns_ == 0) {
+    const Bytes content =
+        ReadBoundedFile(GetMirrorRecordPath(mirror_, state_directory_, kContactSuffix),
+                        sizeof(uint64_t))
+            .value_or(Bytes());
+    contact_time_ns_ = stored_contact_time_ns_ = DecodeFields<uint64_t>(content).value_or(0);
+  }
   ASSIGN_OR_RETURN(const PublicationRecord stored,
                    PublicationRecord::Load(mirror_, state_directory_));
   if (stored == record_ && stored.source_path == source_path_ && !stored.is_restored) {
@@ -77,6 +88,7 @@ Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
                        .has_witness_of_reverse_order =
                            offered.origin_node != current->origin_node &&
                            std::ranges::any_of(queries.get_other_offers(), has_seen_reverse_order),
+                       .origin_contact_time_ns = contact_time_ns_,
                        .now_ns = ReadWallClockNs()};
   if (std::optional<Publication> successor = ComputeSuccessor(*current, offered, context)) {
     const std::optional<uint64_t> time_ns = GetRequiredWriteTime(*current, offered, context);
@@ -119,10 +131,11 @@ Result<> PublicationTracker::CheckEntries(const std::string& node, const Publica
       check.changes == offered.changes && check.time_ns == time_ns) {
     return check.status;
   }
+  const Version& copy_version = record_.GetUpperBound()->identity.version;
   const auto find_entry = [&]() -> Result<std::optional<std::string>> {
     ASSIGN_OR_RETURN(const DeletionGuard guard, copy_.SelectDeletionGuard(offered.GetStorage()));
     ASSIGN_OR_RETURN(const Manifest source, queries.fetch_manifest(offered.identity.version));
-    ASSIGN_OR_RETURN(const Manifest entries, copy_.ListEntries());
+    ASSIGN_OR_RETURN(const SnapshotTable entries, copy_.LoadEntries(copy_version));
     // The update itself refuses the deletions of new storage.
     return FindUnpublishedEntry(
         entries, source, offered, time_ns,
@@ -153,6 +166,23 @@ bool PublicationTracker::IsUnanimous(const Version& version,
     const auto offer = offered_versions_.find(node);
     return offer != offered_versions_.end() && offer->second == version;
   });
+}
+
+void PublicationTracker::RecordContact() {
+  contact_time_ns_ = ReadWallClockNs();
+  if (contact_time_ns_ - stored_contact_time_ns_ >= kContactStoreIntervalNs) {
+    StoreContactTime();
+  }
+}
+
+// Only an `any:` mirror compares two origins. A lost time only trusts a retirement more.
+void PublicationTracker::StoreContactTime() {
+  if (std::exchange(stored_contact_time_ns_, contact_time_ns_) != contact_time_ns_ &&
+      mirror_.from.IsAnycast()) {
+    static_cast<void>(
+        WriteDurableFile(GetMirrorRecordPath(mirror_, state_directory_, kContactSuffix),
+                         EncodeFields(contact_time_ns_), ExistingFile::kReplace));
+  }
 }
 
 Result<> PublicationTracker::BeginUpdate(const Publication& next) {

@@ -37,6 +37,14 @@ class PublicationTracker {
   Result<Publication> SelectSuccessor(const std::string& node, const Publication& offered,
                                       const Queries& queries);
 
+  bool IsOrigin(const std::string& node) const {
+    return record_.publication && record_.publication->origin_node == node;
+  }
+  // Notes that the origin of the copy still publishes the path. It is stored hourly, and by
+  // StoreContactTime().
+  void RecordContact();
+  void StoreContactTime();
+
   // These take a result of SelectSuccessor().
   Result<> BeginUpdate(const Publication& next);
   Result<> RecordCopy(const Publication& next);
@@ -75,6 +83,9 @@ class PublicationTracker {
   const std::string source_path_ = JoinPath(mirror_.from.share, NormalizePath(mirror_.from.path));
   PublicationRecord record_;
   bool has_diverged_update_ = false;
+  // As OrderContext::origin_contact_time_ns, and as its file has it.
+  uint64_t contact_time_ns_ = 0;
+  uint64_t stored_contact_time_ns_ = 0;
   // That of an update which has got a later version. Its node announces it until the next scan,
   // without lagging.
   std::optional<Publication> overtaken_update_;

@@ -1,13 +1,18 @@
 #pragma once
 
 #include "mirror/source_state.h"
+#include "transfer/stored_format.h"
 
 namespace vantage::transfer {
 
-// Returns the path of an entry in which `source`, the manifest of `offered`, differs from `copy`
-// although nobody has written it after `time_ns`. An entry that only `copy` has counts only with
-// `checks_deletions`.
-Result<std::optional<std::string>> FindUnpublishedEntry(const Manifest& copy,
+// Returns the type and digest of each file and symlink, and with `has_modes` the files' modes.
+Result<SnapshotTable> DescribeEntries(const Manifest& manifest, bool has_modes);
+
+// Returns the path of an entry in which `source`, the manifest of `offered`, differs from `copy`, a
+// result of DescribeEntries(), although nobody has written it after `time_ns`. With
+// `checks_deletions`, that includes each entry that only `copy` has, because a deletion has no
+// time.
+Result<std::optional<std::string>> FindUnpublishedEntry(const SnapshotTable& copy,
                                                         const Manifest& source,
                                                         const Publication& offered,
                                                         uint64_t time_ns, bool checks_deletions);

@@ -40,7 +40,12 @@ ScanClock::ScanClock(std::filesystem::path path)
   const auto stored = ReadFields<StoredState>(reader);
   const bool is_intact = file.content == stored.Encode();
   if (is_intact) {
-    earlier_epochs_ = MergeEpochs(stored.earlier_epochs, {stored.epoch});
+    // A mirror records what it has fetched ahead of a scan just after the last scan time.
+    Epoch last = stored.epoch;
+    if (last.last_scan_time_ns != 0 && file.origin == FileOrigin::kOriginal) {
+      ++last.last_scan_time_ns;
+    }
+    earlier_epochs_ = MergeEpochs(stored.earlier_epochs, {last});
     restore_time_ns_ = stored.restore_time_ns;
   }
   if (!is_intact || file.origin != FileOrigin::kOriginal) {
@@ -53,12 +58,12 @@ uint64_t ScanClock::ReserveTime(uint64_t wall_time_ns, Instant now) {
   const std::lock_guard lock(mutex_);
   const Duration lead = std::chrono::nanoseconds(wall_time_ns) - now.time_since_epoch();
   if (lead > std::exchange(wall_clock_lead_, lead).value_or(lead) + kMinClockStep) {
-    const Epoch ended{std::exchange(epoch_id_, DrawEpochId()), reserved_time_ns_};
+    const Epoch ended{std::exchange(epoch_id_, DrawEpochId()), ++reserved_time_ns_};
     earlier_epochs_ = MergeEpochs(std::move(earlier_epochs_), {ended});
     own_epochs_ = MergeEpochs(std::move(own_epochs_), {ended});
     StoreState();
   }
-  return reserved_time_ns_ = std::max(reserved_time_ns_ + 1, wall_time_ns);
+  return reserved_time_ns_ = std::max(reserved_time_ns_ + 2, wall_time_ns);
 }
 
 void ScanClock::SetScanTime(uint64_t time_ns, Publication& publication) const {

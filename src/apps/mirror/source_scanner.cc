@@ -174,6 +174,9 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
 Result<> SourceScanner::RecordScan(const Source& source, const SourceSnapshot& snapshot,
                                    const ScanTimes& times, const std::stop_token& stop) {
   ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, snapshot, times.wall_time_ns));
+  Publication position;
+  clock_->SetScanTime(times.reserved_time_ns, position);
+  scanned.discovery_epoch = {position.epoch_id, position.scan_time_ns};
   const uint64_t restore_time_ns = clock_->GetRestoreTime();
   if (publication_ && scanned.identity == publication_->identity &&
       scanned.change_time_ns > publication_->change_time_ns &&
@@ -283,11 +286,13 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
     local.change_time_ns = std::max(local.change_time_ns, forwarded->change_time_ns);
   }
   local.earlier_epochs = forwarded->earlier_epochs;
+  local.discovery_epoch = forwarded->discovery_epoch;
   local.changes =
       SelectChanges(forwarded->changes, inner_path,
                     GetRelativePath(resolved_path_, mirror_->path).value_or(inner_path));
   local.changes = MergeChanges(std::move(local.changes), {{"", symlink_time_ns_}});
   local.reset_time_ns = forwarded->reset_time_ns;
+  local.history_start_time_ns = forwarded->history_start_time_ns;
   local.accumulating_copy_id = accumulating_copy_id;
   local.epoch_id = forwarded->epoch_id;
   local.scan_time_ns = forwarded->scan_time_ns;

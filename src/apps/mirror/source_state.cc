@@ -37,7 +37,8 @@ bool Publication::IsValid() const {
          ancestors.size() <= kMaxAncestorCount && earlier_epochs.size() <= Epoch::kMaxCount &&
          changes.size() <= PathChange::kMaxCount &&
          std::ranges::all_of(changes, [](const PathChange& change) {
-           return change.path.size() <= PathChange::kMaxPathSize;
+           return change.path.size() <= PathChange::kMaxPathSize &&
+                  change.scope <= ChangeScope::kTree;
          });
 }
 
@@ -47,17 +48,20 @@ SourceStorage Publication::GetStorage() const {
 }
 
 bool Publication::Follows(const Publication& other) const {
-  if (other.epoch_id == epoch_id || other.epoch_id == 0) {
-    return other.scan_time_ns <= scan_time_ns;
+  const bool has_dropped_epoch =
+      earlier_epochs.size() == Epoch::kMaxCount && other.epoch_id != epoch_id &&
+      other.scan_time_ns < earlier_epochs.front().last_scan_time_ns &&
+      std::ranges::count(earlier_epochs, other.epoch_id, &Epoch::id) == 0;
+  return has_dropped_epoch ? other.scan_time_ns < discovery_time_ns
+                           : FollowsEpoch({other.epoch_id, other.scan_time_ns});
+}
+
+bool Publication::FollowsEpoch(const Epoch& epoch) const {
+  if (epoch.id == epoch_id || epoch.id == 0) {
+    return epoch.last_scan_time_ns <= scan_time_ns;
   }
-  const auto epoch = std::ranges::find(earlier_epochs, other.epoch_id, &Epoch::id);
-  if (epoch != earlier_epochs.end()) {
-    return other.scan_time_ns <= epoch->last_scan_time_ns;
-  }
-  // The list has dropped that epoch.
-  return earlier_epochs.size() == Epoch::kMaxCount &&
-         other.scan_time_ns < earlier_epochs.front().last_scan_time_ns &&
-         other.scan_time_ns < discovery_time_ns;
+  const auto known = std::ranges::find(earlier_epochs, epoch.id, &Epoch::id);
+  return known != earlier_epochs.end() && epoch.last_scan_time_ns <= known->last_scan_time_ns;
 }
 
 void Publication::IncludeTimes(const FileStatus& status) {

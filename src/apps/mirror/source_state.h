@@ -64,9 +64,13 @@ struct Publication {
   // This state follows those of the origin up to these scan times. A mirror adds the ones that the
   // origin has lost, once it has accepted the origin's state in their place.
   std::vector<Epoch> earlier_epochs;
+  // Ends with the scan that first found this publication. Zero if that is unknown.
+  Epoch discovery_epoch;
   ChangeList changes;
   // A restore may have set the modification times up to this.
   uint64_t reset_time_ns = 0;
+  // When the origin's history began, which says nothing about the age of its first state.
+  uint64_t history_start_time_ns = 0;
   // Names the copy of the nearest office that passes this on and has no `delete`, or is zero.
   // Whatever that copy lacks later under the same ID, the office's owner has deleted.
   uint64_t accumulating_copy_id = 0;
@@ -87,6 +91,8 @@ struct Publication {
   SourceStorage GetStorage() const;
   // True if the origin of both had the state of `other` at or before this one.
   bool Follows(const Publication& other) const;
+  // The same for the last scan time of `epoch`.
+  bool FollowsEpoch(const Epoch& epoch) const;
   // Raises the times to those of an entry of the source.
   void IncludeTimes(const FileStatus& status);
   void DropOldestAncestors();

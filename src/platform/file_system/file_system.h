@@ -32,6 +32,8 @@ struct FileStatus {
   uint64_t size = 0;
   FileTime modification_time;
   FileTime change_time;
+  // Zero if the file system does not report it.
+  FileTime birth_time;
   uint64_t device = 0;
   uint64_t inode = 0;
   // Differs for a bind mount of one device. Valid for one boot.
@@ -191,10 +193,9 @@ class Directory : public FileHandle {
   // Fails if it is known that this process cannot open entries here or, with `includes_writing`,
   // create them.
   virtual Result<> CheckAccess(bool /*includes_writing*/) const { return {}; }
-  // These two leave no trace in the directory. The first writes nothing, and only blocks while the
-  // file system is frozen. The second syncs one block of an unnamed file, where that is possible.
-  virtual void WaitUntilThawed() const {}
-  virtual Result<> WriteProbe() const { return {}; }
+  // Blocks while the file system is frozen, without keeping this process from exiting. With
+  // `writes_block`, it also syncs one block of an unnamed file, where that is possible.
+  virtual Result<> ProbeWrites(bool /*writes_block*/) const { return {}; }
   // An extended attribute in the namespace "user.". Windows and some file systems store none. A
   // missing one reads as empty. A write is not synced, and removes the attribute if it fails.
   virtual Bytes ReadAttribute(const std::string& /*name*/) const { return {}; }

@@ -36,6 +36,7 @@
 #include "file_system/activity.h"
 #include "file_system/file_errors.h"
 #include "file_system/linux/hidden_name_index.h"
+#include "file_system/linux/write_probe_process.h"
 
 namespace vantage::transfer {
 namespace {
@@ -58,23 +59,27 @@ Result<FileStatus> ReadStatus(const FileHandle& handle, int descriptor, const st
   // A network or FUSE file system would otherwise answer from its cache.
   const int result =
       statx(descriptor, name.c_str(), AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC,
-            STATX_BASIC_STATS | STATX_MNT_ID | kUniqueMountIdMask, &status);
+            STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID | kUniqueMountIdMask, &status);
   if (result == 0 && (status.stx_mask & (STATX_MNT_ID | kUniqueMountIdMask)) == 0) {
     return MakeError(ErrorCode::kIo, "file transfer needs Linux 5.8 or later, for mount IDs");
   }
   return CheckCall(result == 0, "inspect", handle, name).map([&] {
     FileType type = S_ISREG(status.stx_mode) ? FileType::kFile : FileType::kSpecial;
     type = S_ISDIR(status.stx_mode) ? FileType::kDirectory : type;
-    return FileStatus{.type = S_ISLNK(status.stx_mode) ? FileType::kSymlink : type,
-                      .mode = static_cast<uint16_t>(status.stx_mode & ALLPERMS),
-                      .size = status.stx_size,
-                      .modification_time = {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec},
-                      .change_time = {status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec},
-                      .device = makedev(status.stx_dev_major, status.stx_dev_minor),
-                      .inode = status.stx_ino,
-                      .mount_id = status.stx_mnt_id,
-                      .link_count = status.stx_nlink,
-                      .owner_id = status.stx_uid};
+    return FileStatus{
+        .type = S_ISLNK(status.stx_mode) ? FileType::kSymlink : type,
+        .mode = static_cast<uint16_t>(status.stx_mode & ALLPERMS),
+        .size = status.stx_size,
+        .modification_time = {status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec},
+        .change_time = {status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec},
+        .birth_time = (status.stx_mask & STATX_BTIME) != 0
+                          ? FileTime{status.stx_btime.tv_sec, status.stx_btime.tv_nsec}
+                          : FileTime(),
+        .device = makedev(status.stx_dev_major, status.stx_dev_minor),
+        .inode = status.stx_ino,
+        .mount_id = status.stx_mnt_id,
+        .link_count = status.stx_nlink,
+        .owner_id = status.stx_uid};
   });
 }
 
@@ -500,20 +505,9 @@ class PosixDirectory final : public PosixHandle<Directory> {
         includes_writing ? "write to" : "open", *this);
   }
 
-  // The kernel takes write access to the mount before it finds that the name is too long.
-  void WaitUntilThawed() const override {
-    static const std::string kImpossibleName(PATH_MAX / 2, 'x');
-    static_cast<void>(unlinkat(GetDescriptor(), kImpossibleName.c_str(), 0));
-  }
-
-  Result<> WriteProbe() const override {
-    const Descriptor file(openat(GetDescriptor(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
-    // A smaller file can fit into its inode.
-    const std::array<uint8_t, 4096> block{};
-    const bool is_written = file.IsOpen() && write(file.Get(), block.data(), block.size()) >= 0 &&
-                            fdatasync(file.Get()) == 0;
-    return CheckCall(is_written || (errno != ENOSPC && errno != EDQUOT && errno != EIO), "write to",
-                     *this);
+  Result<> ProbeWrites(bool writes_block) const override {
+    errno = RunWriteProbe(GetDescriptor(), writes_block);
+    return CheckCall(errno != ENOSPC && errno != EDQUOT && errno != EIO, "write to", *this);
   }
 
   Result<bool> TryLock() const override {
