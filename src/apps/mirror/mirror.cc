@@ -353,7 +353,8 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
     // The source can have changed since `identity` was sent. Its next state then differs too.
     const SourceIdentity committed{transferred.version, identity.attribute_digest};
     copy_.StoreEntries(transferred.version, transferred.manifest.value());
-    RETURN_IF_ERROR(tracker_.RecordCommit(committed, /*has_failures=*/!failures));
+    RETURN_IF_ERROR(
+        tracker_.RecordCommit(committed, transferred.manifest.value(), /*has_failures=*/!failures));
     RETURN_IF_ERROR(RecordFill(storage, transferred.manifest.value().GetUnavailablePath()
                                             ? FillKind::kDeletionsPending
                                             : FillKind::kUpdated));

@@ -98,7 +98,10 @@ bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
   }
   if (HasSameOrigin(current, offered) && (current.epoch_id != 0 || offered.epoch_id != 0) &&
       (offered.Follows(current) || current.Follows(offered))) {
-    return offered.Follows(current) && !HasForgotten(current, offered);
+    const bool precedes_write =
+        current.is_unscanned &&
+        std::max(offered.scan_time_ns, offered.change_time_ns) < current.change_time_ns;
+    return offered.Follows(current) && !precedes_write && !HasForgotten(current, offered);
   }
   if (context.has_named_source) {
     return !HasSameOrigin(current, offered) || may_be_later;

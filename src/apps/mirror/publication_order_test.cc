@@ -114,6 +114,17 @@ TEST(PublicationOrderTest, OfficeVouchesForTheLostStatesUpToItsOwn) {
   EXPECT_FALSE(IsTaken(Publish("london", "1234"), forwarded));
 }
 
+TEST(PublicationOrderTest, UnscannedStateOutranksTheScansBeforeItsLastWrite) {
+  Publication current = Publish("london", "12");
+  current.is_unscanned = true;
+  current.change_time_ns = 200;
+  Publication offered = Publish("london", "1");
+  offered.scan_time_ns = 150;
+  EXPECT_FALSE(IsTaken(current, offered));
+  offered.scan_time_ns = 250;
+  EXPECT_TRUE(IsTaken(current, offered));
+}
+
 TEST(PublicationOrderTest, CopyFromBeforeAllListedEpochsTakesOnlyALaterDiscovery) {
   Publication offered = Publish("london", "3", /*time_ns=*/200);
   offered.changes.clear();

@@ -205,7 +205,8 @@ Result<> PublicationTracker::RecordRepetition(const Publication& next) {
              : Result<>();
 }
 
-Result<> PublicationTracker::RecordCommit(const SourceIdentity& identity, bool has_failures) {
+Result<> PublicationTracker::RecordCommit(const SourceIdentity& identity, const Manifest& manifest,
+                                          bool has_failures) {
   RETURN_IF_ERROR(has_failures ? DiscardUnappliedUpdate() : Result<>());
   if (!record_.update) {
     return {};
@@ -217,6 +218,14 @@ Result<> PublicationTracker::RecordCommit(const SourceIdentity& identity, bool h
     committed.ancestors.push_back(std::exchange(committed.identity, identity).version);
     committed.DropOldestAncestors();
     ++committed.scan_time_ns;
+    committed.is_unscanned = true;
+    RETURN_IF_ERROR(manifest.VisitEntries([&, now_ns = ReadWallClockNs()](const Entry& entry) {
+      if (const uint64_t time_ns = ConvertToNs({entry.time_s, entry.time_ns});
+          entry.type != EntryType::kDirectory && time_ns <= now_ns) {
+        committed.change_time_ns = std::max(committed.change_time_ns, time_ns);
+      }
+      return Result<>();
+    }));
   }
   return RecordCopy(committed).map([this] { copy_.AttachRecord(record_); });
 }

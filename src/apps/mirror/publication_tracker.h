@@ -56,7 +56,8 @@ class PublicationTracker {
 
   // Ends an update that has committed `identity`. With `has_failures`, it may have changed nothing.
   // The version is later than the update's if the source has changed since it announced that.
-  Result<> RecordCommit(const SourceIdentity& identity, bool has_failures);
+  Result<> RecordCommit(const SourceIdentity& identity, const Manifest& manifest,
+                        bool has_failures);
   // Forgets an update that has not changed the copy. Otherwise an office that fails while it sends
   // the newest build would bar the second newest.
   Result<> DiscardUnappliedUpdate();

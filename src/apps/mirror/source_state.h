@@ -66,6 +66,8 @@ struct Publication {
   std::vector<Epoch> earlier_epochs;
   // Ends with the scan that first found this publication. Zero if that is unknown.
   Epoch discovery_epoch;
+  // A mirror has fetched this state before its origin scanned it, so the scan time is too early.
+  bool is_unscanned = false;
   ChangeList changes;
   // A restore may have set the modification times up to this.
   uint64_t reset_time_ns = 0;
