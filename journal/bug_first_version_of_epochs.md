@@ -15,6 +15,6 @@
 | So did a clock that was ahead after the restore | A scan time in the future skipped the rule | It does so only if it is the copy's |
 
 `RestoreCampaign` then found an older bug, on seed 602. An office had fetched a build before its origin scanned it, and passed it on with the previous scan time. Another office had the previous build from a scan in between,
-and took a home back. Such a state is now marked, and outranks every scan before its last modification. A rollback with old times that is fetched in this way still does not.
+and took a home back. Such a state is now marked, and outranks every scan before its last modification. A rollback with old times that is fetched in this way still does not: known issue T10, found by reading.
 
 **Tests.** `test_mirror_lost_states.py`, `test_late_upload_before_the_origin_leaves_is_no_rollback`, `test_share_that_blocks_only_writes_is_named`, `PublicationOrderTest` and `ChangeDetectorTest`.
