@@ -181,6 +181,52 @@ std::string RunWithEveryFault(const Scenario& scenario, const RunOptions& option
   return "";
 }
 
+// Makes `call_count` consecutive calls fail as for a lack of descriptors, from `call_index` on.
+// Returns false if the put has ended before that.
+bool RunWithShortage(int call_index, int call_count, bool has_predecessor) {
+  const Tree initial = AddDirectories({{"tree/a", "a0"}, {"tree/sub/b", "b0"}});
+  const Request request = MakePut("tree", {{"tree/a", "a1"}, {"tree/sub/b", "b1"}});
+  Simulation simulation(call_index, kNativeVolume, initial);
+  std::unique_ptr<Transaction> predecessor;
+  if (has_predecessor) {
+    predecessor =
+        Transaction::Begin(MakeOptions(request, simulation.StartProcess()).value()).value();
+    EXPECT_TRUE(predecessor->Register(0755, [](const std::string&) { return Result<>(); }));
+    simulation.GetDisk().time += 1s;
+  }
+  Client& client = simulation.AddClient(request);
+  int index = 0;
+  int sleep_count = 0;
+  client.on_sleep = [&](Duration) {
+    if (++sleep_count == 2) {
+      predecessor.reset();
+    }
+  };
+  client.on_call = [&](MemoryFileSystem&, bool /*is_write*/) -> Result<> {
+    const int offset = index++ - call_index;
+    return offset >= 0 && offset < call_count
+               ? MakeError(ErrorCode::kOverloaded, "injected shortage")
+               : Result<>();
+  };
+  simulation.RunClient(client);
+  client.on_call = nullptr;
+  EXPECT_EQ(client.operation.outcome, Outcome::kSucceeded)
+      << "call_index=" << call_index << " " << client.operation.error;
+  EXPECT_EQ(simulation.CheckGuarantees(), "") << "call_index=" << call_index;
+  return index > call_index;
+}
+
+TEST(ShortageTest, PutSucceedsAfterAShortageAtEveryCall) {
+  for (const bool has_predecessor : {false, true}) {
+    for (const int call_count : {1, 8}) {
+      SCOPED_TRACE(fmt::format("has_predecessor={} call_count={}", has_predecessor, call_count));
+      for (int index = 0; RunWithShortage(index, call_count, has_predecessor);) {
+        index += kCallStride;
+      }
+    }
+  }
+}
+
 using Parameters = std::tuple<size_t, size_t, bool>;
 class EveryCallTest : public testing::TestWithParam<Parameters> {};
 

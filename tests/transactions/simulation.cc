@@ -115,29 +115,6 @@ Result<> StageFile(Transaction& transaction, const Entry& entry, Client& client)
   return transaction.FinishStagedFile(entry, *file);
 }
 
-Result<TransactionOptions> MakeOptions(const Request& request, FileSystem& file_system) {
-  ASSIGN_OR_RETURN(DirectoryPointer share, file_system.OpenRoot("", "", Confinement::kBeneath));
-  TransactionOptions options{
-      .file_system = file_system,
-      .base = std::move(share),
-      .path = request.path,
-      .source_name = GetFileName(request.path),
-      .is_tree = request.source.at(request.path) == kDirectoryContent,
-      .deletes_extra_entries = request.deletes_extra_entries,
-      .precondition = request.precondition,
-      .retention = request.is_download ? std::nullopt : std::optional(kShareRetention),
-      .member = "home",
-      .hash_file = [](const Directory& root, const std::string& path, const auto&) {
-        return HashFile(root, path);
-      }};
-  if (request.precondition == Precondition::kVersion) {
-    Manifest manifest;
-    RETURN_IF_ERROR(FillManifest(request.expected, request.path, manifest));
-    ASSIGN_OR_RETURN(options.expected_version, manifest.ComputeVersion());
-  }
-  return options;
-}
-
 // Passes the turn among threads.
 class Scheduler {
  public:
@@ -176,6 +153,29 @@ class Scheduler {
 };
 
 }  // namespace
+
+Result<TransactionOptions> MakeOptions(const Request& request, FileSystem& file_system) {
+  ASSIGN_OR_RETURN(DirectoryPointer share, file_system.OpenRoot("", "", Confinement::kBeneath));
+  TransactionOptions options{
+      .file_system = file_system,
+      .base = std::move(share),
+      .path = request.path,
+      .source_name = GetFileName(request.path),
+      .is_tree = request.source.at(request.path) == kDirectoryContent,
+      .deletes_extra_entries = request.deletes_extra_entries,
+      .precondition = request.precondition,
+      .retention = request.is_download ? std::nullopt : std::optional(kShareRetention),
+      .member = "home",
+      .hash_file = [](const Directory& root, const std::string& path, const auto&) {
+        return HashFile(root, path);
+      }};
+  if (request.precondition == Precondition::kVersion) {
+    Manifest manifest;
+    RETURN_IF_ERROR(FillManifest(request.expected, request.path, manifest));
+    ASSIGN_OR_RETURN(options.expected_version, manifest.ComputeVersion());
+  }
+  return options;
+}
 
 Tree AddDirectories(const Tree& files, const std::string& root_path) {
   Tree tree = files;

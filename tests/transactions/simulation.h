@@ -18,6 +18,8 @@ inline const Retention kShareRetention{"share", kRetention};
 // The distance between the calls that get a fault. The sanitizers make a run seven times as slow.
 inline constexpr int kCallStride = VANTAGE_CALL_STRIDE;
 
+Result<TransactionOptions> MakeOptions(const Request& request, FileSystem& file_system);
+
 // One command. It retries as the client does, and its server's process may crash.
 struct Client {
   Operation operation;

@@ -289,11 +289,10 @@ class FileTransaction final : public Transaction {
                : nullptr;
   }
 
-  // An upload that has lacked descriptors or memory resumes its commit, as after a crash.
+  // An upload that has lacked descriptors or memory repeats or resumes its commit.
   ErrorCode ClassifyInterruption(const Error& error) const {
-    return options_.retention && error.code == ErrorCode::kOverloaded && IsRecovering()
-               ? ErrorCode::kOverloaded
-               : ErrorCode::kOutcomeUnknown;
+    return options_.retention && error.code == ErrorCode::kOverloaded ? ErrorCode::kOverloaded
+                                                                      : ErrorCode::kOutcomeUnknown;
   }
 
   Result<> Observe() {
@@ -391,6 +390,18 @@ class FileTransaction final : public Transaction {
     return is_waiting.map([](bool) {});
   }
 
+  // A lack of descriptors says nothing about the home.
+  Result<bool> HasLostHome() {
+    if (!directory_) {
+      return true;
+    }
+    const Result<> status = MakeValidator().CheckIdentity();
+    if (!status && status.error().code == ErrorCode::kOverloaded) {
+      return tl::unexpected(status.error());
+    }
+    return !status;
+  }
+
   // The wait only spares ordinary scripts a conflict. No guarantee depends on it.
   Result<> WaitForTurn(uint16_t tree_mode,
                        const std::function<Result<>(const std::string& reason)>& on_wait) {
@@ -402,7 +413,8 @@ class FileTransaction final : public Transaction {
     RETURN_IF_ERROR(options_.is_tree ? destination_.FindHome() : Result<>());
     for (bool has_waited = false;;) {
       // An earlier transaction may have created or deleted the home.
-      if (has_waited && (!directory_ || !MakeValidator().CheckIdentity())) {
+      ASSIGN_OR_RETURN(const bool has_lost_home, has_waited ? HasLostHome() : false);
+      if (has_lost_home) {
         Abort();
         // What is at the path now has appeared since the command's start.
         destination_.observed = SnapshotTable();
@@ -433,7 +445,7 @@ class FileTransaction final : public Transaction {
       const size_t home_count = destination_.nested_homes.size();
       RETURN_IF_ERROR(has_waited ? destination_.FindNestedHomes() : Result<>());
       if (home_count == destination_.nested_homes.size() &&
-          (!has_waited || MakeValidator().CheckIdentity())) {
+          (!has_waited || HasLostHome() == false)) {
         break;
       }
     }
