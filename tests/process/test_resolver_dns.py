@@ -166,6 +166,18 @@ def test_question_that_a_local_cache_passes_back_on_tcp_is_refused(start_office)
             assert receive_exactly(upstream_connection, len(frame))[5] & 0xF == REFUSED
 
 
+def test_question_on_tcp_is_refused_if_the_local_cache_has_no_upstream(start_office):
+    start_office(RESOLVER_FIRST)
+    frame = len(QUERY).to_bytes(2) + QUERY
+    with (socket.create_server((NEXT_HOST, 53)) as cache, open_udp_socket((NEXT_HOST, 53)),
+          connect((RESOLVER_HOST, 53)) as client):
+        cache.settimeout(TIMEOUT)
+        client.sendall(frame)
+        with cache.accept()[0], connect((RESOLVER_HOST, 53)) as upstream_connection:
+            upstream_connection.sendall(frame)
+            assert receive_exactly(upstream_connection, len(frame))[5] & 0xF == REFUSED
+
+
 @pytest.mark.parametrize("udp_reply", ["whole", "truncated", "missing", "truncated_in_a_loop"])
 def test_equal_question_on_tcp_gets_a_reply_of_a_local_cache(start_office, udp_reply):
     start_office(RESOLVER_FIRST)
@@ -180,6 +192,7 @@ def test_equal_question_on_tcp_gets_a_reply_of_a_local_cache(start_office, udp_r
             second.sendall(second_frame)
             query, source = udp.recvfrom(512)
             if udp_reply == "whole":
+                udp.sendto(b"no" + query[2:], source)
                 udp.sendto(query, source)
             elif udp_reply != "missing":
                 # The wait for the first reply is twice as long.

@@ -27,6 +27,8 @@ constexpr Duration kLocalRetransmissionDelay = 50ms;
 // If it does not, the loop ends at this many exchanges. On TCP, where dnsmasq starts a process for
 // each query and has only 20, an equal question continues on UDP.
 constexpr int kMaxEqualUdpQuestionCount = 128;
+// That one is refused after this long, because a cache without an upstream may be waiting for it.
+constexpr Duration kEqualQuestionTimeout = 2s;
 
 }  // namespace
 
@@ -58,7 +60,8 @@ struct DnsForwarder::Exchange final : GatewayConnection {
         query(std::move(initial_query)),
         timer(forwarder.context_.loop.GetRuntime(),
               [this, &forwarder] {
-                forwarder.FinishExchange(*this, is_truncated ? query.refusal : ByteView());
+                forwarder.FinishExchange(*this,
+                                         protocol != query.protocol ? query.refusal : ByteView());
               }),
         retransmission_timer(forwarder.context_.loop.GetRuntime(),
                              [this, &forwarder] { forwarder.SendQuery(*this); }) {}
@@ -67,8 +70,6 @@ struct DnsForwarder::Exchange final : GatewayConnection {
   // Towards the server.
   Protocol protocol = query.protocol;
   Instant send_time;
-  // UDP has not sufficed for a query on TCP, which now waits for the reply to an equal one.
-  bool is_truncated = false;
   std::optional<NameServer> server;
   // Each query has its own, and so a random source port.
   std::optional<WatchedDescriptor> socket;
@@ -133,7 +134,8 @@ bool DnsForwarder::ConnectToServer(Exchange& exchange) {
       });
   exchange.socket->Wait(Readiness::kWritable);
   exchange.send_time = context_.loop.GetRuntime().GetNow();
-  exchange.timer.ArmAfter(kReplyTimeout);
+  exchange.timer.ArmAfter(exchange.protocol == exchange.query.protocol ? kReplyTimeout
+                                                                       : kEqualQuestionTimeout);
   return true;
 }
 
@@ -151,7 +153,7 @@ void DnsForwarder::SendQuery(Exchange& exchange) {
   }
 }
 
-// The client checks the reply's ID and question.
+// The client checks the reply's question.
 void DnsForwarder::ReceiveReply(Exchange& exchange) {
   std::array<uint8_t, kMaxDnsMessageSize> buffer;
   const ssize_t size = ReceiveBytes(exchange.socket->Get(), buffer.data(), buffer.size());
@@ -161,10 +163,13 @@ void DnsForwarder::ReceiveReply(Exchange& exchange) {
   }
   exchange.input.insert(exchange.input.end(), buffer.begin(),
                         buffer.begin() + std::max<ssize_t>(size, 0));
-  if (exchange.protocol != exchange.query.protocol && IsDnsTruncated(exchange.input)) {
+  if (exchange.protocol == Protocol::kUdp && !HasSameId(exchange.input, exchange.query.message)) {
+    // An exchange that has ended before its reply may have had this port.
+    exchange.input.clear();
+    exchange.socket->Wait(Readiness::kReadable);
+  } else if (exchange.protocol != exchange.query.protocol && IsDnsTruncated(exchange.input)) {
     // The earlier query needs twice as long on TCP, unless the server waits for this one.
     const Duration reply_time = context_.loop.GetRuntime().GetNow() - exchange.send_time;
-    exchange.is_truncated = true;
     exchange.retransmission_timer.Cancel();
     exchange.timer.ArmAfter(std::min(2 * reply_time + kLocalRetransmissionDelay, kReplyTimeout));
     exchange.socket.reset();

@@ -9,6 +9,7 @@
 namespace vantage {
 namespace {
 
+constexpr size_t kIdSize = 2;
 constexpr size_t kHeaderSize = 12;
 constexpr size_t kMaxEncodedNameSize = 255;
 constexpr uint16_t kResponseFlag = 0x8000;
@@ -111,13 +112,17 @@ bool HasSameQuestion(ByteView first_refusal, ByteView second_refusal) {
                             second_refusal.subspan(kHeaderSize));
 }
 
+bool HasSameId(ByteView first_message, ByteView second_message) {
+  return std::min(first_message.size(), second_message.size()) >= kIdSize &&
+         std::ranges::equal(first_message.first(kIdSize), second_message.first(kIdSize));
+}
+
 bool IsDnsTruncated(ByteView reply) {
   constexpr uint8_t kTruncatedBit = 0x02;
   return reply.size() > 2 && (reply[2] & kTruncatedBit) != 0;
 }
 
 std::optional<Bytes> ReuseDnsReply(ByteView reply, ByteView query, ByteView other_query) {
-  constexpr size_t kIdSize = 2;
   if (std::min({reply.size(), query.size(), other_query.size()}) < kIdSize ||
       !std::ranges::equal(query.subspan(kIdSize), other_query.subspan(kIdSize))) {
     return std::nullopt;

@@ -21,6 +21,7 @@ std::optional<Bytes> AnswerDnsQuery(ByteView query, const AddressLookup& find_ad
 bool IsDnsRefusal(ByteView reply);
 // True if two results of AnswerDnsQuery() refuse the same question.
 bool HasSameQuestion(ByteView first_refusal, ByteView second_refusal);
+bool HasSameId(ByteView first_message, ByteView second_message);
 bool IsDnsTruncated(ByteView reply);
 // Returns `reply` to `query` as that to `other_query`, if the two differ only in their IDs.
 std::optional<Bytes> ReuseDnsReply(ByteView reply, ByteView query, ByteView other_query);
