@@ -98,6 +98,15 @@ def test_fast_interactive_session_passes_the_pulls_of_its_relay(simulate):
     check_accepted_time(metrics, "p50", max_ratio=1.5)
 
 
+def test_pulls_resume_beside_an_overload_of_their_relay_by_open_connections(simulate):
+    metrics = simulate(
+        *make_relayed_mesh(200), make_traffic("bulk", streams=12, **{"from": "other"}),
+        make_lookups(rate_per_s=3000, arrivals="periodic", connection="persistent", pool_size=128,
+                     start_s=3), duration_s=13)
+
+    assert min(second["goodput_mbit"] for second in metrics["seconds"][8:13]) >= 20
+
+
 @mark_known_bug("requests that exceed a relay's link starve its pulls", is_deterministic=False)
 def test_overload_by_open_connections_leaves_pulls_a_tenth_of_their_relay(simulate):
     metrics = simulate(

@@ -47,6 +47,9 @@ bool RelayResources::CheckRateCap(RelayQueue& queue) {
   if (is_paced && reserves_bulk_) {
     release_time = std::min(release_time, reserved_bulk_cap_.GetReleaseTime());
   }
+  if (queue.own_cap_ != nullptr) {
+    release_time = std::max(release_time, queue.own_cap_->GetReleaseTime());
+  }
   if (release_time <= runtime_.GetNow()) {
     return true;
   }
@@ -112,6 +115,17 @@ void RelayQueue::SetWeight(uint8_t declared_code) {
   }
 }
 
+void RelayQueue::SetMaxRate(Bandwidth max_rate) {
+  if (max_rate >= Bandwidth::Unlimited()) {
+    own_cap_.reset();
+    return;
+  }
+  if (own_cap_ == nullptr) {
+    own_cap_ = std::make_unique<RateCap>(resources_.runtime_, Duration());
+  }
+  own_cap_->SetRate(max_rate);
+}
+
 Duration RelayQueue::GetWaitTime() const {
   return packets_.empty() ? Duration()
                           : resources_.runtime_.GetNow() - packets_.front().enqueue_time;
@@ -159,6 +173,9 @@ void RelayQueue::WritePacket(OutgoingPayload& payload) {
       packet.size + kIpv4Overhead +
       (IsPacedData(packet.kind, packet.urgency) ? Link::kCompactOverhead : Link::kOverhead);
   resources_.ChargePacket(GetPriority(), ip_size);
+  if (own_cap_ != nullptr) {
+    own_cap_->Charge(ip_size);
+  }
   PopPacket();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <memory>
 
 #include "base/counters.h"
 #include "link/link.h"
@@ -64,6 +65,8 @@ class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
   RelayedPacket* AppendPacket();
   // `declared_code` is the encoded weight in a bulk header.
   void SetWeight(uint8_t declared_code);
+  // Limits this queue alone, beside the node's rate cap.
+  void SetMaxRate(Bandwidth max_rate);
   // How long the oldest packet has waited.
   Duration GetWaitTime() const;
   // How long the queue has not been empty.
@@ -78,11 +81,15 @@ class RelayQueue final : public PacketSource, public RelayResources::WaitHook {
   }
 
  private:
+  friend class RelayResources;
+
   bool IsOldestPacketExpired() const;
   void PopPacket();
 
   RelayResources& resources_;
   RelayedPacketList packets_;
+  // Null without SetMaxRate(), as for nearly all queues.
+  std::unique_ptr<RateCap> own_cap_;
   Instant backlog_start_;
   Duration reported_wait_{};
   double weight_factor_;

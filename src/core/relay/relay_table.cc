@@ -21,6 +21,12 @@ constexpr Duration kDrainQuietTime = 500ms;
 // least the rate. Their excess is scheduled as bulk.
 constexpr double kMaxInteractiveFraction = 0.6;
 constexpr Bandwidth kMinInteractiveLimit = Bandwidth::FromMbps(40);
+// Beside other circuits' bulk, a circuit beyond this fraction is capped at it, for as long as its
+// packets wait longer than the second value.
+constexpr double kCapFraction = 0.75;
+constexpr Duration kMinCappedWait = 10ms;
+// Starved bulk still sends a packet in this time.
+constexpr Duration kBulkLifetime = 2s;
 // A circuit whose interactive priorities stay backlogged for this long is scheduled as bulk.
 constexpr Duration kMaxBacklogTime = 250ms;
 constexpr Duration kDemotionTime = 1s;
@@ -51,6 +57,19 @@ struct RelayTable::Leg {
                 {resources, *next_hop, Priority::kLargeMessage, weight_factor},
                 {resources, *next_hop, Priority::kBulk, weight_factor}}},
         demoted_queue(resources, *next_hop, Priority::kBulk, weight_factor) {}
+
+  // A circuit that nearly fills the relay's link starves bulk on the hop before the relay, which
+  // no priority here can change. So while it has a backlog, its rate is capped, and that
+  // slows its sender. Returns true meanwhile.
+  bool UpdateCap(Instant now, Bandwidth cap, bool has_other_bulk) {
+    RelayQueue& queue = queues[GetIndex(Priority::kInteractive)];
+    if (has_other_bulk && (interactive_rate.GetRate(now) > cap ||
+                           (now < cap_end && queue.GetWaitTime() > kMinCappedWait))) {
+      cap_end = now + kDemotionTime;
+    }
+    queue.SetMaxRate(now < cap_end ? cap : Bandwidth::Unlimited());
+    return now < cap_end;
+  }
 
   // Polices a packet of the urgent or the interactive priority. The share of one bulk stream can
   // be less than a demand that fits, so a backlog of demoted packets renews the demotion only while
@@ -93,6 +112,7 @@ struct RelayTable::Leg {
   // The part of `interactive_rate` that has kept its priority.
   RateMeter prioritized_rate{1s};
   Instant demotion_end = kDistantPast;
+  Instant cap_end = kDistantPast;
 };
 
 struct RelayTable::Circuit {
@@ -139,8 +159,9 @@ void RelayTable::UpdateMaxRate() {
   const Instant now = context_.runtime.GetNow();
   rate_update_time_ = now;
   const AccessMetrics access = links_.GetAccessMetrics();
-  max_circuit_rate_ =
-      std::max(kMinInteractiveLimit, EstimateCapacity(access) * kMaxInteractiveFraction);
+  const Bandwidth capacity = EstimateCapacity(access);
+  max_circuit_rate_ = std::max(kMinInteractiveLimit, capacity * kMaxInteractiveFraction);
+  circuit_cap_ = std::max(kMinInteractiveLimit, capacity * kCapFraction);
   const SpareRates spare =
       is_office_ ? SpareRates()
                  : ComputeSpareRates(access, {context_.own_bulk_send_rate.GetRate(now),
@@ -238,12 +259,18 @@ void RelayTable::EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& 
   RelayQueue* queue = &leg.queues[GetIndex(header.priority)];
   if (IsPaced(header.priority)) {
     queue->SetWeight(header.weight);
+    if (std::exchange(bulk_circuit_id_, header.circuit_id) != header.circuit_id) {
+      other_bulk_time_ = bulk_time_;
+    }
+    bulk_time_ = now;
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
+    const Instant bulk_time = header.circuit_id == bulk_circuit_id_ ? other_bulk_time_ : bulk_time_;
+    const bool is_capped = leg.UpdateCap(now, circuit_cap_, now < bulk_time + kBulkLifetime);
     queue = &leg.SelectInteractiveQueue(
         now, header.priority, payload.bytes.size(), is_data, is_office_,
         interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad,
-        max_circuit_rate_);
+        is_capped ? Bandwidth::Unlimited() : max_circuit_rate_);
     context_.downlink.GetIncastMonitor().AddForwardedBytes(
         now, static_cast<double>(payload.bytes.size()));
     from.AddRelayedPacket(payload.bytes.size(),

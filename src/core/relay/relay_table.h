@@ -70,6 +70,11 @@ class RelayTable {
   RateMeter interactive_rate_{500ms};
   // For the interactive priorities of one direction of a circuit.
   Bandwidth max_circuit_rate_ = Bandwidth::Unlimited();
+  Bandwidth circuit_cap_ = Bandwidth::Unlimited();
+  // The last circuit that brought paced data, when it did, and when another one last did.
+  CircuitId bulk_circuit_id_ = 0;
+  Instant bulk_time_ = kDistantPast;
+  Instant other_bulk_time_ = kDistantPast;
   Instant rate_update_time_ = kDistantPast;
   bool is_enabled_ = true;
   bool is_draining_ = false;
