@@ -53,7 +53,7 @@ Seeds 1001-1200, with [the limit at relays](open_stream_limit.md#an-earlier-limi
 | Now | 7 | 0.15%; 0.29% | 1.51; 3.2 | 1.03; 0.040 |
 
 Completed requests include those that end after the run's 22 s. In all seven seeds the light members upload too, with over a quarter of an equal share (known issue O14). In one that was traced, bulk filled the link and the
-controller's limit was so low that the heavy member used no more than they did.
+controller's limit was so low that the heavy member used no more than they did. Seeds 2001-2200 refuse a light member in four meshes, two of them with downloads at 47% of an equal share.
 
 On real daemons, the two reported cases refused no lookup: in 11 runs of the downloads through a relay, 4 of the uploads, and 3 of the downloads on new connections. The heavy member kept its rate.
 
