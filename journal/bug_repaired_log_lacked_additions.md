@@ -4,6 +4,8 @@
 
 **Cause.** Both read only the log. An office recorded the certificates and the policy that members brought, but no addition.
 
-**Fix.** An office records each addition that it holds, at its start and when it gets one.
+**Fix.** An office records each addition of its own that it holds, at its start and when it gets one.
 
-**Test.** `EnrolmentTest.LogGetsAnAdditionThatOnlyAMemberHasKept`.
+The first version recorded every office's. Another such test replaced the only office, which then adopted a member's old addition with a version above that of the removal that another home brought later.
+
+**Test.** `EnrolmentTest.LogGetsOnlyItsOfficesAdditionsFromMembers`.

@@ -1,10 +1,13 @@
-# A home that was revoked with a stolen office could neither return nor be enrolled again
+# A home that was revoked with a stolen office could not be enrolled again
 
 **Found by** an independent, model-run test of the operator's tools (3 of 3 runs). `members` listed the home, and the manual's `join` failed with `the name is taken`.
 
-**Cause.** The log held another valid certificate of that home, which did not depend on the stolen office. Only the homes of a retired office could get such a certificate.
+**Cause.** The log held another valid certificate of that home, which did not depend on the stolen office: an earlier one, or another office's answer to its renewal.
 
-**Fix.** Every home can. Its key had that access anyway, since the certificate is valid, so hiding it from `members` would have been the wrong answer. A home that the thief enrolled has no such certificate, because
-each renewal names its former signers.
+**First fix, withdrawn.** Every revoked home got a renewal of such a certificate, since its key has that access anyway. Another such test showed that homes which 0.3.0 had revoked with a stolen office
+returned at the upgrade, without a command. They may have been stolen with it.
 
-**Test.** `EnrolmentTest.HomeOfAStolenOfficeIsRenewedOnlyFromAnIndependentCertificate`.
+**Fix.** A token for that name takes it if one of the home's certificates is revoked with an office that was not retired, and no valid record of it exists. That join revokes the other certificates.
+`members` lists the home until then, because they are valid.
+
+**Test.** `EnrolmentTest.HomeOfAStolenOfficeStaysRevokedAndCanJoinAgain`.

@@ -180,6 +180,18 @@ std::vector<FormerSigner> CertificateSigner::ListFormerSigners(
   return signers;
 }
 
+// The log keeps the certificates that a home has replaced, or never took. They stay valid when the
+// one that it holds is revoked with an office.
+bool CertificateSigner::IsRevokedWithOffice(const Certificate& certificate) const {
+  const RevocationSet& revocations = members_.GetRevocations();
+  return !members_.FindRecord(certificate.name) &&
+         std::ranges::any_of(
+             registry_.ListCertificates(certificate.name), [&](const Certificate& other) {
+               return other.IsSameEnrolment(certificate) && revocations.IsRevoked(other) &&
+                      !revocations.HasRetiredSigner(other);
+             });
+}
+
 // An allow list may still hold the name of an expired or revoked certificate, so only a token for
 // that name can take it over.
 Result<> CertificateSigner::CheckName(const JoinRequest& request,
@@ -187,7 +199,8 @@ Result<> CertificateSigner::CheckName(const JoinRequest& request,
   const std::vector<Certificate> certificates = registry_.ListCertificates(request.name);
   if (std::ranges::any_of(certificates, [&](const Certificate& other) {
         return !IsHeldBy(other, request) && !members_.GetRevocations().IsRevoked(other) &&
-               (terms.name.empty() || other.CheckExpiry(runtime_.GetWallTime()));
+               (terms.name.empty() ||
+                (other.CheckExpiry(runtime_.GetWallTime()) && !IsRevokedWithOffice(other)));
       })) {
     return MakeError(ErrorCode::kDenied,
                      "the name {} is taken; choose another with --name, or have it revoked",
@@ -229,13 +242,16 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
   if (!revocations.IsRevoked(certificate)) {
     return RenewCertificate(certificate);
   }
-  // The log may hold one that does not depend on the revoked office: an earlier one, or another
-  // office's answer to the same request. A revocation of the name covers them all.
+  // A restored home may have lost the certificate with which it left a retired office, and that
+  // office may have renewed an expired one while it was cut off. The homes of a stolen office may
+  // have been stolen with it, so an expired certificate counts only with `keeps_changes`.
+  const bool accepts_expired = revocations.FindRevocation(certificate)->keeps_changes;
   std::vector<Certificate> others = registry_.ListCertificates(certificate.name);
   std::erase_if(others, [&](const Certificate& other) {
-    return !other.IsSameEnrolment(certificate) || revocations.IsRevoked(other);
+    return !other.IsSameEnrolment(certificate) || revocations.IsRevoked(other) ||
+           (!accepts_expired && !other.CheckExpiry(runtime_.GetWallTime()));
   });
-  if (others.empty()) {
+  if (others.empty() || !revocations.HasRetiredSigner(certificate)) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked", certificate.name);
   }
   return RenewCertificate(*std::ranges::max_element(others, {}, &Certificate::expires_at));

@@ -249,15 +249,20 @@ TEST_F(EnrolmentTest, AdoptionIsNoConflictForAPolicyCommand) {
   EXPECT_EQ(log.GetRegistry().FindPolicy()->document, "# new");
 }
 
-TEST_F(EnrolmentTest, LogGetsAnAdditionThatOnlyAMemberHasKept) {
-  const Revocation addition =
-      Revocation::Sign(
-          office.issuer.value(),
-          {.name = "home", .issued_until = kStartTime, .group_change = {{"leads", 1, true}}})
-          .value();
-  ASSERT_TRUE(GetDirectory().AddRevocation(addition.Encode()));
+TEST_F(EnrolmentTest, LogGetsOnlyItsOfficesAdditionsFromMembers) {
+  for (const Issuer& issuer : {office.issuer.value(), authority.CreateIntermediate("paris")}) {
+    const Revocation addition =
+        Revocation::Sign(issuer, {.name = "home",
+                                  .issued_until = kStartTime,
+                                  .group_change = {{issuer.intermediate.value().name, 1, true}}})
+            .value();
+    ASSERT_TRUE(GetDirectory().AddRevocation(addition.Encode()));
+  }
   AdvanceTime(3s);
-  EXPECT_EQ(GetDirectory().GetLog().GetState().registry.GetGroupVersion("home", "leads"), 1);
+  RestartSigner();
+  const Registry& registry = GetDirectory().GetLog().GetState().registry;
+  EXPECT_EQ(registry.GetGroupVersion("home", "london"), 1);
+  EXPECT_EQ(registry.GetGroupVersion("home", "paris"), 0);
 }
 
 TEST_F(EnrolmentTest, RefusesUnknownAlteredAndExpiredTokens) {
@@ -435,20 +440,19 @@ TEST_F(EnrolmentTest, RenewalDoesNotOutlastTheRevocationOfAFormerSigner) {
   EXPECT_FALSE(node->GetMembers().FindRecord("home-17"));
 }
 
-TEST_F(EnrolmentTest, HomeOfAStolenOfficeIsRenewedOnlyFromAnIndependentCertificate) {
-  const Issuer paris = authority.CreateIntermediate("paris");
-  Identity renewed = CreateHome("renewed");
-  PublishRecord(renewed);
-  Identity enrolled = CreateHome("enrolled");
-  for (Identity* home : {&renewed, &enrolled}) {
-    home->certificate = IssueCertificate(paris, home->certificate).value();
-    ASSERT_TRUE(Renew(*home));
-  }
+TEST_F(EnrolmentTest, HomeOfAStolenOfficeStaysRevokedAndCanJoinAgain) {
+  Identity home = CreateHome("home");
+  ASSERT_TRUE(GetDirectory().GetLog().Record(CertificateFact{home.certificate}));
+  home.certificate =
+      IssueCertificate(authority.CreateIntermediate("paris"), home.certificate).value();
+  home.certificate = Renew(home).value();
+  EXPECT_THAT(GetRefusal(Join(Invite({.name = "home"}), "home")), HasSubstr("taken"));
+  PublishRecord(home);
   Revoke("paris");
-  EXPECT_THAT(GetRefusal(Renew(enrolled)), HasSubstr("revoked"));
-  EXPECT_TRUE(node->GetMembers().CheckCertificate(Renew(renewed).value(), runtime.GetWallTime()));
-  Revoke("renewed");
-  EXPECT_THAT(GetRefusal(Renew(renewed)), HasSubstr("revoked"));
+  EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("revoked"));
+  EXPECT_THAT(GetRefusal(Join(Invite(), "home")), HasSubstr("taken"));
+  EXPECT_EQ(GetRefusal(Join(Invite({.name = "home"}), "home")), "");
+  EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(CreateHome("home").certificate));
 }
 
 TEST_F(EnrolmentTest, LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun) {

@@ -78,19 +78,15 @@ void Directory::Start(std::function<void()> startup_callback) {
     log_transport_.Serve(log_);
     log_.AddChangeCallback([this] { PublishGroupChanges(); });
     PublishGroupChanges();
-    // A repaired log lacks the additions that only members have kept, so none would be adopted.
-    const auto record_addition = [this](const Revocation& entry) {
-      if (entry.group_change && entry.group_change->is_addition) {
-        std::ignore = log_.Record(GroupFact{entry});
-      }
-    };
-    for (const auto& [fingerprint, entry] : context_.members.GetRevocations().GetEntries()) {
-      record_addition(entry);
-    }
-    context_.members.AddRevocationCallback(record_addition);
   }
   clone_prober_.Start();
   own_record_.Start();
+  if (context_.is_office) {
+    for (const auto& [fingerprint, entry] : context_.members.GetRevocations().GetEntries()) {
+      RecordOwnAddition(entry);
+    }
+    context_.members.AddRevocationCallback(std::bind_front(&Directory::RecordOwnAddition, this));
+  }
   context_.members.AddRecordCallback(
       [this](const MemberRecordPtr& previous, const MemberRecordPtr& record) {
         if (context_.is_office && record && IsPublic(*record)) {
@@ -232,6 +228,16 @@ void Directory::PublishGroupChanges() {
     } else {
       spreading_end_time_ = context_.GetNow() + kMaxSpreadingTime;
     }
+  }
+}
+
+// A repaired log lacks the additions that only members have kept, so none would be adopted. One of
+// a replaced office is left out: its adoption would outrank a removal that is yet to arrive.
+void Directory::RecordOwnAddition(const Revocation& entry) {
+  const Certificate& own = own_record_.Get()->GetCertificate();
+  if (entry.group_change && entry.group_change->is_addition && entry.intermediate &&
+      entry.intermediate->name == own.name && entry.intermediate->issued_at == own.issued_at) {
+    std::ignore = log_.Record(GroupFact{entry});
   }
 }
 

@@ -89,6 +89,7 @@ class Directory {
   StatusMessage CreateStatus() const;
   void SendStatus(NodeId peer, bool requests_reply);
   void PublishGroupChanges();
+  void RecordOwnAddition(const Revocation& entry);
   void PollStatus();
   void CompareStatus(NodeId peer, const StatusMessage& status);
   void ContactMembers();
