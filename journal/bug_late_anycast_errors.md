@@ -9,9 +9,25 @@
 1. Its 2.8 s then counted from the session's stall. The office's output still arrived and counted as progress, so the stall was dated 1.2 s after the cut.
 2. Any frame opens a stream. The office had accepted some of these streams without their first bytes, which gave them `stall_timeout_s`.
 
-**Fix.** While its session is stalled, a stream to `SERVICE.any` whose first data is unacknowledged fails 2.8 s after its opening, accepted or not. A connection that first writes after its accept keeps `stall_timeout_s`, so that it survives a short outage.
+**Fix.** While its session is stalled, a stream to `SERVICE.any` whose first data is unacknowledged fails 2.8 s after its opening, accepted or not, with the correction below. A connection that first writes after its accept keeps `stall_timeout_s`, so that it survives a short outage.
 
 Dating every stall by acknowledgments was not tried. It would also move the timeouts of established streams, which the campaigns show to be right.
 
 **Test.** `AnycastRecoveryTest.RequestWhoseStartWasLostFailsWithinThreeSecondsOfItsOpening`, for the second cause: 10.1 s without the fix. The first has no test of its own.
 Seed 77303 had no late error in 270 faults afterwards, against seven streams in 300 before.
+
+## The first fix failed queued streams
+
+**Found by** an independent, model-run test. A home opened 400 streams whose first data needed over 3.5 s of its uplink. An outage of 0.7 s then failed 160 to 250 of them at once, in 5 of 6 runs, against none before the fix.
+
+**Causes.** Both counted a stream's wait in its own node's queue, on a working route, as a wait for a route.
+
+1. The new rule applied as soon as a stall began, and counted from the opening.
+2. An unsent stream that returned to the dispatcher kept its opening time, and so had used up its 2.5 s there. Release 0.3.0 has this too.
+
+**Fix.** Both count from the last large packet that passed, if that is later than the opening. The first also counts from the stream's first packet, and never from later than the stall's start.
+On real daemons, none of seven homes then lost a stream to an outage of 0.7 or 1.5 s, or to the loss of all relays but one.
+
+**What remains.** After an outage of 2 s on 1 Mbit/s, the dispatcher's 2.5 s end before the office is known to answer again, and the unsent streams fail as before (2 of 2 homes). They are safe to retry.
+
+**Test.** `AnycastRecoveryTest.QueuedUploadsSurviveShortOutage` fails with either cause.

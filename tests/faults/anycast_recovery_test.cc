@@ -366,6 +366,34 @@ TEST(AnycastRecoveryTest, RequestWhoseStartWasLostFailsWithinThreeSecondsOfItsOp
   EXPECT_LT(ToSeconds(outcome.duration), 3);
 }
 
+// When the outage begins, most of the uploads have waited in the home's queue for over 2.8 s.
+TEST(AnycastRecoveryTest, QueuedUploadsSurviveShortOutage) {
+  constexpr std::string_view kUplinkKey = "up_mbit = 20";
+  std::string scenario = MakeScenario();
+  scenario.replace(scenario.rfind(kUplinkKey), kUplinkKey.size(), "up_mbit = 5");
+  for (const Duration outage : {700ms, 1500ms}) {
+    SCOPED_TRACE(ToMilliseconds(outage));
+    FaultHarness harness(scenario);
+    ASSERT_EQ(RunLookup(harness).error, "");
+    std::vector<uint64_t> streams(400);
+    for (uint64_t& stream : streams) {
+      stream = harness.OpenStream(kHome, kAnyNode, {.request_size = 10'000});
+    }
+    harness.GetSimulator().RunFor(3500ms);
+    harness.InjectFault(kHome, Fault::kCut, outage);
+    harness.GetSimulator().RunFor(20s);
+    const auto count_outcomes = [&](std::string_view error) {
+      return std::ranges::count_if(streams, [&](uint64_t stream) {
+        const StreamOutcome outcome = GetOutcome(harness, stream);
+        return outcome.duration != kNever && outcome.error == error;
+      });
+    };
+    // The burst overloads the uplink, so its last streams may be refused.
+    EXPECT_EQ(count_outcomes("") + count_outcomes("overloaded"), std::ssize(streams));
+    EXPECT_GT(count_outcomes(""), 300);
+  }
+}
+
 // The listener of kNear accepts no stream.
 class UnacceptedAnycastTest : public testing::Test, public StreamListener {
  protected:

@@ -338,7 +338,9 @@ void StreamDispatcher::ReselectPeer(Stream& stream) {
   }
   const auto selection = policy_.SelectPeer(entry->second.request, stream.service);
   if (selection && *selection != stream.peer.id) {
-    RequeueStream(stream, stream.attempt->open_time);
+    // The time in the queue of a working route is no part of the wait for a route.
+    const Instant valid_time = std::min(stream.multiplexer->valid_route_time_, waiting_.GetNow());
+    RequeueStream(stream, std::max(stream.attempt->open_time, valid_time));
   }
 }
 

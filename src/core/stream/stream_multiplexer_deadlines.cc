@@ -92,20 +92,25 @@ StreamMultiplexer::Expiry StreamMultiplexer::FailExpiredStreams(
   }
   const StreamDispatcher* dispatcher = table_.GetDispatcher();
   Expiry expiry{.are_all_idle = true};
-  // A stall can be dated over a second after the route failed, so these count from their opening.
+  // A stall can be dated over a second after the route failed, so these count from the last large
+  // packet that passed, or from their first packet. Their wait in this node's queue does not count.
   if (role_ == Role::kOpener && dispatcher != nullptr && now >= progress.stall_start_time) {
     const Duration timeout = std::min(timeouts.stall, timeouts.open);
     for (Stream* stream : ListStreams()) {
       if (!dispatcher->IsAwaitingOffice(*stream)) {
         continue;
       }
-      const Instant open_time =
-          stream->attempt ? stream->attempt->open_time : stream->wait_start_time;
-      if (now >= open_time + timeout) {
+      const OpenAttempt* attempt = stream->attempt.get();
+      const Instant open_time = attempt != nullptr ? attempt->open_time : stream->wait_start_time;
+      const Instant send_time = attempt != nullptr ? attempt->first_send_time : open_time;
+      const Instant failure_time =
+          std::min(progress.stall_start_time, std::max(valid_route_time_, send_time));
+      const Instant deadline = std::max(open_time, failure_time) + timeout;
+      if (now >= deadline) {
         FailStream(*stream, make_error(StreamWait::kRoute, timeout),
                    StreamTable::Notification::kAbort);
       } else {
-        expiry.next_time = std::min(expiry.next_time, open_time + timeout);
+        expiry.next_time = std::min(expiry.next_time, deadline);
       }
     }
   }
