@@ -227,6 +227,30 @@ TEST(ShortageTest, PutSucceedsAfterAShortageAtEveryCall) {
   }
 }
 
+// The first shortage starts a revert, and the second interrupts it.
+TEST(ShortageTest, ReplacedFileIsPresentBetweenTheAttempts) {
+  for (int distance = 2; distance <= 4; ++distance) {
+    for (int call_index = 0, index = 1; index > call_index; call_index += kCallStride) {
+      Simulation simulation(call_index, kNativeVolume,
+                            AddDirectories({{"tree/a", "a0"}, {"tree/b", "b0"}}));
+      Client& client = simulation.AddClient(MakePut("tree", {{"tree/a", "a1"}, {"tree/b", "b1"}}));
+      index = 0;
+      client.on_call = [&](MemoryFileSystem&, bool is_write) -> Result<> {
+        const int offset = is_write ? -1 : index++ - call_index;
+        return offset == 0 || offset == distance
+                   ? MakeError(ErrorCode::kOverloaded, "injected shortage")
+                   : Result<>();
+      };
+      client.on_sleep = [&](Duration) {
+        const Tree tree = simulation.DumpTree();
+        EXPECT_TRUE(tree.contains("tree/a") && tree.contains("tree/b"))
+            << "call_index=" << call_index;
+      };
+      simulation.RunClient(client);
+    }
+  }
+}
+
 using Parameters = std::tuple<size_t, size_t, bool>;
 class EveryCallTest : public testing::TestWithParam<Parameters> {};
 

@@ -395,10 +395,13 @@ Result<> Committer::RevertChange(const Directory& directory, const std::string& 
   }
   const std::string name =
       is_respelled && is_applied ? old_name->second : fmt::format("{}{}", index, kRevertedSuffix);
+  // Nothing may need a descriptor while neither entry is in the destination.
+  ASSIGN_OR_RETURN(const DirectoryPointer content, is_applied && !is_respelled
+                                                       ? directory.OpenDirectory(stage.GetPath())
+                                                       : nullptr);
   RETURN_IF_ERROR(is_applied ? RenameEntry(directory, change.name, directory, stage.GetPath(name))
                              : Result<>());
-  if (is_applied && !is_respelled) {
-    ASSIGN_OR_RETURN(const auto content, directory.OpenDirectory(stage.GetPath()));
+  if (content) {
     // What another program has written to the new entry stays in the destination.
     const auto find_snapshot = [this](const std::string& new_path) {
       const auto created = created_.FindSnapshot(new_path);
