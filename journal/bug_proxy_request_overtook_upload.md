@@ -24,3 +24,11 @@ A persistent server that is slow to close also delays a next request to another 
 
 **Test.** `test_next_request_waits_for_an_upload_that_was_answered_early`, `test_connection_outlasts_a_server_that_ends_after_each_upload`,
 `test_connection_ends_if_its_server_crashes_with_an_unread_upload`, `test_upload_ends_the_connection_if_its_server_keeps_none`.
+
+## The first fix cost a library's listener a round trip
+
+A third independent, model-run test found that consecutive `POST`s to a keep-alive server on a library's listener took 2.04 round trips, against 1.03
+in 0.3.0. Only the bridge to a TCP target ended the request at the office, so a listener waited for the home's end of the stream, which followed the response.
+The local API now follows such a stream with the same `HttpExchangeTracker`, and ends and commits the request once both messages have passed. The home
+still waits for the listener's close, so the order holds. Proceeding at the listener's commit was rejected, since it need not commit.
+`test_listener_reads_the_end_of_an_upload_without_the_proxy` pauses the home to show it.

@@ -11,6 +11,7 @@ import threading
 import time
 
 import pytest
+import vantage
 from cluster import TIMEOUT, connect, format_address, wait_until
 from servers import (abort, assert_echoes, echo, exchange, receive_exactly, receive_until_end,
                      run_server_process)
@@ -279,6 +280,34 @@ def test_next_request_waits_for_an_upload_that_was_answered_early(start_proxy, o
         assert events.get(timeout=TIMEOUT) is True
         if outcome == "read":
             assert b" 200 " in receive_header(connection)
+
+
+@pytest.mark.parametrize("responds_early", [False, True])
+def test_listener_reads_the_end_of_an_upload_without_the_proxy(start_proxy, office, home,
+                                                               responds_early):
+    address = start_proxy()
+    with vantage.Client(office.socket_path) as client, connect(address) as connection:
+        listener = client.listen("web", ["*"])
+        connection.sendall(format_request(b"web", b"Content-Length: 4\r\n", b"POST"))
+        with listener.accept() as stream:
+            request = stream.read()
+            if responds_early:
+                stream.write(OK_HEADER % 0)
+                assert b" 200 " in receive_header(connection)
+            connection.sendall(b"body" + format_request(b"web"))
+            while not request.endswith(b"body"):
+                request += stream.read()
+            home.process.send_signal(signal.SIGSTOP)
+            try:
+                if not responds_early:
+                    stream.write(OK_HEADER % 0)
+                assert stream.read() == b""
+            finally:
+                home.process.send_signal(signal.SIGCONT)
+            if not responds_early:
+                assert b" 200 " in receive_header(connection)
+        with listener.accept() as stream:
+            assert stream.read().startswith(b"GET")
 
 
 def test_connection_ends_if_its_server_crashes_with_an_unread_upload(start_proxy):

@@ -1,6 +1,7 @@
 #include "local_api/local_stream.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/text.h"
 
@@ -29,6 +30,9 @@ LocalStream::LocalStream(Owner& owner, StreamHost& host, PendingSizes& pending_s
       channel_(channel),
       handle_(handle) {
   host_.SetHandler(handle_, this);
+  if (host_.IsIncomingHttpExchange(handle_)) {
+    http_exchange_ = std::make_unique<HttpExchangeTracker>();
+  }
 }
 
 LocalStream::~LocalStream() {
@@ -55,6 +59,10 @@ Result<> LocalStream::HandleFrame(const local_protocol::Frame& frame) {
         return MakeFrameError(frame);
       }
       WriteData(frame.payload);
+      if (http_exchange_) {
+        http_exchange_->ObserveResponse(AsText(frame.payload));
+        EndHttpRequestIfComplete();
+      }
       return {};
     }
     case FrameType::kCredit: {
@@ -108,7 +116,7 @@ Result<> LocalStream::HandleFrame(const local_protocol::Frame& frame) {
 
 void LocalStream::SendReadableData() {
   is_read_scheduled_ = false;
-  if (is_closing_ || (reported_failures_ & local_protocol::kReadFailed) != 0) {
+  if (is_closing_ || has_sent_end_ || (reported_failures_ & local_protocol::kReadFailed) != 0) {
     return;
   }
   for (size_t sent_size = 0; sent_size < kReadQuantum;) {
@@ -122,6 +130,9 @@ void LocalStream::SendReadableData() {
     const size_t size = std::min(readable->bytes.size(), read_credit_);
     if (size != 0) {
       SendFrame(FrameType::kData, readable->bytes.first(size));
+      if (http_exchange_) {
+        http_exchange_->ObserveRequest(AsText(readable->bytes.first(size)));
+      }
       host_.Consume(handle_, size);
       read_credit_ -= size;
       sent_size += size;
@@ -131,7 +142,8 @@ void LocalStream::SendReadableData() {
       SendFrame(FrameType::kEnd);
       return;
     }
-    if (size == 0) {
+    EndHttpRequestIfComplete();
+    if (size == 0 || has_sent_end_) {
       return;
     }
   }
@@ -212,6 +224,20 @@ void LocalStream::FinishWriting() {
     owner_.RemoveStream(channel_);
   } else {
     host_.ShutdownWrite(handle_);
+  }
+}
+
+// After a request with a body, the proxy holds its client's next request until the listener closes
+// the stream. The proxy's own end of the request would arrive a round trip later.
+void LocalStream::EndHttpRequestIfComplete() {
+  if (http_exchange_ && http_exchange_->IsComplete() && http_exchange_->HasPassedBody() &&
+      !has_sent_end_ && !is_closing_ && !host_.GetError(handle_)) {
+    // Tells the proxy that the listener's close has cut off no part of the request.
+    if (const std::optional<StreamInfo> info = host_.GetInfo(handle_)) {
+      std::ignore = host_.Commit(handle_, info->read_bytes);
+    }
+    has_sent_end_ = true;
+    SendFrame(FrameType::kEnd);
   }
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 
 #include "client/byte_queue.h"
 #include "client/local_protocol.h"
+#include "gateway/http_exchange_tracker.h"
 #include "stream/stream_host.h"
 
 namespace vantage {
@@ -61,6 +63,7 @@ class LocalStream final : private StreamHandler {
   void ConsumePending(size_t size);
   // May destroy this object.
   void FinishWriting();
+  void EndHttpRequestIfComplete();
   void ScheduleRead();
   void ReportCommit();
   void ReportFailure(uint8_t failed_operations, const Error& error);
@@ -81,6 +84,8 @@ class LocalStream final : private StreamHandler {
   size_t read_credit_ = local_protocol::kWindowSize;
   bool is_read_scheduled_ = false;
   bool has_sent_end_ = false;
+  // Null unless the stream carries one request of a proxy.
+  std::unique_ptr<HttpExchangeTracker> http_exchange_;
 
   uint64_t reported_commit_offset_ = 0;
   uint8_t reported_failures_ = 0;
