@@ -131,7 +131,7 @@ void DownlinkAllocator::HandlePacket(Instant now, Sender& sender, const Packet& 
 void DownlinkAllocator::CreditPreemptedSenders(Instant now, const Sender& preempting_sender,
                                                double size) {
   auto others =
-      senders_ | std::views::take(SenderList::static_capacity) |
+      senders_ | std::views::take(size_t{SenderList::static_capacity}) |
       std::views::filter([&](const Sender& other) { return &other != &preempting_sender; });
   Bandwidth total_rate = RateController::kMinRate;
   for (const Sender& sender : others) {

@@ -51,7 +51,7 @@ Bytes EncodePreemption(const Preemption& preemption) {
 
 std::optional<SenderList> ParseSenderList(ByteView encoded) {
   ByteReader reader(encoded);
-  SenderList senders(std::min<size_t>(reader.ReadU8(), SenderList::static_capacity));
+  SenderList senders(std::min<size_t>(reader.ReadU8(), size_t{SenderList::static_capacity}));
   for (DownlinkSender& sender : senders) {
     sender = {NodeId{reader.ReadU64()}, ReadDuration(reader), DecodeRate(reader.ReadU16()),
               DecodeWeight(reader.ReadU8()), reader.ReadU64()};
