@@ -276,6 +276,22 @@ TEST_P(RequestsToASourceTest, TakeTheBestRouteAfterTheDownload) {
 
 INSTANTIATE_TEST_SUITE_P(StartTimes, RequestsToASourceTest, testing::Values(6, 11, 13));
 
+// The route through the origin takes 40 ms, and the session's only circuit 160 ms.
+TEST(ReleaseTest, FirstRequestToASourceTakesTheBestRoute) {
+  const Scenario scenario = MakeTestScenario(
+      FormatNode("office", 20, 100) + FormatNode("office-b", 100, 100) +
+          FormatNode("home", 10, 20) + FormatRelease(12, "office-b") + FormatLateFetch("home", 10) +
+          FormatTraffic("interactive", "home", "office-b",
+                        "rate_per_s = 3\nresponse_bytes = 1000\nstart_s = 12") +
+          FormatPath("*", "*", 160) + FormatPath("*", "office", 20),
+      "settle_s = 10\nduration_s = 40");
+  WorkloadRunner runner(scenario);
+  runner.GetSimulator().RunUntil(12s);
+  ASSERT_GT(GetRelease(runner, "office-b").GetHost().GetServedSize(), 0);
+  const Metrics metrics = runner.Run();
+  EXPECT_LT(metrics.labels.at(0).time_ms.max, 60) << FormatTextReport(metrics);
+}
+
 // The swarm's sessions take the slow direct paths, and requests the origin.
 TEST(ReleaseTest, FirstRequestBetweenReadersTakesTheBestRouteDuringARelease) {
   const Scenario scenario =

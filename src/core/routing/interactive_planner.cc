@@ -61,6 +61,22 @@ void InteractivePlanner::SelectFirstRoute() {
   }
 }
 
+void InteractivePlanner::MirrorToBestRelay() {
+  const TrackedCircuit* current = circuits_.Find(route_);
+  if (current == nullptr) {
+    return;
+  }
+  const std::vector<RouteCandidate>& candidates = ranker_.ListCandidates();
+  const auto best = std::ranges::find_if(candidates, [&](const RouteCandidate& candidate) {
+    return !candidate.route.empty() && candidate.route != route_ && !candidate.is_suspect &&
+           (!candidate.is_estimated || !current->IsWorking() ||
+            IsImprovement(candidate.route, candidate.cost, *current));
+  });
+  if (best != candidates.end() && circuits_.OpenWithoutBudget(*best) != nullptr) {
+    unconfirmed_mirror_ = best->route;
+  }
+}
+
 void InteractivePlanner::SetState(State state) {
   if (std::exchange(state_, state) == State::kTesting) {
     tester_.Cancel();
@@ -75,6 +91,11 @@ void InteractivePlanner::Update(bool has_been_used) {
       return;
     }
     route_ = current->route;
+  }
+  if (const TrackedCircuit* mirror =
+          unconfirmed_mirror_ ? circuits_.Find(*unconfirmed_mirror_) : nullptr;
+      mirror == nullptr || mirror->IsWorking() || mirror->HasFailed(context_.GetNow())) {
+    unconfirmed_mirror_.reset();
   }
   degradation_.Update(*current);
   if (current->IsWorking()) {
@@ -114,7 +135,7 @@ void InteractivePlanner::Update(bool has_been_used) {
 }
 
 std::optional<Route> InteractivePlanner::GetMirror() const {
-  return tester_.IsMirroring() ? std::optional(tester_.GetRoute()) : std::nullopt;
+  return tester_.IsMirroring() ? std::optional(tester_.GetRoute()) : unconfirmed_mirror_;
 }
 
 bool InteractivePlanner::NeedsCircuit(const TrackedCircuit& circuit) const {

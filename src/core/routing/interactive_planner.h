@@ -26,6 +26,9 @@ class InteractivePlanner {
   void StartConvergence();
   // Takes the best candidate without a trial, as a new session does.
   void SelectFirstRoute();
+  // Opens the best relayed candidate that may beat the route, and makes it the mirror until it has
+  // answered or failed. For a route that was chosen among fewer candidates.
+  void MirrorToBestRelay();
   void HandleLinkUp() { race_.HandleLinkUp(); }
 
   // Has a circuit after the first Update(), unless the session refused to add one.
@@ -85,6 +88,8 @@ class InteractivePlanner {
   Route route_;
   // The route that a failure displaced. It returns without a hold-down.
   std::optional<Route> displaced_route_;
+  // See MirrorToBestRelay().
+  std::optional<Route> unconfirmed_mirror_;
   // The route before `route_`, and when that replaced it.
   Route former_route_;
   Instant route_time_ = kDistantPast;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "routing/bulk_planner.h"
 #include "routing/comparison/naive_bulk_planner.h"
@@ -55,6 +56,13 @@ SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& sessi
 }
 
 void SessionRouter::ScheduleUpdate() { timer_.ArmNoLaterThan(context_.GetNow()); }
+
+void SessionRouter::HandleSecondService() {
+  if (ranker_.IsReplaceable()) {
+    has_new_service_ = true;
+    ScheduleUpdate();
+  }
+}
 
 void SessionRouter::ProbeDirectPath() {
   if (const TrackedCircuit* circuit = circuits_.Find({});
@@ -187,6 +195,9 @@ void SessionRouter::TrackReplaceableStreams() {
   // The route was chosen without the origin, which may be the best relay for other streams.
   const bool was_replaceable = ranker_.IsReplaceable();
   ranker_.SetOrigins(std::move(origins));
+  if (std::exchange(has_new_service_, false)) {
+    interactive_.MirrorToBestRelay();
+  }
   if (ranker_.IsReplaceable()) {
     session_.ReportNextStream();
   } else if (was_replaceable) {

@@ -107,7 +107,11 @@ void StreamMultiplexer::AttachUnanswered(Stream& stream, Instant open_time) {
   stream.multiplexer = this;
   ++stream_count_;
   if (!IsInternalService(stream.service) && common_service_ != stream.service) {
-    common_service_ = common_service_ ? std::string() : stream.service;
+    if (!common_service_) {
+      common_service_ = stream.service;
+    } else if (!std::exchange(*common_service_, {}).empty()) {
+      delegate_.HandleSecondService();
+    }
   }
   stream.attempt = std::make_unique<OpenAttempt>();
   stream.attempt->stream = &stream;

@@ -122,6 +122,11 @@ bool ResponderSession::HandlePacket(Circuit& circuit, const CircuitHeader& heade
 
 void ResponderSession::HandleFrames(Circuit& circuit, Priority priority,
                                     const PacketFrames& frames) {
+  // A request can overtake the plan that makes its new circuit the mirror.
+  if (!frames.stream_frames.empty() && !IsPaced(priority) && plan_.version > 0 &&
+      circuit.GetNumber() >= plan_.next_number && &circuit != interactive_) {
+    FollowPeerTo(circuit);
+  }
   Session::HandleFrames(circuit, priority, frames);
   if (!frames.stream_frames.empty() && !IsClosed()) {
     ScheduleMaintenance(runtime_.GetNow() + GetLimits().min_keepalive_interval + kKeepaliveMargin);

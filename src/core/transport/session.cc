@@ -207,6 +207,11 @@ bool Session::AllowsRedundancy(const LossStatistics& loss) const {
                                : !IsCongested();
 }
 
+void Session::FollowPeerTo(const Circuit& circuit) {
+  peer_alternative_ = circuit.GetNumber();
+  peer_alternative_until_ = runtime_.GetNow() + circuit.GetRtt();
+}
+
 Circuit* Session::GetCopyTarget() const {
   if (IsCongested() || admission_.IsOverloaded() || IsOverflowing()) {
     return nullptr;
@@ -360,8 +365,7 @@ void Session::HandleFrames(Circuit& circuit, Priority priority, const PacketFram
   if (!is_opener_ && !IsPaced(priority) && &circuit != interactive_ && interactive_ != nullptr &&
       now - interactive_->GetLastReceiveTime() >
           std::max(interactive_->GetRtt(), circuit.GetRtt()) / 2) {
-    peer_alternative_ = circuit.GetNumber();
-    peer_alternative_until_ = now + circuit.GetRtt();
+    FollowPeerTo(circuit);
   }
   if (const Result<> result = streams_->HandleFrames(frames.stream_frames); !result) {
     HandleProtocolViolation(result.error().message);

@@ -44,6 +44,9 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   void ReportEarlyCloses() { streams_->ReportEarlyCloses(); }
 
  protected:
+  // For one round trip, copies the interactive packets to `circuit`, which the peer has just used.
+  void FollowPeerTo(const Circuit& circuit);
+
   // The responder forgets a session after this much silence, and the opener stops using it at half.
   static constexpr Duration kIdleTimeout = 240s;
 
