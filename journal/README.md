@@ -84,6 +84,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Many uploaders into one downlink](many_uploaders.md)
 - [Batching bulk when CPU time is short](bulk_batching.md)
 - [Bulk on cores that are shared or stall](shared_cores.md)
+- [Why 1,003 daemons on one machine are slower than in 0.3.0](wake_ups_on_one_machine.md)
 - [Interactive overload (P5)](overload.md) (0.1.0)
 - [CPU time per packet and per wake-up](cpu_per_packet.md)
 - [The CPU time of a home in a release](cpu_of_a_home.md)

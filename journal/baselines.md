@@ -275,4 +275,4 @@ Every median of the unshaped rates is 3 to 23% lower, but the ranges overlap. On
 | Cores of the median office | 0.35, 0.36, 0.35 | 0.38, 0.38, 0.37 |
 | Run queue wait of the median office | 30%, 30%, 29% | 36%, 34%, 36% |
 
-Its latency is worse in every pair. Steal does not explain that, since the run of 0.3.0 with the most steal has 1.49. The cause is not known.
+Its latency is worse in every pair. Steal does not explain that, since the run of 0.3.0 with the most steal has 1.49. [The cause is not known](wake_ups_on_one_machine.md).

@@ -12,3 +12,13 @@
 later requests were late too, so it does not show that the regression is gone entirely.
 
 **Test.** `ReleaseTest.FirstRequestBetweenReadersTakesTheBestRouteDuringARelease`.
+
+## The remaining 38
+
+- **Cause:** Selecting the best candidate at once left 38 late,
+  probably because a relay whose second hop is unmeasured ranks behind a measured direct path. A new session covers that with copies on its standby.
+- **Fix:** The best relayed candidate that may beat the route also becomes the mirror, until it has answered or failed. A responder copies its reply to
+  a circuit that its plan does not know yet, because the request overtook that plan by 1 ms in the simulator.
+- **Result:** One run each on real daemons: 0 of 110 late, 0 with symmetric NATs only (19 before), and 1 with four of them (9 before).
+- **Cost:** One more circuit, and one round trip of copies, once per session. The pieces do not take the mirror.
+- **Test:** `ReleaseTest.FirstRequestToASourceTakesTheBestRoute`. Its relay is measured, so it does not cover the unmeasured case.

@@ -9,5 +9,5 @@
   is an ordinary one for the rest of its life. The overlay's internal calls do not count.
 - **Rejected:** Clearing the state when routing sees another stream. Routing looks every 400 ms, and would miss most lookups of 40 ms.
 - **Cost:** A reader leaves a source whose shared session crosses the origin, as it already did beside a persistent connection.
-- **Remains:** The first lookups on a session that has so far carried only pieces take that session's route, until it has converged.
+- **Later:** [The first request](bug_first_request_took_the_route_of_pieces.md) on such a session still took its route.
 - **Test:** `RequestsToASourceTest.TakeTheBestRouteAfterTheDownload`.
