@@ -1,9 +1,12 @@
 """What a source only seems to lack is not deleted, and no commit goes to a lost location."""
 
 import contextlib
+import ctypes
 import os
 import shutil
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -224,6 +227,29 @@ def test_volume_that_shows_the_bare_mount_point_of_its_disk_is_not_mounted(start
         office.start()
         assert "is not mounted" in download.run_failing(options=["--delete"])
     assert read_texts(download.destination) == {"a": "1"}
+
+
+@requires_root
+def test_volume_that_appears_during_a_request_does_not_replace_the_disk(start_download, home,
+                                                                        tmp_path):
+    libc = ctypes.CDLL(None)
+    bind_flag, detach_flag = 4096, 2
+    share = write_texts(tmp_path / "share", {"game/a": "1"})
+    with mount_tmpfs(share / "game/shots", "1M") as disk:
+        write_texts(disk, {"b": "2"})
+        download = start_download(share)
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    with ThreadPoolExecutor(4) as pool:
+        requests = [pool.submit(home.run, "ls", "london:builds/game", expected_code=None)
+                    for _ in range(100)]
+        while not all(request.done() for request in requests):
+            assert libc.mount(bytes(volume), bytes(disk), None, bind_flag, None) == 0
+            time.sleep(0.001)
+            assert libc.umount2(bytes(disk), detach_flag) == 0
+    assert "is not mounted" in download.run_failing(options=["--delete"])
+    with mount_directory(["mount", "--bind", volume], disk):
+        assert "is not mounted" in download.run_failing(options=["--delete"])
 
 
 @requires_loop_devices

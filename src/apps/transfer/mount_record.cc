@@ -118,10 +118,13 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
           !GetRelativePath(text, path).value_or("").empty()) {
         continue;
       }
-      // A symlink may have moved `path` away from a disk that is still mounted.
-      ASSIGN_OR_RETURN(const MountPoints related_mount_points, ListMountPoints(mount_point));
-      if (related_mount_points.contains(mount_point)) {
-        continue;
+      // A symlink may have moved `path` away from a disk that is still mounted. For any other mount
+      // point, a second listing could show a volume that has been mounted since the first.
+      if (!GetRelativePath(text, path) && !GetRelativePath(path, text)) {
+        ASSIGN_OR_RETURN(const MountPoints related_mount_points, ListMountPoints(mount_point));
+        if (related_mount_points.contains(mount_point)) {
+          continue;
+        }
       }
     }
     unmounted_paths.push_back(text);
