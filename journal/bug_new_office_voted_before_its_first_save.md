@@ -7,6 +7,8 @@ the majority, had lost its lease meanwhile, and needed an intact office to renew
 
 **Fix.** A new office uses the log once that save is durable, or after 5 s if its disk fails.
 
-**Cost.** Its first `ca invite` waits about 0.1 s longer.
+Its status says `ready` only then. Without that, two tests that stop an office right after the others' start found them not yet voting.
+
+**Cost.** An office's first start takes about 0.1 s longer.
 
 **Test.** `test_new_office_has_saved_its_first_start_once_it_votes`.

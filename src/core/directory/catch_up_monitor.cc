@@ -419,6 +419,7 @@ void CatchUpMonitor::UpdateState() {
 // a new one, it could not renew their leases, and they could not make it ready.
 void CatchUpMonitor::ActivateLog() {
   if ((state_receipt_ && *state_receipt_) || context_.GetNow() >= activation_deadline_) {
+    activation_deadline_ = kDistantPast;
     replica_.GetLog().Activate();
   } else {
     update_timer_.ArmNoLaterThan(context_.GetNow() + kSaveCheckInterval);

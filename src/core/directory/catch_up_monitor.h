@@ -51,6 +51,8 @@ class CatchUpMonitor {
   bool IsReady() const { return is_ready_; }
   // True until the node is ready, for at most kStartupTime.
   bool IsStarting() const { return startup_timer_.IsArmed(); }
+  // True from a new office's readiness until it has saved that, and uses the log.
+  bool IsSavingFirstStart() const { return is_ready_ && activation_deadline_ != kDistantPast; }
   // True at an office that has never been ready.
   bool IsNew() const;
   // True at a new office that is not surely its CA's first, once all known earlier ones are gone.

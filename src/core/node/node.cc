@@ -283,7 +283,8 @@ PeerAvailability Node::GetPeerAvailability(NodeId peer) const {
 NodeStatus Node::GetStatus() const {
   const Components& components = *components_;
   return {.name = components.setup_keys.GetIdentity().certificate.name,
-          .ready = components.router.IsReady(),
+          .ready = components.router.IsReady() &&
+                   !components_->router.GetDirectory().GetCatchUpMonitor().IsSavingFirstStart(),
           .member_count = components.router.GetMemberCount(),
           .stream_count = components.streams.GetStatistics().stream_count,
           .relayed_circuit_count = components.relay.GetCircuitCount(),
