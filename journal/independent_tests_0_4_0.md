@@ -54,7 +54,7 @@ Independent, model-run tests read each group of changes and ran it on real proce
 | Transport, event loop and overload: 840 faults, 135,000 checked streams | Lookups to a former source left their best route (a regression). No wrong byte, truncation or crash | Fixed |
 | The fixes of those finds, except the manifest's denial | `--revoke-homes` just after a retirement ended complete adoptions in 5 of 30 runs (a regression). A moved `state_dir` hid an earlier restore from a mirror, which 0.3.0 rolls back even without the move | Open: A5 and M2 |
 
-A5 was not fixed. Waiting for the count of dependent changes to settle would let a stolen office's adoption finish, which is the bug that the rule had fixed, and it was not established whether an office lags or the last adoption is still in progress.
+A5 was [fixed later](bug_revocation_raced_the_adoption.md), in `ca retire`. At the time, waiting for the count of dependent changes to settle would let a stolen office's adoption finish, which is the bug that the rule had fixed, and it was not established whether an office lags or the last adoption is still in progress.
 `test_revocation_that_ends_no_change_keeps_the_adoptions` had been changed to wait for that count, which hid the race. Its earlier sequence is now A5's test.
 
 These changed tests were judged weaker, because each asserted a rule that was withdrawn: `ReadsOnEveryTick…` and one line of `OnTheBatchGrid…` now cover only relays, `LongStandingQueue…` lost its stall,
@@ -66,3 +66,36 @@ Leads:
 - On starved cores, uploads of 0.5 MB on 200 connections timed out 3 and 5 times, against 1 and 0. Two starved runs of `vantage-office-load` had 500 and 5,292 `unreachable`, with no run of b1dd1478 beside them.
 - Beside 2,112 idle downloads, a `get` of 100 MB took 1.2 s against 0.44 s, once.
 - While 6,000 homes first join, saving the membership log blocks the event loop for up to 25 ms.
+
+## At the limits, and the fixes of uneven load
+
+Three tests of f494bddf ran the documented limits at their values and above them.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core, with checkers of the clients' history | 3; one regression, in the first request to a source | 217 faults, 46,035 streams and 18,064 commits had no wrong byte, duplicate or unsafe retry. The checker caught 7 of 7 planted faults |
+| Clients and connectors | 3; one regression, a round trip in the proxy | 989 transfers under 130 faults, and 128,000 proxied requests |
+| The operator's tools | 8; two regressions | About 1,200 random steps of the manual's procedures, and the upgrade from 0.3.0 |
+
+Further tests read the fixes:
+
+| Change | Finds | Worst find | Outcome |
+|---|---|---|---|
+| [The mirrors' epochs](mirror_epochs.md), and the probe of shares | 9, of which 8 regressions | A restart of the publisher left a mirror refusing for good | Fixed. A weakened unit test had hidden one |
+| Fair shares, [large messages](large_message_admission.md), the classifier and a relay's cap | 4, of which 3 regressions | Twelve clients that started one after another were refused for as long as they ran | Two fixed, one change undone, and O20 |
+| Removing and repairing offices | 2 regressions | Homes that 0.3.0 had revoked returned at the upgrade | One change undone, one narrowed |
+| Concurrent puts, DNS and failover | 4, of which 2 regressions | An outage of 0.7 s failed half of a home's queued streams to `SERVICE.any` | Fixed, except for the rest of S11 |
+
+These held: fair shares, the safety of retries (7,969 refusals, none of which reached a server), and over 14,000 puts under faults.
+
+The scripts of history-13 and core-5 fail through pauses of their own Python clients, which a second reader confirmed. With the errors kept as text, the first has a p99 ratio of 1.21 instead of 15.9.
+In the second, a separate process waits at most 57 ms while the script reports 14 s.
+
+Leads:
+
+- 131,000 simultaneous opens to `SERVICE.any` blocked the opener's event loop for 1.5 s. Once in 15 rounds, streams kept failing for 17 s after the offices' starvation had ended.
+- Concurrent `group add` commands reached 73 groups, above the limit of 64. A damaged `share-storage` record is replaced while `doctor` succeeds.
+- A repaired office's adoption has a Unix time as its version, so a command that races it may still report a conflict.
+- A member at 85% of its fair share had 69% of its lookups refused, against 80% before.
+- A conditional `put` once resumed with `outcome_unknown` although no other writer was visible.
+- Not run: the limits of sessions and relay circuits, an office's expiry, and over 48 readers of a stalled origin.
