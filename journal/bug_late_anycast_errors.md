@@ -25,9 +25,11 @@ Seed 77303 had no late error in 270 faults afterwards, against seven streams in 
 1. The new rule applied as soon as a stall began, and counted from the opening.
 2. An unsent stream that returned to the dispatcher kept its opening time, and so had used up its 2.5 s there. Release 0.3.0 has this too.
 
-**Fix.** Both count from the last large packet that passed, if that is later than the opening. The first also counts from the stream's first packet, and never from later than the stall's start.
+**Fix.** Both count from the last large packet that passed, if the stream was at least 1 s old by then. The first also counts from the stream's first packet, and never from later than the stall's start.
 On real daemons, none of seven homes then lost a stream to an outage of 0.7 or 1.5 s, or to the loss of all relays but one.
 
-**What remains.** After an outage of 2 s on 1 Mbit/s, the dispatcher's 2.5 s end before the office is known to answer again, and the unsent streams fail as before (2 of 2 homes). They are safe to retry.
+**What failed.** Without the minimum age, seed 77303 had 19 errors after 3.2 to 3.4 s. The streams had waited 0.6 s for a failover, and a large packet passed just before their office failed.
 
-**Test.** `AnycastRecoveryTest.QueuedUploadsSurviveShortOutage` fails with either cause.
+**What remains.** A younger stream counts from its opening, so it can fail after 1.8 s without a route. After an outage of 2 s on 1 Mbit/s, the dispatcher's 2.5 s end before the office is known to answer again, and the unsent streams fail as before (2 of 2 homes). They are safe to retry.
+
+**Tests.** `AnycastRecoveryTest.QueuedUploadsSurviveShortOutage` fails with either cause, and `BriefRecoveryDoesNotExtendTheTimeoutOfYoungRequests` without the minimum age.

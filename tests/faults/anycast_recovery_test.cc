@@ -366,6 +366,39 @@ TEST(AnycastRecoveryTest, RequestWhoseStartWasLostFailsWithinThreeSecondsOfItsOp
   EXPECT_LT(ToSeconds(outcome.duration), 3);
 }
 
+// Large packets pass again for a moment before the office fails.
+TEST(AnycastRecoveryTest, BriefRecoveryDoesNotExtendTheTimeoutOfYoungRequests) {
+  FaultHarness harness(MakeScenario());
+  Simulator& simulator = harness.GetSimulator();
+  harness.OpenStream(kHome, kAnyNode, kPull);
+  simulator.RunFor(1s);
+  int allowed_count = 0;
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    return packet.source != kHome || packet.data.size() < 600 || allowed_count-- > 0;
+  });
+  std::vector<uint64_t> streams(10);
+  for (uint64_t& stream : streams) {
+    stream = harness.OpenStream(kHome, kAnyNode, {.request_size = 15'000});
+  }
+  simulator.RunFor(500ms);
+  allowed_count = 20;
+  for (int step = 0; allowed_count > 0 && step < 400; ++step) {
+    simulator.RunFor(1ms);
+  }
+  simulator.RunFor(kOfficeRtts[kNear]);
+  harness.InjectFault(kNear, Fault::kCutInbound, 1min);
+  simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+  simulator.RunFor(15s);
+  int failure_count = 0;
+  for (const uint64_t stream : streams) {
+    if (const StreamOutcome outcome = GetOutcome(harness, stream); outcome.acceptor == kAnyNode) {
+      ++failure_count;
+      EXPECT_LT(ToSeconds(outcome.duration), 3) << outcome.error;
+    }
+  }
+  EXPECT_GT(failure_count, 0);
+}
+
 // When the outage begins, most of the uploads have waited in the home's queue for over 2.8 s.
 TEST(AnycastRecoveryTest, QueuedUploadsSurviveShortOutage) {
   constexpr std::string_view kUplinkKey = "up_mbit = 20";

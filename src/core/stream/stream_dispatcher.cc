@@ -13,6 +13,8 @@ constexpr Duration kWaitTimeout = 2500ms;
 constexpr Duration kRestartWaitTimeout = 2900ms;
 // Adds the four round trips of 250 ms to a new process. P2's 3 s are for a stream without a route.
 constexpr Duration kConnectingWaitTimeout = 3900ms;
+// A stream that is older when its route fails has waited behind a backlog, not for a failover.
+constexpr Duration kMinBacklogAge = 1s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryInterval = 200ms;
 // A stream that awaits a listener retries after kPollInterval, but at most one does per this time.
@@ -179,6 +181,10 @@ bool StreamDispatcher::IsAwaitingOffice(const Stream& stream) const {
                             : stream.IsUnanswered() || stream.send.GetWrittenOffset() > 0;
 }
 
+Instant StreamDispatcher::GetTimeoutStart(Instant open_time, Instant failure_time) {
+  return failure_time >= open_time + kMinBacklogAge ? failure_time : open_time;
+}
+
 void StreamDispatcher::HandleAccept(Stream& stream) {
   stream.send.SetRetention(false);
   if (stream.datagrams) {
@@ -338,9 +344,8 @@ void StreamDispatcher::ReselectPeer(Stream& stream) {
   }
   const auto selection = policy_.SelectPeer(entry->second.request, stream.service);
   if (selection && *selection != stream.peer.id) {
-    // The time in the queue of a working route is no part of the wait for a route.
     const Instant valid_time = std::min(stream.multiplexer->valid_route_time_, waiting_.GetNow());
-    RequeueStream(stream, std::max(stream.attempt->open_time, valid_time));
+    RequeueStream(stream, GetTimeoutStart(stream.attempt->open_time, valid_time));
   }
 }
 

@@ -33,6 +33,9 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   bool HasFailureReport(NodeId peer) const { return policy_.HasFailureReport(peer); }
   // True for a stream to SERVICE.any whose office has acknowledged nothing, or not its first data.
   bool IsAwaitingOffice(const Stream& stream) const;
+  // Returns the time from which such a stream's timeout counts, if its route worked until
+  // `failure_time`: that time if the stream had queued for long by then, and otherwise `open_time`.
+  static Instant GetTimeoutStart(Instant open_time, Instant failure_time);
   void HandleAccept(Stream& stream);
   void HandleDestruction(StreamHandle handle) { states_.erase(handle); }
   // Returns true if the stream now waits for another peer, and so must not fail with `error`.

@@ -92,8 +92,8 @@ StreamMultiplexer::Expiry StreamMultiplexer::FailExpiredStreams(
   }
   const StreamDispatcher* dispatcher = table_.GetDispatcher();
   Expiry expiry{.are_all_idle = true};
-  // A stall can be dated over a second after the route failed, so these count from the last large
-  // packet that passed, or from their first packet. Their wait in this node's queue does not count.
+  // A stall can be dated over a second after the route failed, so these date the failure by the
+  // last large packet that passed, or by their own first packet if that is later.
   if (role_ == Role::kOpener && dispatcher != nullptr && now >= progress.stall_start_time) {
     const Duration timeout = std::min(timeouts.stall, timeouts.open);
     for (Stream* stream : ListStreams()) {
@@ -105,7 +105,7 @@ StreamMultiplexer::Expiry StreamMultiplexer::FailExpiredStreams(
       const Instant send_time = attempt != nullptr ? attempt->first_send_time : open_time;
       const Instant failure_time =
           std::min(progress.stall_start_time, std::max(valid_route_time_, send_time));
-      const Instant deadline = std::max(open_time, failure_time) + timeout;
+      const Instant deadline = StreamDispatcher::GetTimeoutStart(open_time, failure_time) + timeout;
       if (now >= deadline) {
         FailStream(*stream, make_error(StreamWait::kRoute, timeout),
                    StreamTable::Notification::kAbort);
