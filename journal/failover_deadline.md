@@ -35,6 +35,7 @@ Episodes with a stall of 3 s, or a late error with `--anycast`, by the number of
 | `--firewalls`, seed 9605 | 2 in 260 | 7 in 390 | 4.3 and 4.0 s | |
 
 **These counts are too small to show that stalls of 3 s became rarer, and the target of none in 500 faults is met only with `--anycast`.** Seed 9605 had more of them afterwards; one of those runs had only three cores for two campaigns.
+A later comparison ran that seed on both builds at the same time and on the same four cores: 5 episodes in 260 faults before (up to 3.9 s), and 2 in 260 after (up to 3.2 s). So it did not become worse.
 The directed tests show each gain. The fresh seeds were not run before the changes.
 
 Simulated, 748 meshes from seed 7000000 in five modes had no violation before or after. The p90 of the longest stall fell from 1.40 to 1.27 s with `--wide`, and moved by at most 0.01 s in the others.
