@@ -139,7 +139,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [6,000 readers at one origin](crowd_at_an_origin.md)
 - [A transfer is one version of a tree](transfer_versions.md)
 - [Mirrors, `any:`, `--reuse` and rate limits](mirrors.md)
-- [The order of a mirror's builds](mirror_order.md), and [what it takes from an origin that has lost its past](mirror_epochs.md)
+- [The order of a mirror's builds](mirror_order.md), and [what it takes from an origin that has lost its past](mirror_epochs.md), with [the states that it has not recorded](bug_unrecorded_scan_times.md)
 - [Writes that change no timestamp](mirror_unstamped_writes.md)
 - [File transfer](file_transfer.md) (0.1.0)
 - [Running the daemon in an imperfect environment](daemon_operation.md)

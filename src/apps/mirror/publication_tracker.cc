@@ -217,8 +217,10 @@ Result<> PublicationTracker::RecordCommit(const SourceIdentity& identity, const 
     overtaken_update_ = committed;
     committed.ancestors.push_back(std::exchange(committed.identity, identity).version);
     committed.DropOldestAncestors();
-    ++committed.scan_time_ns;
-    committed.is_unscanned = true;
+    // An epoch ends 1 ns after its last scan, however many mirrors have fetched ahead of the next.
+    if (!std::exchange(committed.is_unscanned, true)) {
+      ++committed.scan_time_ns;
+    }
     RETURN_IF_ERROR(manifest.VisitEntries([&, now_ns = ReadWallClockNs()](const Entry& entry) {
       if (const uint64_t time_ns = ConvertToNs({entry.time_s, entry.time_ns});
           entry.type != EntryType::kDirectory && time_ns <= now_ns) {

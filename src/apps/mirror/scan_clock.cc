@@ -8,6 +8,7 @@
 #include "file_system/native_file_system.h"
 #include "io/copy_detection.h"
 #include "transfer/field_codec.h"
+#include "transfer/result_macros.h"
 
 namespace vantage::transfer {
 namespace {
@@ -28,6 +29,28 @@ struct StoredState {
     return EncodeFields(kFormatVersion, *this, ComputeFingerprint(EncodeFields(*this)));
   }
 };
+
+// Keeps the inode and the trailer of the traced file at `path`. A StoredState fits into one block,
+// so this needs no free space unless the file system copies on write.
+Result<> OverwriteState(const std::filesystem::path& path, Bytes content) {
+  const std::string directory_path = path.parent_path().string();
+  ASSIGN_OR_RETURN(const TracedFile traced, ReadTracedFile(path, kMaxPublicationFileSize));
+  ASSIGN_OR_RETURN(const Bytes old_content, ReadBoundedFile(path, kMaxPublicationFileSize));
+  ASSIGN_OR_RETURN(
+      const DirectoryPointer directory,
+      GetNativeFileSystem().OpenRoot(directory_path, directory_path, Confinement::kNone));
+  ASSIGN_OR_RETURN(const FilePointer file,
+                   directory->OpenFile(path.filename().string(), OpenMode::kReadWrite));
+  ASSIGN_OR_RETURN(const FileStatus status, file->GetStatus());
+  // A hard link may be a backup, which must not get the later scan times.
+  if (status.link_count != 1 || !traced.has_trailer || old_content.size() < traced.content.size()) {
+    return MakeError(ErrorCode::kIo, "{} has a hard link or no trailer", path.string());
+  }
+  ByteWriter(content).WriteBytes(ByteView(old_content).subspan(traced.content.size()));
+  RETURN_IF_ERROR(file->Write(0, content));
+  RETURN_IF_ERROR(file->Truncate(content.size()));
+  return file->Sync();
+}
 
 }  // namespace
 
@@ -92,10 +115,20 @@ uint64_t ScanClock::GetCommittedTime() const {
   return committed_time_ns_;
 }
 
-void ScanClock::StoreState() const {
-  // Mirrors still get the publications. After a restart, they take this node for restored.
-  const StoredState state{earlier_epochs_, {epoch_id_, committed_time_ns_}, restore_time_ns_};
-  if (const Result<> status = WriteTracedFile(path_, state.Encode()); !status) {
+void ScanClock::RetryFailedStore() {
+  const std::lock_guard lock(mutex_);
+  if (has_store_failed_) {
+    StoreState();
+  }
+}
+
+void ScanClock::StoreState() {
+  const Bytes content =
+      StoredState{earlier_epochs_, {epoch_id_, committed_time_ns_}, restore_time_ns_}.Encode();
+  const Result<> status = WriteTracedFile(path_, content);
+  const bool has_failed = !status && !OverwriteState(path_, content);
+  // Mirrors still get the publications. Unless a retry succeeds, they take a restart for a restore.
+  if (!std::exchange(has_store_failed_, has_failed) && has_failed) {
     spdlog::warn("cannot record a scan time: {}", status.error().message);
   }
 }

@@ -14,6 +14,7 @@ class ScanClock {
  public:
   // Reads the file at `path`, and writes it if it is missing, damaged or a copy.
   explicit ScanClock(std::filesystem::path path);
+  ~ScanClock() { RetryFailedStore(); }
 
   // Returns `wall_time_ns`, or a later time that follows all others of this process. A forward step
   // of that clock against `now` begins an epoch too, because a snapshot of the memory may have been
@@ -21,6 +22,8 @@ class ScanClock {
   uint64_t ReserveTime(uint64_t wall_time_ns, Instant now);
   // Call it before a publication with `time_ns` is announced.
   void CommitTime(uint64_t time_ns);
+  // Writes the file again if the last attempt has failed.
+  void RetryFailedStore();
   // The latest committed time. A walk that starts after this call sees a state at least as recent.
   uint64_t GetCommittedTime() const;
 
@@ -32,7 +35,7 @@ class ScanClock {
   uint64_t GetRestoreTime() const { return restore_time_ns_; }
 
  private:
-  void StoreState() const;
+  void StoreState();
 
   const std::filesystem::path path_;
   const uint64_t start_time_ns_ = ReadWallClockNs();
@@ -46,6 +49,7 @@ class ScanClock {
   std::optional<Duration> wall_clock_lead_;
   uint64_t committed_time_ns_ = 0;
   uint64_t reserved_time_ns_ = 0;
+  bool has_store_failed_ = false;
 };
 
 }  // namespace vantage::transfer

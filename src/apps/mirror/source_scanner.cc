@@ -94,6 +94,7 @@ void SourceScanner::Run(const std::stop_token& stop,
 Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& stop) {
   const uint64_t previous_symlink_time_ns = symlink_time_ns_;
   const StorageIds previous_storage_ids = storage_ids_;
+  clock_->RetryFailedStore();
   // An unchanged path catches up with the other publications of its share.
   const uint64_t committed_time_ns = clock_->GetCommittedTime();
   ASSIGN_OR_RETURN(const Source source, OpenWatchedSource());

@@ -1,0 +1,20 @@
+# A restart looked like a restore after scan times that were not recorded
+
+**Found by** a second independent, model-run test of [epochs](mirror_epochs.md), before the release. Both bugs were regressions: with no restore, a mirror reported "has been restored" and refused every update with a deletion.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The publisher's state disk was full during a scan, and it restarted later | The scan time was announced although its write had failed, and the write was never repeated | If the file cannot be replaced, it is overwritten, which needs no new block. If that fails too, each poll and the shutdown retry |
+| An office fetched ahead of its origin's scan, a home ahead of the office's, and the origin restarted | Each hop added 1 ns to the scan time, but an epoch ends 1 ns after its last scan | Only the first hop adds it |
+
+Announcing no time that is not stored was rejected: a full disk would stop all publications, including the deletion that frees it.
+A file with a hard link is not overwritten, because the link may be a backup. So the first bug remains if the daemon exits while the disk is still full, and the file is missing, has a hard link, or is on a file system that copies on write. `allow_empty_source` then ends the refusal.
+
+## Not fixed
+
+- **T10 is wider than we had read.** An unscanned state is dated by its modification times, which `put` keeps, and a busy file elsewhere in the source delays the scan by up to 30 s. A home went from build 3 to 2 in 4 of 4 runs, and in 0 of 3 on 0.3.0.
+  The fetching node's clock cannot date the state: if it is ahead, the mirror refuses the origin's next scan. The origin would have to reserve a scan time for each snapshot that it sends.
+- **T11**, also in 0.3.0. `ForwardPublication` gives any content of an office's copy the scan time of its record.
+- **T12**, also in 0.3.0. The clock is synced before an announcement, but the share is not.
+
+**Tests.** `test_mirror_unrecorded_states.py`.
