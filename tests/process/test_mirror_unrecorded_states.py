@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from cluster import wait_until
 from disks import create_ext4_disk, fill_disk, requires_loop_devices
-from shares import add_share, read_texts, update_share, write_texts
+from shares import add_share, update_share, write_texts
 from test_mirror_order import Studio
 from test_mirrors import set_mirror, wait_for_state, wait_for_texts
 
@@ -96,20 +96,6 @@ def test_restart_after_two_unscanned_fetches_in_a_chain_is_no_restore(studio):
     studio.wait_for_build("2")
 
 
-class RollbackError(AssertionError):
-    """The home's copy has returned to the previous build."""
-
-
-def expect_no_rollback(studio: Studio, build: int) -> None:
-    deadline = time.monotonic() + 20
-    while time.monotonic() < deadline:
-        if (studio.copy / "a").read_text() == str(build - 1):
-            raise RollbackError
-        time.sleep(0.2)
-    assert read_texts(studio.copy) == {"a": str(build)}
-
-
-@pytest.mark.xfail(raises=RollbackError, strict=False, reason="known issue T10")
 def test_unscanned_upload_with_old_times_is_not_rolled_back(studio, tmp_path):
     london, paris, tokyo = studio.london, studio.paris, studio.tokyo
     studio.mirror_at_paris("")
@@ -137,14 +123,14 @@ def test_unscanned_upload_with_old_times_is_not_rolled_back(studio, tmp_path):
         write_texts(studio.paris_share, {"stray": "1"})
         paris.start()
         studio.wait_for_build("3")
-        paris.stop(signal.SIGKILL)
+        paris.stop()
         update_share(london, allow=["node:paris"])
         tokyo.config["share"][0]["allow"] = ["*"]
         tokyo.start()
-    expect_no_rollback(studio, 3)
+    studio.expect_refusal("3", "tokyo lags")
 
 
-@pytest.mark.xfail(raises=RollbackError, strict=False, reason="known issue T11")
+@pytest.mark.xfail(raises=AssertionError, reason="known issue T11")
 def test_copy_restored_in_place_at_an_office_rolls_no_mirror_back(studio):
     studio.mirror_at_paris()
     studio.cluster.start()
@@ -158,4 +144,4 @@ def test_copy_restored_in_place_at_an_office_rolls_no_mirror_back(studio):
                    check=True)
     update_share(studio.london, allow=["node:other"])
     studio.paris.start()
-    expect_no_rollback(studio, 2)
+    studio.expect_refusal("2")

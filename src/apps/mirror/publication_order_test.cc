@@ -116,13 +116,28 @@ TEST(PublicationOrderTest, OfficeVouchesForTheLostStatesUpToItsOwn) {
 
 TEST(PublicationOrderTest, UnscannedStateOutranksTheScansBeforeItsLastWrite) {
   Publication current = Publish("london", "12");
-  current.is_unscanned = true;
+  current.unscanned_fetch_time_ns = 200;
   current.change_time_ns = 200;
   Publication offered = Publish("london", "1");
   offered.scan_time_ns = 150;
   EXPECT_FALSE(IsTaken(current, offered));
   offered.scan_time_ns = 250;
   EXPECT_TRUE(IsTaken(current, offered));
+}
+
+TEST(PublicationOrderTest, UnscannedUploadOutranksTheScansBeforeItsFetchUntilThatTimeExpires) {
+  Publication current = Publish("london", "12");
+  current.change_time_ns = 200;
+  current.unscanned_fetch_time_ns = 300;
+  Publication offered = Publish("london", "1");
+  offered.scan_time_ns = 250;
+  EXPECT_FALSE(ComputeSuccessor(current, offered, {.now_ns = 400}));
+  EXPECT_TRUE(ComputeSuccessor(current, offered, {.has_named_source = true, .now_ns = 400}));
+  EXPECT_TRUE(ComputeSuccessor(current, offered, {.now_ns = 6min / 1ns}));
+  offered.scan_time_ns = 350;
+  EXPECT_TRUE(ComputeSuccessor(current, offered, {.now_ns = 400}));
+  current.unscanned_fetch_time_ns = 1h / 1ns;
+  EXPECT_TRUE(ComputeSuccessor(current, offered, {.now_ns = 400}));
 }
 
 TEST(PublicationOrderTest, CopyFromBeforeAllListedEpochsTakesOnlyALaterDiscovery) {

@@ -186,6 +186,7 @@ void PublicationTracker::StoreContactTime() {
 }
 
 Result<> PublicationTracker::BeginUpdate(const Publication& next) {
+  update_start_time_ns_ = ReadWallClockNs();
   // An earlier update that has changed the copy has left it without a known publication.
   if (record_.update) {
     return StoreRecord({source_path_, record_.update->publication,
@@ -218,7 +219,8 @@ Result<> PublicationTracker::RecordCommit(const SourceIdentity& identity, const 
     committed.ancestors.push_back(std::exchange(committed.identity, identity).version);
     committed.DropOldestAncestors();
     // An epoch ends 1 ns after its last scan, however many mirrors have fetched ahead of the next.
-    if (!std::exchange(committed.is_unscanned, true)) {
+    if (committed.unscanned_fetch_time_ns == 0) {
+      committed.unscanned_fetch_time_ns = update_start_time_ns_;
       ++committed.scan_time_ns;
     }
     RETURN_IF_ERROR(manifest.VisitEntries([&, now_ns = ReadWallClockNs()](const Entry& entry) {

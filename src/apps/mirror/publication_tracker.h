@@ -85,6 +85,7 @@ class PublicationTracker {
   PublicationRecord record_;
   bool has_diverged_update_ = false;
   // As OrderContext::origin_contact_time_ns, and as its file has it.
+  uint64_t update_start_time_ns_ = ReadWallClockNs();
   uint64_t contact_time_ns_ = 0;
   uint64_t stored_contact_time_ns_ = 0;
   // That of an update which has got a later version. Its node announces it until the next scan,

@@ -287,7 +287,7 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
     local.change_time_ns = std::max(local.change_time_ns, forwarded->change_time_ns);
   }
   local.earlier_epochs = forwarded->earlier_epochs;
-  local.is_unscanned = forwarded->is_unscanned;
+  local.unscanned_fetch_time_ns = forwarded->unscanned_fetch_time_ns;
   local.discovery_epoch = forwarded->discovery_epoch;
   local.changes =
       SelectChanges(forwarded->changes, inner_path,

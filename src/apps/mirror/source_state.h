@@ -66,8 +66,9 @@ struct Publication {
   std::vector<Epoch> earlier_epochs;
   // Ends with the scan that first found this publication. Zero if that is unknown.
   Epoch discovery_epoch;
-  // A mirror has fetched this state before its origin scanned it, so the scan time is too early.
-  bool is_unscanned = false;
+  // Zero, unless a mirror has fetched this state before its origin scanned it, so that the scan
+  // time is too early. Then it is the start of that update, by that mirror's wall clock.
+  uint64_t unscanned_fetch_time_ns = 0;
   ChangeList changes;
   // A restore may have set the modification times up to this.
   uint64_t reset_time_ns = 0;
