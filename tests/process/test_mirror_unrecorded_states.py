@@ -1,6 +1,7 @@
-"""States that a mirror has fetched before its origin has scanned or recorded them."""
+"""States that a mirror has fetched before its origin has scanned, recorded or synced them."""
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import threading
@@ -10,10 +11,10 @@ from pathlib import Path
 
 import pytest
 from cluster import wait_until
-from disks import create_ext4_disk, fill_disk, requires_loop_devices
+from disks import create_ext4_disk, fill_disk, mount_image, requires_loop_devices
 from shares import add_share, update_share, write_texts
 from test_mirror_order import Studio
-from test_mirrors import set_mirror, wait_for_state, wait_for_texts
+from test_mirrors import publish_build, set_mirror, wait_for_state, wait_for_texts
 
 
 @pytest.fixture
@@ -96,7 +97,10 @@ def test_restart_after_two_unscanned_fetches_in_a_chain_is_no_restore(studio):
     studio.wait_for_build("2")
 
 
-def test_unscanned_upload_with_old_times_is_not_rolled_back(studio, tmp_path):
+@pytest.mark.parametrize("write_order", [
+    "23",
+    pytest.param("32", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue T10"))])
+def test_unscanned_upload_with_old_times_is_not_rolled_back(studio, tmp_path, write_order):
     london, paris, tokyo = studio.london, studio.paris, studio.tokyo
     studio.mirror_at_paris("")
     paris.config["share"][0]["allow"] = ["*"]
@@ -109,7 +113,7 @@ def test_unscanned_upload_with_old_times_is_not_rolled_back(studio, tmp_path):
     write_texts(studio.share, {"logs/ci": "1"})
     studio.cluster.start()
     studio.wait_for_build("1")
-    for build in "23":
+    for build in write_order:
         time.sleep(0.1)
         write_texts(tmp_path / build, {"a": build})
     with rewrite_continuously(studio.share / "logs/ci"):
@@ -145,3 +149,26 @@ def test_copy_restored_in_place_at_an_office_rolls_no_mirror_back(studio):
     update_share(studio.london, allow=["node:other"])
     studio.paris.start()
     studio.expect_refusal("2")
+
+
+@requires_loop_devices
+@pytest.mark.xfail(raises=AssertionError, reason="known issue T12")
+def test_power_loss_of_the_publisher_rolls_no_mirror_back(studio, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        (disk / "share").mkdir()
+        studio.london.config["share"][0] |= {"path": str(disk / "share"), "allow_write": []}
+        publish_build(disk / "share", "1", {"a": "1"})
+        set_mirror(studio.home, studio.copy, delete=True)
+        studio.cluster.start()
+        studio.wait_for_build("1")
+        subprocess.run(["sync", "-f", disk], check=True)
+        publish_build(disk / "share", "2", {"a": "2"})
+        studio.wait_for_build("2")
+        studio.london.stop(signal.SIGKILL)
+        shutil.copy(disk.with_suffix(".image"), tmp_path / "saved.image")
+    image = (tmp_path / "saved.image").replace(disk.with_suffix(".image"))
+    with mount_image(image):
+        studio.london.start()
+        time.sleep(10)
+        studio.london.stop()
+    assert (studio.copy / "a").read_text() == "2"
