@@ -21,10 +21,13 @@ constexpr Duration kDrainQuietTime = 500ms;
 // least the rate. Their excess is scheduled as bulk.
 constexpr double kMaxInteractiveFraction = 0.6;
 constexpr Bandwidth kMinInteractiveLimit = Bandwidth::FromMbps(40);
-// Beside other circuits' bulk, a circuit beyond this fraction is capped at it, for as long as its
-// packets wait longer than the second value.
+// A circuit beyond the first fraction, beside other circuits' bulk of under the second, is capped
+// at the third. The cap ends after a fixed time, since its own queue cannot show whether it is
+// needed.
+constexpr double kFullFraction = 0.83;
+constexpr double kStarvedFraction = 0.01;
 constexpr double kCapFraction = 0.75;
-constexpr Duration kMinCappedWait = 10ms;
+constexpr Duration kCapDuration = 15s;
 // Starved bulk still sends a packet in this time.
 constexpr Duration kBulkLifetime = 2s;
 // A circuit whose interactive priorities stay backlogged for this long is scheduled as bulk.
@@ -59,15 +62,16 @@ struct RelayTable::Leg {
         demoted_queue(resources, *next_hop, Priority::kBulk, weight_factor) {}
 
   // A circuit that nearly fills the relay's link starves bulk on the hop before the relay, which
-  // no priority here can change. So while it has a backlog, its rate is capped, and that
-  // slows its sender. Returns true meanwhile.
-  bool UpdateCap(Instant now, Bandwidth cap, bool has_other_bulk) {
-    RelayQueue& queue = queues[GetIndex(Priority::kInteractive)];
-    if (has_other_bulk && (interactive_rate.GetRate(now) > cap ||
-                           (now < cap_end && queue.GetWaitTime() > kMinCappedWait))) {
-      cap_end = now + kDemotionTime;
+  // no priority here can change. So its rate is capped for a while, and that slows its
+  // sender. Returns true meanwhile.
+  bool UpdateCap(Instant now, Bandwidth capacity, bool has_starved_bulk) {
+    const Bandwidth cap = std::max(kMinInteractiveLimit, capacity * kCapFraction);
+    if (has_starved_bulk && now >= cap_end &&
+        interactive_rate.GetRate(now) > std::max(cap, capacity * kFullFraction)) {
+      cap_end = now + kCapDuration;
     }
-    queue.SetMaxRate(now < cap_end ? cap : Bandwidth::Unlimited());
+    queues[GetIndex(Priority::kInteractive)].SetMaxRate(now < cap_end ? cap
+                                                                      : Bandwidth::Unlimited());
     return now < cap_end;
   }
 
@@ -159,9 +163,8 @@ void RelayTable::UpdateMaxRate() {
   const Instant now = context_.runtime.GetNow();
   rate_update_time_ = now;
   const AccessMetrics access = links_.GetAccessMetrics();
-  const Bandwidth capacity = EstimateCapacity(access);
-  max_circuit_rate_ = std::max(kMinInteractiveLimit, capacity * kMaxInteractiveFraction);
-  circuit_cap_ = std::max(kMinInteractiveLimit, capacity * kCapFraction);
+  capacity_ = EstimateCapacity(access);
+  max_circuit_rate_ = std::max(kMinInteractiveLimit, capacity_ * kMaxInteractiveFraction);
   const SpareRates spare =
       is_office_ ? SpareRates()
                  : ComputeSpareRates(access, {context_.own_bulk_send_rate.GetRate(now),
@@ -263,10 +266,13 @@ void RelayTable::EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& 
       other_bulk_time_ = bulk_time_;
     }
     bulk_time_ = now;
+    bulk_rate_.Add(now, static_cast<double>(payload.bytes.size()));
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
     const Instant bulk_time = header.circuit_id == bulk_circuit_id_ ? other_bulk_time_ : bulk_time_;
-    const bool is_capped = leg.UpdateCap(now, circuit_cap_, now < bulk_time + kBulkLifetime);
+    const bool has_starved_bulk =
+        now < bulk_time + kBulkLifetime && bulk_rate_.GetRate(now) < capacity_ * kStarvedFraction;
+    const bool is_capped = leg.UpdateCap(now, capacity_, has_starved_bulk);
     queue = &leg.SelectInteractiveQueue(
         now, header.priority, payload.bytes.size(), is_data, is_office_,
         interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad,

@@ -70,7 +70,8 @@ class RelayTable {
   RateMeter interactive_rate_{500ms};
   // For the interactive priorities of one direction of a circuit.
   Bandwidth max_circuit_rate_ = Bandwidth::Unlimited();
-  Bandwidth circuit_cap_ = Bandwidth::Unlimited();
+  Bandwidth capacity_ = Bandwidth::Unlimited();
+  RateMeter bulk_rate_{300ms};
   // The last circuit that brought paced data, when it did, and when another one last did.
   CircuitId bulk_circuit_id_ = 0;
   Instant bulk_time_ = kDistantPast;
