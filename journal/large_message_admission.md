@@ -38,6 +38,8 @@ The [first version refused pools](bug_pools_of_clients_were_refused.md). Until i
 overload, so a node that serves such pools cannot refuse before N messages wait. Its retries are then the same as a continuing overload, so only serving them
 shows the difference. An error in plain use is worse than a wait in an overload: N is 100, and the limit ends after 30 s.
 
+The rows of the office's uplink are from 8 messages for each session. With the present 32, its queue is four times as long.
+
 | A lasting load of 3, three seeds of 300 s | Served | p50 / p99 | Slowest of the onset, s |
 |---|---|---|---|
 | A home's link, 50 KB | 0.82-0.84 | 1.4 / 43 | 5 |

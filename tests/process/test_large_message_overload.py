@@ -67,8 +67,8 @@ def test_overload_of_a_route_is_refused_at_every_size(simulate, size_key, size):
 
 @pytest.mark.parametrize(("size", "onset_s"), [(50_000, 17), (250_000, 40)])
 def test_large_replies_to_many_homes_are_refused_at_the_uplink(simulate, size, onset_s):
-    labels = simulate(*make_mesh(100, RATE_MBIT, 20),
-                      *make_load(3, "response_bytes", size, 20, onset_s), onset_s=onset_s)
+    labels = simulate(*make_mesh(100, RATE_MBIT, 5),
+                      *make_load(3, "response_bytes", size, 5, onset_s), onset_s=onset_s)
     check_overload(labels, size, max_ratio=3)
 
 
@@ -78,6 +78,12 @@ def test_batch_that_starts_slowly_is_not_refused(simulate, size_key):
                       make_lookups("batch", rate_per_s=8, stop_s=6, **{
                           "from": "home*", "response_bytes": 200, size_key: 1_000_000}))
     assert labels["batch"]["failed_count"] == labels["lookup"]["failed_count"] == 0
+
+
+def test_batches_of_many_homes_are_not_refused_at_the_uplink(simulate):
+    labels = simulate(*make_mesh(100, RATE_MBIT, 12), make_lookups(
+        rate_per_s=8, arrivals="periodic", response_bytes=250_000, stop_s=3, **{"from": "home*"}))
+    assert labels["lookup"]["failed_count"] == 0
 
 
 def test_overload_by_large_replies_causes_no_refusal_at_a_light_home(simulate):

@@ -10,7 +10,7 @@ namespace {
 // last has started. So one begins only behind more messages than usual pools have clients, in all
 // and for each session, however long they take.
 constexpr int kMaxClientCount = 100;
-constexpr int kMaxSessionClientCount = 8;
+constexpr int kMaxSessionClientCount = 32;
 // Their retries look like its continuation. So it has to show again once the queue has been short
 // for this long.
 constexpr Duration kMaxLimitDuration = 30s;
