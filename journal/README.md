@@ -163,6 +163,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Bulk streams that stall on working routes](stalled_bulk.md)
 - [Fault testing of transfers and membership](command_fault_testing.md)
 - [Independent tests of the fixes in 0.4.0](independent_tests_0_4_0.md)
+- [The changes to admission and failover at full size](fair_shares_at_full_size.md)
 - [The daemon under sanitizers](daemon_under_sanitizers.md)
 - [An independent check of 0.3.0](independent_check_0_3_0.md)
 - [The final check of 0.3.0](final_check_0_3_0.md)

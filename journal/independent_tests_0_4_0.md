@@ -85,6 +85,8 @@ Further tests read the fixes:
 | Fair shares, [large messages](large_message_admission.md), the classifier and a relay's cap | 4, of which 3 regressions | Twelve clients that started one after another were refused for as long as they ran | Two fixed, one change undone, and O20 |
 | Removing and repairing offices | 2 regressions | Homes that 0.3.0 had revoked returned at the upgrade | One change undone, one narrowed |
 | Concurrent puts, DNS and failover | 4, of which 2 regressions | An outage of 0.7 s failed half of a home's queued streams to `SERVICE.any` | Fixed, except for the rest of S11 |
+| The second version of the epochs | 5, of which 3 regressions | A full disk and a restart left a mirror refusing for good | The regressions are fixed; T10 to T12 remain |
+| The second versions of large messages and a relay's cap | 4, of which 2 regressions | Twelve homes with ten clients each were refused for as long as they ran | Fixed for those cases. O11 has the larger pools, which 0.3.0 did not refuse |
 
 These held: fair shares, the safety of retries (7,969 refusals, none of which reached a server), and over 14,000 puts under faults.
 
