@@ -158,11 +158,12 @@ class TransactionWorkload:
         return self._record_transfer(put, output)
 
     def _get_path(self, node: str, user: int, target: str, path: str,
-                  timeout_s: float = COMMAND_TIMEOUT_S) -> Operation:
+                  timeout_s: float = COMMAND_TIMEOUT_S, allows_empty: bool = False) -> Operation:
         destination = self._studio.network.get_node_directory(node) / f"copy-{user}-{path}"
         get = Operation(Kind.GET_TREE, node=node, target=target, path=path)
         source = str(Path(target, path))
-        output = self._studio.run_command(get, "get", "--json", "--delete", source, destination,
+        options = ["--json", "--delete"] + ["--allow-empty-source"] * allows_empty
+        output = self._studio.run_command(get, "get", *options, source, destination,
                                           timeout_s=timeout_s)
         if get.succeeded:
             get.files = compute_digests(destination, path)
@@ -186,7 +187,8 @@ class TransactionWorkload:
         """Faults continue meanwhile, so it repeats what fails."""
         deadline = time.monotonic() + AUDIT_TIMEOUT_S
         while time.monotonic() < deadline:
-            get = self._get_path(node, user, target, "")
+            # If all puts have failed, the tree can consist of the parents that they created.
+            get = self._get_path(node, user, target, "", allows_empty=True)
             if "is incomplete" in get.message and not get.succeeded:
                 self._put_path(Operation(Kind.PUT, node=node, target=target, deletes=True))
             elif get.succeeded and (not get.files or self._read_retained_data(node, target)):
