@@ -87,6 +87,7 @@ Further tests read the fixes:
 | Concurrent puts, DNS and failover | 4, of which 2 regressions | An outage of 0.7 s failed half of a home's queued streams to `SERVICE.any` | Fixed, except for the rest of S11 |
 | The second version of the epochs | 5, of which 3 regressions | A full disk and a restart left a mirror refusing for good | The regressions are fixed; T10 to T12 remain |
 | The second versions of large messages and a relay's cap | 4, of which 2 regressions | Twelve homes with ten clients each were refused for as long as they ran | Fixed for those cases. O11 has the larger pools, which 0.3.0 did not refuse |
+| [The record of mounts](bug_share_forgot_a_disk_during_a_mount.md), the proxy, and the third version of the epochs | 2, no regression | A request during an unmount made a share forget a disk | Fixed, and T13. The tests of large messages were judged weaker after their rule had changed; one limit is restored |
 
 These held: fair shares, the safety of retries (7,969 refusals, none of which reached a server), and over 14,000 puts under faults.
 

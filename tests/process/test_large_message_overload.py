@@ -62,7 +62,8 @@ def test_overload_of_a_route_is_refused_at_every_size(simulate, size_key, size):
     onset_s = compute_onset_s(size, 100)
     labels = simulate(*make_mesh(RATE_MBIT, 200), *make_load(3, size_key, size, 1, onset_s),
                       onset_s=onset_s)
-    check_overload(labels, size, max_ratio=2)
+    # The largest size has only about 45 samples.
+    check_overload(labels, size, max_ratio=2 if size == 1_000_000 else 1.75)
 
 
 @pytest.mark.parametrize(("size", "onset_s"), [(50_000, 17), (250_000, 40)])

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from cluster import TIMEOUT, wait_until
 from disks import create_disk, mount_directory, mount_tmpfs, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, read_texts,
                     requires_root, write_random_file, write_texts)
 from sources import move_symlink, start_accepted_get, unmount_temporarily, write_sparse_file
@@ -229,27 +230,70 @@ def test_volume_that_shows_the_bare_mount_point_of_its_disk_is_not_mounted(start
     assert read_texts(download.destination) == {"a": "1"}
 
 
+def remount_during_commands(volume, mount_point, run_command, command_count, thread_count=4):
+    """Mounts and unmounts `volume` about every millisecond, which the programs cannot."""
+    libc = ctypes.CDLL(None)
+    bind_flag, detach_flag = 4096, 2
+    with ThreadPoolExecutor(thread_count) as pool:
+        commands = [pool.submit(run_command) for _ in range(command_count)]
+        while not all(command.done() for command in commands):
+            assert libc.mount(bytes(volume), bytes(mount_point), None, bind_flag, None) == 0
+            time.sleep(0.001)
+            assert libc.umount2(bytes(mount_point), detach_flag) == 0
+            time.sleep(0.0005)
+    return [command.result() for command in commands]
+
+
+def list_game(home):
+    return home.run("ls", "london:builds/game", expected_code=None)
+
+
 @requires_root
 def test_volume_that_appears_during_a_request_does_not_replace_the_disk(start_download, home,
                                                                         tmp_path):
-    libc = ctypes.CDLL(None)
-    bind_flag, detach_flag = 4096, 2
     share = write_texts(tmp_path / "share", {"game/a": "1"})
     with mount_tmpfs(share / "game/shots", "1M") as disk:
         write_texts(disk, {"b": "2"})
         download = start_download(share)
     volume = tmp_path / "volume"
     volume.mkdir()
-    with ThreadPoolExecutor(4) as pool:
-        requests = [pool.submit(home.run, "ls", "london:builds/game", expected_code=None)
-                    for _ in range(100)]
-        while not all(request.done() for request in requests):
-            assert libc.mount(bytes(volume), bytes(disk), None, bind_flag, None) == 0
-            time.sleep(0.001)
-            assert libc.umount2(bytes(disk), detach_flag) == 0
+    remount_during_commands(volume, disk, lambda: list_game(home), 100)
     assert "is not mounted" in download.run_failing(options=["--delete"])
     with mount_directory(["mount", "--bind", volume], disk):
         assert "is not mounted" in download.run_failing(options=["--delete"])
+
+
+@requires_root
+@pytest.mark.parametrize("outer_path", ["game/outer", ""], ids=["inside", "root"])
+def test_unmount_of_an_outer_disk_during_a_request_keeps_the_inner_one_recorded(
+        start_download, home, tmp_path, outer_path):
+    outer = write_texts(tmp_path / "share", {"game/a": "1"}) / outer_path
+    with mount_tmpfs(tmp_path / "volume", "1M") as volume:
+        write_texts(volume, {"game/a": "1"})
+        with (mount_directory(["mount", "--bind", volume], outer),
+              mount_tmpfs(outer / "game/shots", "1M") as inner):
+            write_texts(inner, {"b": "2"})
+            download = start_download(tmp_path / "share")
+        remount_during_commands(volume, outer, lambda: list_game(home), 100)
+        with mount_directory(["mount", "--bind", volume], outer):
+            assert "is not mounted" in download.run_failing(options=["--delete"])
+
+
+@requires_root
+@mark_known_bug("a scan misses a remount within a millisecond", is_deterministic=False)
+def test_disk_that_is_remounted_during_a_scan_is_not_empty(start_download, home, tmp_path):
+    disk = write_texts(tmp_path / "share", {"game/a": "1"}) / "game/shots"
+    with mount_tmpfs(tmp_path / "volume", "1M") as volume:
+        write_texts(volume, {"b": "2"})
+        with mount_directory(["mount", "--bind", volume], disk):
+            copy = start_download(tmp_path / "share").destination
+
+        def has_file_after_download():
+            home.run("get", "--delete", "london:builds/game/", copy, expected_code=None)
+            return (copy / "shots/b").exists()
+
+        results = remount_during_commands(volume, disk, has_file_after_download, 100, 1)
+    check_promise(all(results), "the disk's file is deleted from the copy")
 
 
 @requires_loop_devices

@@ -114,8 +114,8 @@ Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path&
       const bool is_hidden = std::ranges::any_of(unmounted_paths, [&](const std::string& outer) {
         return GetRelativePath(text, outer).has_value();
       });
-      if (!is_hidden && IsMissingPath(mount_point) &&
-          !GetRelativePath(text, path).value_or("").empty()) {
+      if (!is_hidden && !GetRelativePath(text, path).value_or("").empty() &&
+          IsMissingFromMounts(mount_point, path, mount_points)) {
         continue;
       }
       // A symlink may have moved `path` away from a disk that is still mounted. For any other mount

@@ -217,16 +217,22 @@ Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
   }
   ShareRoot root{resolver.current.directory};
   ASSIGN_OR_RETURN(const std::string root_path, root.directory->ResolvePath());
+  const auto check_root_path = [&]() -> Result<> {
+    if (const auto status = InspectDirectory(file_system, root_path);
+        !status || !status->IsSameInode(resolver.current.status)) {
+      return MakeError(ErrorCode::kOverloaded, "the path of share {} is changing",
+                       QuoteText(share.name));
+    }
+    return {};
+  };
+  // The path of a directory on a detached disk starts at that disk, and must not enter the record.
+  RETURN_IF_ERROR(check_root_path());
   ASSIGN_OR_RETURN(root.layout.mirrors,
                    ListOfferedMirrors(config, *root.directory, root_path, inspector));
   ASSIGN_OR_RETURN(root.layout.unmounted_paths,
                    CheckAndRecordMounts(share, config, root_path, root.layout, use));
   // The check applies to the opened directory only if no mount has come or gone meanwhile.
-  if (const auto status = InspectDirectory(file_system, root_path);
-      !status || !status->IsSameInode(resolver.current.status)) {
-    return MakeError(ErrorCode::kOverloaded, "the path of share {} is changing",
-                     QuoteText(share.name));
-  }
+  RETURN_IF_ERROR(check_root_path());
   return root;
 }
 

@@ -44,6 +44,10 @@ using MountPoints = std::map<std::filesystem::path, MountedStorage>;
 // does not count, nor does a mount that another hides. Accesses only mounts of local disks.
 Result<MountPoints> ListMountPoints(const std::filesystem::path& path);
 
+// True if `path` does not exist at an instant when ListMountPoints(`root`) is `mount_points`.
+bool IsMissingFromMounts(const std::filesystem::path& path, const std::filesystem::path& root,
+                         const MountPoints& mount_points);
+
 // Returns a text that survives a reboot and a rename, and that a new directory or a copy lacks if
 // the file system records creation times. It is empty unless `path` is a directory.
 std::string GetDirectoryIdentity(const std::filesystem::path& path);

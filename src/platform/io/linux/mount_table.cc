@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -14,6 +15,7 @@
 #include <string>
 
 #include "io/descriptor.h"
+#include "io/durable_file.h"
 
 namespace vantage {
 namespace {
@@ -223,6 +225,22 @@ Result<MountPoints> ListMountPoints(const fs::path& path) {
     }
   }
   return mount_points;
+}
+
+bool IsMissingFromMounts(const fs::path& path, const fs::path& root,
+                         const MountPoints& mount_points) {
+  // A change of any mount spoils an attempt.
+  constexpr int kMaxAttemptCount = 8;
+  for (int count = 0; count < kMaxAttemptCount; ++count) {
+    const Descriptor table(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+    if (table.Get() < 0 || !IsMissingPath(path) || ListMountPoints(root) != mount_points) {
+      return false;
+    }
+    if (pollfd change{table.Get(), POLLPRI, 0}; poll(&change, 1, 0) == 0) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace vantage

@@ -15,6 +15,13 @@ TreeAliasFinder CreateTreeAliasFinder() {
 // directory.
 Result<MountPoints> ListMountPoints(const std::filesystem::path& /*path*/) { return MountPoints(); }
 
+// No record has a mount point.
+bool IsMissingFromMounts(const std::filesystem::path& /*path*/,
+                         const std::filesystem::path& /*root*/,
+                         const MountPoints& /*mount_points*/) {
+  return false;
+}
+
 // Only shares need it, and Windows has none.
 std::string GetDirectoryIdentity(const std::filesystem::path& /*path*/) { return ""; }
 
