@@ -45,6 +45,22 @@ def test_get_that_waits_below_a_new_tree_on_fuse_replaces_its_file(home, share, 
     assert text == "patch", stderr
 
 
+@requires_root
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="needs FUSE")
+def test_get_on_fuse_removes_its_directory_after_a_reader_has_left(home, share, tmp_path):
+    (tmp_path / "lower").mkdir()
+    with mount_directory(["bindfs", tmp_path / "lower"], tmp_path / "disk") as disk:
+        transfer = Transfer("get", home, share, disk)
+        write_random_file(transfer.source / "large", LARGE_SIZE)
+        with transfer.start_staging() as command:
+            [directory] = (path.parent for path in disk.rglob(".vantage-partial-*/record"))
+            with (directory / "other").open("w"):
+                command.remove_limit()
+                wait_until(lambda: not (directory / "other").exists(), "the removal has begun")
+            command.finish()
+        assert not list(disk.rglob(".vantage-partial-*"))
+
+
 def test_transfer_that_arrives_during_a_commit_replaces_its_file(transfer):
     paths = [f"a/{index:04}" for index in range(2000)] + ["z/deep/config"]
     write_texts(transfer.destination, dict.fromkeys(paths, "old"))

@@ -506,8 +506,18 @@ Result<bool> TransactionDirectory::DeleteDisplacedEntries() const {
 Result<bool> TransactionDirectory::Remove() {
   RETURN_IF_ERROR(DeleteStagedFiles());
   ASSIGN_OR_RETURN(const bool is_empty, DeleteDisplacedEntries());
-  RETURN_IF_ERROR(is_empty ? RemoveTree(*parent_, name_) : Result<>());
-  return is_empty;
+  if (!is_empty) {
+    return false;
+  }
+  // A file server keeps a deleted record under another name while a waiting transfer reads it.
+  const Duration max_delay = directory_->GetVolumeTraits().is_remote ? 1s : 0s;
+  Result<> removal = RemoveTree(*parent_, name_);
+  for (Duration delay = 10ms; HasFileError(removal, FileError::kExists) && delay <= max_delay;
+       delay *= 2) {
+    file_system_->Sleep(delay);
+    removal = RemoveTree(*parent_, name_);
+  }
+  return removal.map([] { return true; });
 }
 
 Result<> TransactionDirectory::Retire(const Directory* share) {
