@@ -9,4 +9,5 @@ The sanitizers covered only unit tests and simulations, which run no second thre
 
 Under TSan and that load, one of the concurrent connections of `test_forward.py` was reset, and one suspended `get` reported a conflict for another path than its test expects. We did not follow either.
 
-`.ci/run` now runs five files, 127 cases, under both, after everything else. A report ends the daemon, which fails its test: before its suppression, the report in `tzset` failed two.
+`.ci/run` now runs five files, 127 cases, under ASan and UBSan, after everything else. TSan runs only the three without shares: it aborts in the `clone` of the later probe of writable shares,
+which it takes for a fork. A report ends the daemon, which fails its test: before its suppression, the report in `tzset` failed two.
