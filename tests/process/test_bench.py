@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -168,9 +170,12 @@ esac
 """)
     wrapper.chmod(0o755)
     result = subprocess.run([*BENCH, write_release(tmp_path), "--vantage", wrapper], text=True,
-                            stdout=subprocess.PIPE, timeout=300)
+                            capture_output=True, timeout=300)
     assert result.returncode == 1
     assert result.stdout.endswith("failed 1 corrupt 1 last_over_bound inf\n")
+    log_directory = Path(re.findall("^logs: (.*)$", result.stderr, re.MULTILINE)[0])
+    assert any(log.stat().st_size for log in log_directory.glob("vantage/*/vantage.log"))
+    shutil.rmtree(log_directory)
 
 
 @requires_emulator

@@ -9,7 +9,7 @@ from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
 
-from bench.cli import run_main
+from bench.cli import retain_logs, run_main
 from bench.cluster import DEFAULT_PORT, Cluster
 from bench.history import HistoryRecorder
 from bench.kernel_shaper import QDISC_NAMES
@@ -172,6 +172,16 @@ def print_reports(shares: dict[str, list[Json]], json_file: Path | None) -> int:
     return int(any(map(has_violation, reports)))
 
 
+def run_and_report(arguments: argparse.Namespace, directory: Path) -> int:
+    """Return the exit status."""
+    shares = run_systems(arguments, directory)
+    if arguments.output:
+        arguments.output.write_bytes(gzip.compress(json.dumps(shares).encode()))
+    if arguments.hosts:
+        return 0
+    return print_reports({name: [share] for name, share in shares.items()}, arguments.json)
+
+
 def main() -> int:
     arguments = parse_arguments()
     if arguments.merge:
@@ -180,15 +190,11 @@ def main() -> int:
         arguments.keep_logs.mkdir(parents=True, exist_ok=True)
         directory = tempfile.mkdtemp(prefix="run-", dir=arguments.keep_logs.resolve())
         print(f"logs: {directory}")
-        shares = run_systems(arguments, Path(directory))
-    else:
-        with tempfile.TemporaryDirectory(prefix="vantage-bench-") as directory:
-            shares = run_systems(arguments, Path(directory))
-    if arguments.output:
-        arguments.output.write_bytes(gzip.compress(json.dumps(shares).encode()))
-    if arguments.hosts:
-        return 0
-    return print_reports({name: [share] for name, share in shares.items()}, arguments.json)
+        return run_and_report(arguments, Path(directory))
+    with tempfile.TemporaryDirectory(prefix="vantage-bench-") as directory:
+        if exit_status := run_and_report(arguments, Path(directory)):
+            retain_logs(directory)
+    return exit_status
 
 
 if __name__ == "__main__":

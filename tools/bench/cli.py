@@ -3,10 +3,18 @@
 import resource
 import signal
 import sys
+import tempfile
 from collections.abc import Callable
+from pathlib import Path
 from typing import NoReturn
 
 from bench.programs import BenchError
+
+
+def retain_logs(temporary_directory: str) -> None:
+    """Move a failed run's directory to a name that its cleanup does not delete, and print that."""
+    destination = tempfile.mkdtemp(prefix="vantage-bench-failure-")
+    print(f"logs: {Path(temporary_directory).rename(destination)}", file=sys.stderr)
 
 
 def run_main(main: Callable[[], int]) -> NoReturn:

@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 from bench.bridged_network import BridgedNetwork
-from bench.cli import run_main
+from bench.cli import retain_logs, run_main
 from bench.load import Load
 from bench.programs import VANTAGE, BenchError, Json, run_checked
 from bench.report import build_report, decode_number, format_table, has_violation
@@ -26,17 +26,19 @@ def measure_system(name: str, options: argparse.Namespace) -> Json:
     if not 0 < options.office_cores < len(cores):
         raise BenchError(f"--office-cores is {options.office_cores}; expected 1 to "
                          f"{len(cores) - 1}, which leaves the homes a core")
-    with (tempfile.TemporaryDirectory(prefix="vantage-bench-") as directory,
-          BridgedNetwork(Scenario(options.scenario), Path(directory),
-                         set(cores[:options.office_cores]),
-                         set(cores[options.office_cores:])) as network):
-        system = (Vantage(network, options.vantage.resolve()) if name == "vantage"
-                  else DirectTcp(network))
-        with Load(system) as load:
-            report = build_report(name, [run_scenario(system, load)])
+    with tempfile.TemporaryDirectory(prefix="vantage-bench-") as directory:
+        with BridgedNetwork(Scenario(options.scenario), Path(directory),
+                            set(cores[:options.office_cores]),
+                            set(cores[options.office_cores:])) as network:
+            system = (Vantage(network, options.vantage.resolve()) if name == "vantage"
+                      else DirectTcp(network))
+            with Load(system) as load:
+                report = build_report(name, [run_scenario(system, load)])
+        if has_violation(report):
+            retain_logs(directory)
+            raise BenchError(f"data was wrong or a daemon exited with system={name}:\n"
+                             + report["text"])
     run_checked(["ip", "link", "delete", "bridge0"])
-    if has_violation(report):
-        raise BenchError(f"data was wrong or a daemon exited with system={name}:\n{report['text']}")
     return report
 
 

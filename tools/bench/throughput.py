@@ -8,7 +8,7 @@ import socket
 import tempfile
 from pathlib import Path
 
-from bench.cli import run_main
+from bench.cli import retain_logs, run_main
 from bench.load import Load
 from bench.mesh import MESH_PORT
 from bench.network import Network
@@ -33,16 +33,17 @@ table ip filter {{
 
 
 def measure_route(route: str, binary: Path) -> Json:
-    with (tempfile.TemporaryDirectory(prefix="vantage-bench-") as directory,
-          Network(Scenario("cpu/unshaped"), Path(directory)) as network):
-        ports = (network.get_port(node, MESH_PORT) for node in BLOCKED_PAIRS[route])
-        all_ports = ", ".join(str(network.get_port(node, MESH_PORT)) for node in NODES)
-        run_checked(["nft", FILTER_RULES.format(*ports, all_ports)])
-        system = Vantage(network, binary)
-        with Load(system) as load:
-            report = build_report(route, [run_scenario(system, load)])
-    if has_violation(report) or report["metrics"]["bulk"]["failed_count"]:
-        raise BenchError(f"a stream or a daemon failed on route={route}:\n{report['text']}")
+    with tempfile.TemporaryDirectory(prefix="vantage-bench-") as directory:
+        with Network(Scenario("cpu/unshaped"), Path(directory)) as network:
+            ports = (network.get_port(node, MESH_PORT) for node in BLOCKED_PAIRS[route])
+            all_ports = ", ".join(str(network.get_port(node, MESH_PORT)) for node in NODES)
+            run_checked(["nft", FILTER_RULES.format(*ports, all_ports)])
+            system = Vantage(network, binary)
+            with Load(system) as load:
+                report = build_report(route, [run_scenario(system, load)])
+        if has_violation(report) or report["metrics"]["bulk"]["failed_count"]:
+            retain_logs(directory)
+            raise BenchError(f"a stream or a daemon failed on route={route}:\n{report['text']}")
     return report
 
 
