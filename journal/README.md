@@ -147,6 +147,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [A Windows home node](windows.md) (0.3.0)
 - [The access log](access_log.md)
 - [Two outcomes that the sender cannot know](unknowable_outcomes.md)
+- [Which documented limits hold for any design](limits_of_any_design.md)
 - [Where a proxied HTTP exchange ends](bug_proxy_stopped_upload_after_early_success.md), and [whether it was complete](bug_proxy_truncation_read_as_complete.md)
 
 ## Measurements and checks
