@@ -49,6 +49,53 @@ The rows of the office's uplink are from 8 messages for each session. With the p
 | 250 KB | 0.80 | 30 / 180 | 54 |
 | 19 homes that upload 50 KB | 0.72 | 340 / 1,100 | 156 |
 
+## Pools that retry
+
+Pools of over 100 clients were still refused for as long as they ran: after each 30 s, their retries began the overload anew. Version 0.3.0 had served them.
+
+**Two things are impossible.** First, a pool of N clients that start at a rate r sends the same first N requests as an overload of that rate. A node that refuses the overload behind fewer than N
+messages therefore refuses that pool once, and a batch that does not retry loses those requests. Second, a refusal must precede the request's execution, since it is safe to retry. Only the
+reply shows whether a request was a large one. So two requests of one session to one service get the same decision, and the small ones are spared only by ending the refusals.
+
+What differs is the reaction. An overload's rate of new streams does not depend on refusals. A pool's rises with each refused client, and falls when they are admitted.
+
+| Option | Outcome |
+|---|---|
+| Raise the count from 100 | Not built. Every overload would queue that many: 1,000 of 250 KB take 200 s |
+| Double the count each time that an overload returns | Not built. A lasting overload reaches the largest count, and a pool of 400 is refused for two whole periods |
+| After the 30 s, require growth for longer than a retry interval | Not built. The pool is refused for the first period, and for ever if it retries after over 2.5 s |
+| Match each new stream to an earlier completion | Not built. A client's think time hides that |
+| **Watch the rate of new streams during the refusals** | Built, as `RetryDetector` |
+
+If that rate doubles, the refusals end, and the count is ten times as large. A rate that stays high once the retries have been admitted was new demand, so the count is 100 again. If the queue reaches
+the larger count, retries are ignored until the overload has been over for 30 s. If the rate halves, the pool's last client may have started, so the queue has to grow again before anything more is refused.
+
+Seconds from a pool's first refusal to its last, in the unit tests' model of a route of 10 Mbit/s. Each cell is the median and the maximum of 16 pools: 110 to 900 clients that start within 1.2 to 60 s.
+Before, the refusals did not end.
+
+| Retry after | 10 ms | 0.2 s | 1 s | 3 s | 10 s |
+|---|---|---|---|---|---|
+| 50 KB | 0.1; 0.2 | 0.8; 1.5 | 2.1; 3.5 | 6; 15 | 35; not ended in five pools of 110 and 150 |
+| 250 KB | 0.2; 0.6 | 0.9; 2.7 | 2.7; 10 | 7; 27 | 22; 69 |
+| 1 MB | 0.2; 1.0 | 1.3; 10 | 2.6; 33 | 6; 39 | 21; 67 |
+
+The long cases are pools whose refused clients retry at about the rate at which they started. Their rate changes only as the queue drains.
+
+On real daemons, one run each, with lookups to the same service at 3 a second. All lookups that were accepted took under 100 ms at the median.
+
+| Pool | Refusals end within, s | Refused files; lookups |
+|---|---|---|
+| 150 clients, 250 KB, retry after 1 s | 20 | 207; 17 |
+| 150, 1 MB, after 10 ms | 10 | 62; 3 |
+| 200, 100 KB, exponential backoff from 0.5 s with jitter | 10 | 123; 3 |
+| 200 on keep-alive connections | 10 | 122; 3 |
+| 300 that upload 100 KB | 10 | 156; 3 |
+| 12 homes with 40 each, 500 KB | 30 | 469; 39 |
+| 4 homes with 64 each, retry after 3 s | 30 | 246; 30 |
+
+**Cost.** An overload whose clients retry, or whose rate doubles during its first refusals, is taken for a pool once, and queues up to 1,000 messages. One with a constant rate is refused as before.
+The first version gave a doubled overload as long as the refusals had lasted to show its rate. A ramp of 250 KB then queued 659 messages, and with at most 10 s it queues 286.
+
 ## Results of the first version
 
 It refused behind 64 messages or 5 s, and kept its limit. The latencies still hold while the limit does.
@@ -80,5 +127,5 @@ that were compared, `large_replies` among them, give identical results with and 
 - After a dip from 100 to 20 Mbit/s for 2 s, a link with only large messages keeps the dip's rate for 6 to 17 s in about half of the seeds, and a load of 0.5 is refused that long.
   The cause is in the link's controller: without admission, the same runs have a median of 65 to 205 times the floor from 5 s after the dip.
 - The onset takes 0.75 s to recognize, so at a load of 10 its slowest message waits at least 9 s.
-- A pool or a batch of over 100 messages that starts over more than 0.75 s is refused, and so are the small requests to its service.
+- A pool or a batch of over 100 messages that starts over more than 0.75 s is refused until it retries, and so are the small requests to its service. Pools of over 1,000 stay refused.
 - A stream of over 1.25 MiB is a transfer, and only `max_streams` bounds those. If a tenth of the replies are, they hold all read-ahead, and the others count as transfers too.

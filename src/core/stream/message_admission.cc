@@ -11,8 +11,11 @@ namespace {
 // and for each session, however long they take.
 constexpr int kMaxClientCount = 100;
 constexpr int kMaxSessionClientCount = 32;
-// Their retries look like its continuation. So it has to show again once the queue has been short
-// for this long.
+// Both counts are multiplied by this once the clients have retried their refusals, which then shed
+// no load.
+constexpr int kPoolFactor = 10;
+// Retries at a constant rate look like a lasting overload. So it has to show again once the queue
+// has been short for this long.
 constexpr Duration kMaxLimitDuration = 30s;
 // It lasts while more would wait than Poisson arrivals at 70% utilization queue once in 50,000
 // times.
@@ -109,7 +112,22 @@ void MessageAdmission::AddArrival(Instant now, Duration rtt, size_t stream_count
   long_queue_time_ = GetQueuedCount() > GetLongCount(kMaxChanceCount) ? now : long_queue_time_;
   has_grown_ = has_grown_ && (refused_count_ > 0 || IsOverloaded()) &&
                now - long_queue_time_ < kMaxLimitDuration;
+  DetectRetries(now, elapsed);
   DetectGrowth(now, rtt, stream_count);
+}
+
+void MessageAdmission::DetectRetries(Instant now, Duration interval) {
+  if (retry_detector_.AddArrival(now, interval, has_grown_)) {
+    has_grown_ = false;
+    step_count_ = 0;
+  }
+  if (has_grown_ || GetQueuedCount() > kMinLongCount) {
+    return;
+  }
+  retry_detector_.ResetRate();
+  if (now - std::max(long_queue_time_, refusal_time_) > kMaxLimitDuration) {
+    retry_detector_ = {};
+  }
 }
 
 void MessageAdmission::DetectGrowth(Instant now, Duration rtt, size_t stream_count) {
@@ -127,9 +145,13 @@ void MessageAdmission::DetectGrowth(Instant now, Duration rtt, size_t stream_cou
   step_ = {.time = now, .message_count = message_count_, .stream_count = stream_count};
   const int max_client_count =
       std::max(kMaxClientCount, kMaxSessionClientCount * waiting_session_count_);
-  if (step_count_ == kGrowthStepCount &&
-      GetQueuedCount() > std::max<double>(max_client_count, GetLongCount(0))) {
-    has_grown_ = true;
+  const double max_count = std::max<double>(max_client_count, GetLongCount(0));
+  const bool is_pool_exceeded = GetQueuedCount() > kPoolFactor * max_count;
+  if (step_count_ == kGrowthStepCount && GetQueuedCount() > max_count &&
+      (is_pool_exceeded || !retry_detector_.IsPool())) {
+    if (!std::exchange(has_grown_, true)) {
+      retry_detector_.HandleOverloadStart(now, is_pool_exceeded);
+    }
     long_queue_time_ = now;
   }
 }

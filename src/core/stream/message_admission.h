@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/units.h"
+#include "stream/retry_detector.h"
 
 namespace vantage {
 
@@ -76,6 +77,7 @@ class MessageAdmission {
   // The offered messages exceed the capacity, as of the last arrival.
   bool IsOverloaded() const;
   void AdvanceTime(Instant now);
+  void DetectRetries(Instant now, Duration interval);
   void DetectGrowth(Instant now, Duration rtt, size_t stream_count);
   double GetMeanSize() const;
   Duration GetMessageTime() const { return capacity_.GetTransferTime(GetMeanSize()); }
@@ -129,6 +131,7 @@ class MessageAdmission {
   bool has_grown_ = false;
   Instant long_queue_time_ = kDistantPast;
   int waiting_session_count_ = 0;
+  RetryDetector retry_detector_;
 
   // The sessions that have had a message in this period, and in the previous one.
   uint64_t period_number_ = 1;

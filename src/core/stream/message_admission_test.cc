@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 #include "base/random.h"
 
@@ -21,19 +22,21 @@ class MessageQueueModel {
   explicit MessageQueueModel(uint32_t size, State state = State::kComplete)
       : size_(size), state_(state) {}
 
-  void OpenStream() {
+  // Returns false if the stream is refused.
+  bool OpenStream() {
     admission_.AddArrival(now_, kPath.base_rtt, unsent_sizes_.size() + idle_stream_count,
                           std::nullopt);
     if (admission_.IsFull(now_, kPath)) {
       admission_.RecordRefusal(now_);
       ++refused_count;
-      return;
+      return false;
     }
     admission_.RecordAdmission(now_);
     admission_.HandleMessageStart();
     admission_.ReplaceEntry(now_, {}, {state_, size_});
     unsent_sizes_.push_back(size_);
     max_queued_count = std::max(max_queued_count, unsent_sizes_.size());
+    return true;
   }
 
   // Returns true if a message has ended.
@@ -79,6 +82,48 @@ class MessageQueueModel {
     for (const Instant end_time = now_ + duration; now_ < end_time; AdvanceTick()) {
       if (unsent_sizes_.size() < client_count) {
         OpenStream();
+      }
+    }
+  }
+
+  // Starts clients evenly over `start_duration`. Each waits for its reply, and retries a refusal
+  // after `retry_interval`. Returns the time from the first refusal to the last.
+  Duration RunRetryingPool(int client_count, Duration start_duration, Duration retry_interval) {
+    std::multiset<Instant> open_times;
+    for (int index = 0; index < client_count; ++index) {
+      open_times.insert(now_ + (start_duration * index / client_count));
+    }
+    Instant first_refusal_time = kDistantFuture;
+    Duration refusal_duration{};
+    for (const Instant end_time = now_ + start_duration + 300s; now_ < end_time;) {
+      while (!open_times.empty() && *open_times.begin() <= now_) {
+        open_times.erase(open_times.begin());
+        if (!OpenStream()) {
+          open_times.insert(now_ + retry_interval);
+          first_refusal_time = std::min(first_refusal_time, now_);
+          refusal_duration = now_ - first_refusal_time;
+        }
+      }
+      if (AdvanceTick()) {
+        open_times.insert(now_ + kPath.base_rtt);
+      }
+    }
+    return refusal_duration;
+  }
+
+  // Offers `load` as OfferLoad() does, and retries each refusal twice, after 1 s.
+  void OfferRetriedLoad(double load, Duration duration) {
+    max_queued_count = 0;
+    std::multiset<std::pair<Instant, int>> attempts;
+    for (const Instant end_time = now_ + duration; now_ < end_time; AdvanceTick()) {
+      if (random_.DrawFraction() < load * kRate.GetBytesIn(kTick) / size_) {
+        attempts.emplace(now_, 2);
+      }
+      while (!attempts.empty() && attempts.begin()->first <= now_) {
+        const int retry_count = attempts.extract(attempts.begin()).value().second;
+        if (!OpenStream() && retry_count > 0) {
+          attempts.emplace(now_ + 1s, retry_count - 1);
+        }
       }
     }
   }
@@ -137,6 +182,37 @@ TEST_P(MessageAdmissionTest, RetriesOfAPoolDoNotSustainAnOverload) {
   model.refused_count = 0;
   model.RunPool(12, 60s);
   EXPECT_EQ(model.refused_count, 0);
+}
+
+TEST_P(MessageAdmissionTest, LargePoolIsServedAfterItHasRetried) {
+  for (const int client_count : {110, 150, 300, 900}) {
+    for (const Duration start_duration : {1200ms, 3000ms, 10'000ms, 60'000ms}) {
+      for (const Duration retry_interval : {10ms, 200ms, 1000ms, 3000ms}) {
+        MessageQueueModel model(GetParam());
+        // The slowest cases wait until a part of the queue has drained.
+        const Duration max_duration =
+            (5 * retry_interval) + kRate.GetTransferTime(75.0 * GetParam());
+        EXPECT_LE(model.RunRetryingPool(client_count, start_duration, retry_interval), max_duration)
+            << "client_count=" << client_count << ", start_s=" << ToSeconds(start_duration)
+            << ", retry_s=" << ToSeconds(retry_interval);
+      }
+    }
+  }
+}
+
+TEST_P(MessageAdmissionTest, OverloadWithRetriesIsTakenForAPoolOnlyOnce) {
+  MessageQueueModel model(GetParam());
+  model.OfferRetriedLoad(3, 1000s);
+  EXPECT_LT(model.max_queued_count, 1050U);
+  model.OfferRetriedLoad(3, 1000s);
+  EXPECT_LT(model.max_queued_count, 200U);
+}
+
+TEST(MessageAdmissionLimitTest, OverloadThatRisesIsRefusedAgain) {
+  MessageQueueModel model(250'000);
+  model.DrainOnset();
+  model.OfferLoad(8, 300s);
+  EXPECT_LT(model.max_queued_count, 500U);
 }
 
 TEST_P(MessageAdmissionTest, BurstIsNotRefused) {
