@@ -23,7 +23,21 @@ datagrams, and they took up to 107 ms. On real daemons, displays of 45 and 50 Mb
 
 **Cost.** Requests that nearly fill a fast relay get 75% of it, even if the bulk beside them is slow by itself. The pulls stop for a second whenever the cap expires.
 
+**A lasting overload.** Version 0.3.0 left the pulls 130 Mbit/s at the relay of 200, but under 2 on average at 100, 60 and 30. It did so by giving the requests 12 Mbit/s, also if they fit.
+No cap gives both. The clients' pool hides their backlog, so a relay cannot distinguish an overload from a demand that fits and has fallen behind. Such a demand recovers only if it is below the cap, and the pulls get
+the rest. Lookups of 104 Mbit/s at the relay of 200 needed two caps of 75% to recover from a dip of 2 s. So the first two consecutive caps stay as they are. Each later one lasts 60 s, and falls by the rate of
+bulk, down to half of the link. Slow bulk lowers it no further.
+
+| From 45 s after the onset; one simulated run each | Relay of 200 | Of 100 | Of 60 |
+|---|---|---|---|
+| 0.3.0, in its first 40 s | 122-146 | 0, with one peak of 24 | 0-8 |
+| Caps of 75% | 30-40 | 9-13 | 6-7 |
+| **Later caps fall to 50%** | 67-81 | 29-39 | 9-12 |
+
+With later caps of 15 s, the pulls got the same, but lost 3 to 6 s at each expiry. They still do, up to 9 s, once a minute. Renewing a cap without starved bulk did not shorten that.
+One member's demand of over half of a relay that has been backlogged for 35 s now stays backlogged while other members pull.
+
 **Still open.** The pulls stop for the first 3 s. Slower relays and an office's own link have no such cap (known issue L18). Without the bound of 40 Mbit/s, the second design left the pulls 6-7 of 30 Mbit/s. It stays,
 because a capacity that reads low after a dip would then cap ordinary lookups.
 
-**Test.** `test_pulls_resume_beside_an_overload_of_their_relay_by_open_connections` and `test_requests_that_fit_a_relay_beside_pulls_are_not_capped`.
+**Test.** `test_pulls_resume_beside_an_overload_of_their_relay_by_open_connections`, `test_lasting_overload_by_open_connections_leaves_pulls_a_third_of_their_relay` and `test_requests_that_fit_a_relay_beside_pulls_are_not_capped`.

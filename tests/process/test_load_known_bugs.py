@@ -107,6 +107,15 @@ def test_pulls_resume_beside_an_overload_of_their_relay_by_open_connections(simu
     assert min(second["goodput_mbit"] for second in metrics["seconds"][8:13]) >= 20
 
 
+def test_lasting_overload_by_open_connections_leaves_pulls_a_third_of_their_relay(simulate):
+    metrics = simulate(
+        *make_relayed_mesh(100), make_traffic("bulk", streams=12, **{"from": "other"}),
+        make_lookups(rate_per_s=1500, arrivals="periodic", connection="persistent", pool_size=128,
+                     start_s=3), duration_s=70)
+
+    assert sum(second["goodput_mbit"] for second in metrics["seconds"][55:70]) / 15 >= 30
+
+
 def test_requests_that_fit_a_relay_beside_pulls_are_not_capped(simulate):
     metrics = simulate(
         *make_relayed_mesh(200), make_traffic("bulk", streams=12, **{"from": "other"}),

@@ -28,6 +28,13 @@ constexpr double kFullFraction = 0.83;
 constexpr double kStarvedFraction = 0.01;
 constexpr double kCapFraction = 0.75;
 constexpr Duration kCapDuration = 15s;
+// A backlog of requests that fit drains within this many caps. The caps that follow them last
+// longer, and fall by the rate of bulk, down to this fraction.
+constexpr int kDrainCapCount = 2;
+constexpr double kMinCapFraction = 0.5;
+constexpr Duration kLongCapDuration = 60s;
+// Between consecutive caps.
+constexpr Duration kMaxCapPause = 10s;
 // Starved bulk still sends a packet in this time.
 constexpr Duration kBulkLifetime = 2s;
 // A circuit whose interactive priorities stay backlogged for this long is scheduled as bulk.
@@ -64,12 +71,18 @@ struct RelayTable::Leg {
   // A circuit that nearly fills the relay's link starves bulk on the hop before the relay, which
   // no priority here can change. So its rate is capped for a while, and that slows its
   // sender. Returns true meanwhile.
-  bool UpdateCap(Instant now, Bandwidth capacity, bool has_starved_bulk) {
-    const Bandwidth cap = std::max(kMinInteractiveLimit, capacity * kCapFraction);
-    if (has_starved_bulk && now >= cap_end &&
-        interactive_rate.GetRate(now) > std::max(cap, capacity * kFullFraction)) {
-      cap_end = now + kCapDuration;
+  bool UpdateCap(Instant now, Bandwidth capacity, Bandwidth bulk_rate, bool has_other_bulk) {
+    const Bandwidth full_rate = std::max(kMinInteractiveLimit, capacity * kFullFraction);
+    if (has_other_bulk && bulk_rate < capacity * kStarvedFraction && now >= cap_end &&
+        interactive_rate.GetRate(now) > full_rate) {
+      cap_count = now < cap_end + kMaxCapPause ? cap_count + 1 : 1;
+      cap_end = now + (cap_count > kDrainCapCount ? kLongCapDuration : kCapDuration);
     }
+    Bandwidth cap = capacity * kCapFraction;
+    if (cap_count > kDrainCapCount) {
+      cap = std::clamp(full_rate - bulk_rate, capacity * kMinCapFraction, cap);
+    }
+    cap = std::max(kMinInteractiveLimit, cap);
     queues[GetIndex(Priority::kInteractive)].SetMaxRate(now < cap_end ? cap
                                                                       : Bandwidth::Unlimited());
     return now < cap_end;
@@ -117,6 +130,8 @@ struct RelayTable::Leg {
   RateMeter prioritized_rate{1s};
   Instant demotion_end = kDistantPast;
   Instant cap_end = kDistantPast;
+  // Of consecutive caps.
+  int cap_count = 0;
 };
 
 struct RelayTable::Circuit {
@@ -270,9 +285,8 @@ void RelayTable::EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& 
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
     const Instant bulk_time = header.circuit_id == bulk_circuit_id_ ? other_bulk_time_ : bulk_time_;
-    const bool has_starved_bulk =
-        now < bulk_time + kBulkLifetime && bulk_rate_.GetRate(now) < capacity_ * kStarvedFraction;
-    const bool is_capped = leg.UpdateCap(now, capacity_, has_starved_bulk);
+    const bool is_capped =
+        leg.UpdateCap(now, capacity_, bulk_rate_.GetRate(now), now < bulk_time + kBulkLifetime);
     queue = &leg.SelectInteractiveQueue(
         now, header.priority, payload.bytes.size(), is_data, is_office_,
         interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad,
