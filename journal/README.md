@@ -116,8 +116,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [One membership log with named voters](membership_log.md)
 - [Each decision names the state that it rests on](decisions_from_the_log.md)
 - [What an office must know before it answers](catching_up.md)
-- [Removing an office keeps what it confirmed](office_removal.md)
-- [Changing groups without touching the member](groups.md)
+- [Removing an office keeps what it confirmed](office_removal.md), and [which homes a theft revokes](bug_members_listed_a_revoked_home.md)
+- [Changing groups without touching the member](groups.md), and [their limit](bug_concurrent_additions_exceeded_group_limit.md)
 - [Central policy and remote support](policy.md)
 - [One readiness rule and one lease](membership_readiness.md)
 - [One set of offices and one quorum rule](office_quorum.md) (0.2.1)

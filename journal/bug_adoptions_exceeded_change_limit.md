@@ -7,4 +7,7 @@ and with `--keep-changes` said that they would be adopted.
 
 An adoption could replace its original in the log. But members need both until the revocation, so their set would be full instead, and the original is what a third office adopts if the second is stolen.
 
-**Test.** None in the repository: storing 9,000 changes takes over three minutes.
+**A sibling.** A revoked office's additions leave the revocation set, but not the log. With a full log, `group add` then succeeded without an entry, so no later office would have adopted it. It now fails. A removal still
+succeeds while the set has room, because it needs no adoption.
+
+**Tests.** `test_removal_of_an_office_names_the_additions_that_exceed_the_limit`, which stores 8,256 additions in 10 s through the local API instead of 3 minutes of commands, and fails with the false error if the check is removed. `EnrolmentTest.FullLogRefusesAnAddition`.

@@ -6,4 +6,6 @@
 
 **Fix.** The command decides again if only an adoption has overtaken it.
 
-**Test.** `EnrolmentTest.AdoptionIsNoConflictForAPolicyCommand`.
+The first version recognized an adoption only at the next version, here and for groups. A repaired office's versions start at the Unix time of its repair, so its adoptions still conflicted, as a reading of the code showed. Any later version now counts.
+
+**Tests.** `EnrolmentTest.AdoptionIsNoConflictForAPolicyCommand`, `EnrolmentTest.AdoptionByARepairedOfficeIsNoConflict`.

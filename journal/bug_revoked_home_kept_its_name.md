@@ -7,7 +7,6 @@
 **First fix, withdrawn.** Every revoked home got a renewal of such a certificate, since its key has that access anyway. Another such test showed that homes which 0.3.0 had revoked with a stolen office
 returned at the upgrade, without a command. They may have been stolen with it.
 
-**Fix.** A token for that name takes it if one of the home's certificates is revoked with an office that was not retired, and no valid record of it exists. That join revokes the other certificates.
-`members` lists the home until then, because they are valid.
+**Fix.** A token for that name takes it if the home [is revoked with an office](bug_members_listed_a_revoked_home.md). That join revokes the other certificates.
 
 **Test.** `EnrolmentTest.HomeOfAStolenOfficeStaysRevokedAndCanJoinAgain`.

@@ -21,6 +21,7 @@ This page sorts each of them. Most proofs name two runs in which a node sees the
 | Removing a member from a group needs a quorum | A change that a minority has confirmed can be unknown to the rest after a partition or a lost disk | The command fails |
 | A `put` can replace one that started less than a message's delay after it | [The server cannot place a start more exactly](command_age.md#what-remains). With 100 ms one way, the earlier won at leads of 20 and 50 ms, and never from 100 ms | The share retains what is displaced; `--if-version` excludes it |
 | A request waits behind a download on its own HTTP/2, ssh or SMB connection | The connection is one byte stream, which P1 delivers in order. Its framing is encrypted or belongs to the application | Other connections pass both |
+| One rollback gives a name twice if the other holders of its entry are revoked | [The remaining offices hold what they would hold after a reboot](office_removal.md#no-protocol-avoids-it), from which they must recover | A running voter is removed before its revocation |
 | Early data has no forward secrecy until the setup key retires | The receiver decrypts it before sending anything, so with a key that it already holds | That key is only in memory, for at most 18 hours. Keys that are punctured for each use would narrow this, and are not built |
 | A flood denies service | It can fill the link before any packet reaches the daemon | A budget for handshakes |
 

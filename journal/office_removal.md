@@ -51,3 +51,22 @@ The last quorum of each cannot tell its state from a reboot with B down. So a sa
 
 `ca revoke` removes a running voter first, which avoids both. The fork that remains heals as [any other](membership_log.md), but can give a name or a use of a token twice.
 `FindsAConflictIfHalfOfTheVotersAreRolledBackOrRevoked` has both executions. Neither was shown on daemons.
+
+### No protocol avoids it
+
+The proof assumes only that an office cannot tell a snapshot of its whole machine from a reboot, and these three requirements:
+
+1. Of three offices, two confirm a join while the third is cut off.
+2. If one office is destroyed and revoked, the others resume joins in the end, also after one of them has rebooted.
+3. If two of four offices are destroyed and revoked, the other two resume joins in the end.
+
+**Three offices.** A takes a snapshot, and C is cut off. By 1, A and B give a name to a machine, which stays off. B is destroyed, A starts from its snapshot, C returns, and B is revoked. A and C now hold, and will ever receive, exactly what
+they would without that join and with a reboot of A. There 2 makes them give the name to the next machine that asks, so they do here. The quorum rule does not matter, because no copy of the first join is left.
+
+**Four offices.** A takes a snapshot, and C and D are cut off. A and B cannot tell that from their destruction, so after the revocation of both, 3 makes them give a name. B is destroyed, and A starts from its snapshot and reaches C and D.
+The three hold exactly what they would if B had been destroyed and A had rebooted, with no revocation and no join. By 2 they give the name again. With four offices the entry of that join also removes C and D, so A is half of the voters when it is rolled back.
+
+A protocol can only choose which command precedes the second join. Today it is B's revocation with three offices, and none with four. Requiring `force-ready` instead would stop joins after every reboot beside a failed office, and the
+administrator would have no more evidence than the offices: the same command must end the harmless case. Giving up 1 stops joins whenever any voter is down, and giving up 2 or 3 stops them for good.
+
+The defaults use all evidence that exists. A restored file is detected, a running voter is removed before its revocation, and a machine's name is reserved again once it connects. The manual has this among [what remains possible](../docs/internals/membership.md#what-remains-possible).

@@ -84,7 +84,7 @@ Result<json::object> GroupService::DescribeGroups(const json::object& request) c
     Directory& directory = daemon_.node.GetRouter().GetDirectory();
     json::array groups;
     for (const auto& [group, members] :
-         ListGroups(directory.GetLog().GetRegistry(), daemon_.node.GetMembers().GetRevocations(),
+         ListGroups(directory.GetLog().GetRegistry(), daemon_.node.GetMembers(),
                     daemon_.runtime.GetWallTime())) {
       if (selected.empty() || group == selected) {
         groups.push_back(json::object{{"name", group},

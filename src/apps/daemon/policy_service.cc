@@ -198,8 +198,10 @@ void PolicyService::CommitPolicy(const json::object& request, const ControlReply
 // A count of 0 shows a misspelt name.
 json::array PolicyService::CountRuleMembers(const Policy& policy) const {
   std::map<std::string, Certificate> members;
-  for (Certificate& certificate : directory_.GetLog().GetRegistry().ListCertificates()) {
-    if (daemon_.node.GetMembers().CheckCertificate(certificate, daemon_.runtime.GetWallTime())) {
+  const Registry& registry = directory_.GetLog().GetRegistry();
+  for (Certificate& certificate : registry.ListCertificates()) {
+    if (daemon_.node.GetMembers().CheckCertificate(certificate, daemon_.runtime.GetWallTime()) &&
+        !registry.IsRevokedWithOffice(certificate, daemon_.node.GetMembers())) {
       certificate.groups = revocations_.GetGroups(certificate);
       members.try_emplace(certificate.name, certificate);
     }

@@ -180,18 +180,6 @@ std::vector<FormerSigner> CertificateSigner::ListFormerSigners(
   return signers;
 }
 
-// The log keeps the certificates that a home has replaced, or never took. They stay valid when the
-// one that it holds is revoked with an office.
-bool CertificateSigner::IsRevokedWithOffice(const Certificate& certificate) const {
-  const RevocationSet& revocations = members_.GetRevocations();
-  return !members_.FindRecord(certificate.name) &&
-         std::ranges::any_of(
-             registry_.ListCertificates(certificate.name), [&](const Certificate& other) {
-               return other.IsSameEnrolment(certificate) && revocations.IsRevoked(other) &&
-                      !revocations.HasRetiredSigner(other);
-             });
-}
-
 // An allow list may still hold the name of an expired or revoked certificate, so only a token for
 // that name can take it over.
 Result<> CertificateSigner::CheckName(const JoinRequest& request,
@@ -199,8 +187,8 @@ Result<> CertificateSigner::CheckName(const JoinRequest& request,
   const std::vector<Certificate> certificates = registry_.ListCertificates(request.name);
   if (std::ranges::any_of(certificates, [&](const Certificate& other) {
         return !IsHeldBy(other, request) && !members_.GetRevocations().IsRevoked(other) &&
-               (terms.name.empty() ||
-                (other.CheckExpiry(runtime_.GetWallTime()) && !IsRevokedWithOffice(other)));
+               (terms.name.empty() || (other.CheckExpiry(runtime_.GetWallTime()) &&
+                                       !registry_.IsRevokedWithOffice(other, members_)));
       })) {
     return MakeError(ErrorCode::kDenied,
                      "the name {} is taken; choose another with --name, or have it revoked",

@@ -51,7 +51,6 @@ class CertificateSigner {
       const std::optional<IntermediateCertificate>& last_signer) const;
   Result<> CheckName(const JoinRequest& request, const InvitationTerms& terms) const;
   bool HasLaterHolder(const Certificate& certificate) const;
-  bool IsRevokedWithOffice(const Certificate& certificate) const;
   // `certificate` is verified and not revoked.
   Result<Certificate> RenewCertificate(const Certificate& certificate) const;
   Result<Certificate> SignClaims(CertificateClaims claims) const;

@@ -249,6 +249,93 @@ TEST_F(EnrolmentTest, AdoptionIsNoConflictForAPolicyCommand) {
   EXPECT_EQ(log.GetRegistry().FindPolicy()->document, "# new");
 }
 
+TEST_F(EnrolmentTest, AdoptionByARepairedOfficeIsNoConflict) {
+  MemberStore& members = node->GetRouter().GetContext().members;
+  MemberLog& log = GetDirectory().GetLog();
+  PolicyEditor policies(runtime, office, members, GetDirectory());
+  GroupEditor groups(runtime, office, members, GetDirectory());
+  PublishRecord(CreateHome("home"));
+  const Issuer& issuer = office.issuer.value();
+  const FormerSigner paris{GetNodeId("paris"), kStartTime};
+  // A repaired office skips to the Unix time of its repair.
+  const uint32_t version = 1000;
+  std::deque<Operation> adoptions = {
+      ChangePolicy{{std::make_shared<const SignedPolicy>(
+          SignedPolicy::Sign(issuer, version, kStartTime, "# old", paris).value())}},
+      ChangeGroup{{Revocation::Sign(issuer, {.name = "home",
+                                             .issued_until = kStartTime,
+                                             .group_change = {{"artists", version, true}},
+                                             .former_signer = paris})
+                       .value()}}};
+  // This runs just before each command decides.
+  const ClientCheck has_client = [&] {
+    if (!adoptions.empty()) {
+      log.Submit(adoptions.front(), [](const Result<>& committed) { EXPECT_TRUE(committed); });
+      adoptions.pop_front();
+    }
+    return true;
+  };
+  int success_count = 0;
+  const auto count_success = [&](const auto& result) { success_count += result ? 1 : 0; };
+  policies.CommitDocument("# new", has_client, count_success);
+  groups.ChangeMembership("home", "artists", /*is_addition=*/false, has_client, count_success);
+  AdvanceTime(1s);
+  EXPECT_EQ(success_count, 2);
+  EXPECT_EQ(log.GetRegistry().FindPolicy()->document, "# new");
+  EXPECT_THAT(ListGroups(log.GetRegistry(), members, runtime.GetWallTime()), testing::IsEmpty());
+}
+
+TEST_F(EnrolmentTest, ConcurrentAdditionsStopExactlyAtTheGroupLimit) {
+  MemberStore& members = node->GetRouter().GetContext().members;
+  GroupEditor groups(runtime, office, members, GetDirectory());
+  const Identity home = CreateHome("home");
+  PublishRecord(home);
+  std::set<std::string> expected_groups = {"artists"};
+  int refusal_count = 0;
+  // Each group is requested twice.
+  for (int index = 0; index < 160; ++index) {
+    groups.ChangeMembership(
+        "home", fmt::format("group-{}", index / 2), /*is_addition=*/true, [] { return true; },
+        [&](const Result<Revocation>& change) {
+          if (change) {
+            expected_groups.insert(change->group_change->group);
+          } else {
+            EXPECT_THAT(change.error().message, HasSubstr("too many groups"));
+            ++refusal_count;
+          }
+        });
+  }
+  AdvanceTime(1s);
+  EXPECT_EQ(expected_groups.size(), GroupEditor::kMaxGroupCount);
+  EXPECT_EQ(refusal_count, 160 - (2 * (GroupEditor::kMaxGroupCount - 1)));
+  EXPECT_THAT(members.GetRevocations().GetGroups(home.certificate),
+              testing::ElementsAreArray(expected_groups));
+}
+
+TEST_F(EnrolmentTest, FullLogRefusesAnAddition) {
+  MemberLog& log = GetDirectory().GetLog();
+  GroupEditor groups(runtime, office, node->GetRouter().GetContext().members, GetDirectory());
+  PublishRecord(CreateHome("home"));
+  // The additions of a revoked office fill the log, but not the revocation set.
+  const Issuer paris = authority.CreateIntermediate("paris");
+  Revoke("paris");
+  for (uint32_t version = 1; version <= RevocationSet::kMaxGroupChangeCount; ++version) {
+    ASSERT_TRUE(log.Record(GroupFact{
+        Revocation::Sign(paris, {.name = "other", .group_change = {{"artists", version, true}}})
+            .value()}));
+  }
+  std::vector<std::string> errors;
+  for (const bool is_addition : {true, false}) {
+    groups.ChangeMembership(
+        "home", is_addition ? "admins" : "artists", is_addition, [] { return true; },
+        [&](const Result<Revocation>& change) {
+          errors.push_back(change ? "" : change.error().message);
+        });
+  }
+  AdvanceTime(1s);
+  EXPECT_THAT(errors, testing::ElementsAre(HasSubstr("too many changes"), ""));
+}
+
 TEST_F(EnrolmentTest, LogGetsOnlyItsOfficesAdditionsFromMembers) {
   for (const Issuer& issuer : {office.issuer.value(), authority.CreateIntermediate("paris")}) {
     const Revocation addition =
@@ -453,6 +540,42 @@ TEST_F(EnrolmentTest, HomeOfAStolenOfficeStaysRevokedAndCanJoinAgain) {
   EXPECT_THAT(GetRefusal(Join(Invite(), "home")), HasSubstr("taken"));
   EXPECT_EQ(GetRefusal(Join(Invite({.name = "home"}), "home")), "");
   EXPECT_TRUE(node->GetMembers().GetRevocations().IsRevoked(CreateHome("home").certificate));
+}
+
+TEST_F(EnrolmentTest, ListsOmitExactlyTheHomesThatRanWithACertificateOfAStolenOffice) {
+  const Issuer london = office.issuer.value();
+  std::map<std::string, Identity> homes;
+  office.issuer = authority.CreateIntermediate("paris");
+  for (const std::string name : {"revoked", "restored", "independent"}) {
+    Identity home = homes.emplace(name, CreateHome(name)).first->second;
+    home.certificate = Renew(home).value();
+    if (name != "independent") {
+      PublishRecord(home);
+    }
+  }
+  office.issuer = london;
+  ASSERT_TRUE(Renew(homes.at("revoked")));
+  ASSERT_TRUE(Renew(homes.at("independent")));
+  Revoke("paris");
+  AdvanceTime(days(2));
+  Identity& restored = homes.at("restored");
+  restored.certificate = Renew(restored).value();
+  PublishRecord(restored);
+  server.reset();
+  node.reset();
+  state_store.GetDisk().erase(std::string(kRecordsStateName));
+  RestartSigner();
+
+  std::vector<std::string> names;
+  node->GetRouter().ListMembers([&](const Result<MemberList>& list) {
+    std::ranges::transform(list->members, std::back_inserter(names), &MemberReport::name);
+  });
+  AdvanceTime(1s);
+  EXPECT_THAT(names, testing::ElementsAre("independent", "london", "restored"));
+  EXPECT_THAT(ListGroups(GetDirectory().GetLog().GetRegistry(), node->GetMembers(),
+                         runtime.GetWallTime())["artists"],
+              testing::ElementsAre("independent", "restored"));
+  EXPECT_THAT(GetRefusal(Join(Invite({.name = "independent"}), "independent")), HasSubstr("taken"));
 }
 
 TEST_F(EnrolmentTest, LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun) {

@@ -18,6 +18,17 @@ bool IsMember(const Certificate& certificate, const RevocationSet& revocations, 
          certificate.CheckExpiry(certificate.is_renewable ? now - kRenewalGracePeriod : now);
 }
 
+// `error` is the log's refusal of a command that was decided at `version`, and `latest` is the
+// log's latest change of that member and group, or null. Changes of other groups are no conflict,
+// nor is a concurrent command with the same effect, nor an adoption.
+bool MustDecideAgain(const Error& error, const Revocation* latest, uint32_t version,
+                     bool is_addition) {
+  return error.code == ErrorCode::kInvalidArgument ||
+         (error.code == ErrorCode::kDenied && latest != nullptr &&
+          (latest->group_change->is_addition == is_addition ||
+           (latest->former_signer && latest->group_change->version > version)));
+}
+
 }  // namespace
 
 GroupEditor::GroupEditor(Runtime& runtime, const Identity& identity, MemberStore& members,
@@ -33,8 +44,10 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
                                    ClientCheck has_client, Callback callback) {
   auto decide = [this, member = std::move(member), group = std::move(group), is_addition,
                  has_client, callback = std::move(callback)](const Result<>& signer) {
-    const Result<Revocation> change =
+    const Result<ChangeGroup> operation =
         signer.and_then([&] { return CreateChange(member, group, is_addition); });
+    const Result<Revocation> change =
+        operation.map([](const ChangeGroup& value) { return value.fact.change; });
     if (signer && !change && !is_addition && directory_.GetMinChangeVersion() > 0) {
       CommitUnknownRemoval(member, group, change.error(), callback);
       return;
@@ -46,21 +59,20 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
     // An answer that rests on the present groups must not be overtaken by an earlier command.
     const Registry& registry = log_.GetRegistry();
     const uint32_t version = registry.GetGroupVersion(member, group);
-    log_.Submit(change && registry.IsNew(GroupFact{*change})
-                    ? Operation(ChangeGroup{{*change}, log_.GetHead().index})
-                    : ConfirmSetting{{member, group}, version},
-                [=, this](const Result<>& committed) {
-                  // A concurrent command with the same effect is no conflict, nor is an adoption.
-                  if (const Revocation* latest = log_.GetRegistry().FindGroupChange(member, group);
-                      !committed && committed.error().code == ErrorCode::kDenied &&
-                      latest != nullptr &&
-                      (latest->group_change->is_addition == is_addition ||
-                       (latest->former_signer && latest->group_change->version == version + 1))) {
-                    ChangeMembership(member, group, is_addition, has_client, callback);
-                    return;
-                  }
-                  callback(committed ? change : tl::unexpected(committed.error()));
-                });
+    // A full log refuses an addition. A removal only needs room in the revocation set.
+    const bool is_new = change && (is_addition ? !registry.HasGroupChange(operation->fact)
+                                               : registry.IsNew(operation->fact));
+    log_.Submit(
+        is_new ? Operation(*operation) : ConfirmSetting{{member, group}, version},
+        [=, this](const Result<>& committed) {
+          if (!committed &&
+              MustDecideAgain(committed.error(), log_.GetRegistry().FindGroupChange(member, group),
+                              version, is_addition)) {
+            ChangeMembership(member, group, is_addition, has_client, callback);
+            return;
+          }
+          callback(committed ? change : tl::unexpected(committed.error()));
+        });
   };
   AwaitCommandBarrier(log_, identity_, members_.GetRevocations(), std::move(has_client),
                       std::move(decide));
@@ -89,8 +101,8 @@ void GroupEditor::CommitUnknownRemoval(const std::string& member, const std::str
               });
 }
 
-Result<Revocation> GroupEditor::CreateChange(const std::string& member, const std::string& group,
-                                             bool is_addition) const {
+Result<ChangeGroup> GroupEditor::CreateChange(const std::string& member, const std::string& group,
+                                              bool is_addition) const {
   const RevocationSet& revocations = members_.GetRevocations();
   std::vector<Certificate> holders = log_.GetRegistry().ListCertificates(member);
   std::erase_if(holders, [&](const Certificate& holder) {
@@ -109,7 +121,7 @@ Result<Revocation> GroupEditor::CreateChange(const std::string& member, const st
         entry.group_change->version >= std::max(log_.GetRegistry().GetGroupVersion(member, group),
                                                 directory_.GetMinChangeVersion()) &&
         !NeedsOwnSignature(entry)) {
-      return entry;
+      return ChangeGroup{{entry}, log_.GetHead().index};
     }
   } else if (!is_addition && std::ranges::none_of(holders, [&](const Certificate& holder) {
                // The addition of a revoked office is only in the log until it is adopted.
@@ -120,19 +132,45 @@ Result<Revocation> GroupEditor::CreateChange(const std::string& member, const st
              })) {
     return MakeError(ErrorCode::kInvalidArgument, "{} is not in the group {}", member, group);
   }
-  if (const std::vector<std::string> groups = revocations.GetGroups(latest);
-      is_addition && groups.size() >= kMaxGroupCount && !Contains(groups, group)) {
-    return MakeError(ErrorCode::kInvalidArgument, "{} is in too many groups: max_count={}", member,
-                     kMaxGroupCount);
+  const Result<uint32_t> max_change_count = is_addition ? GetMaxChangeCount(latest, group) : 0;
+  if (!max_change_count) {
+    return tl::unexpected(max_change_count.error());
   }
   const uint32_t version = previous != changes.end() ? previous->second->group_change->version : 0;
   // A removal also covers the certificates that a repaired log has lost.
-  return SignSuccessor(
-      {.name = member,
-       .issued_until =
-           is_addition ? latest.issued_at
-                       : std::max(latest.issued_at, directory_.GetCatchUpMonitor().GetRepairTime()),
-       .group_change = {{group, version, is_addition}}});
+  return SignSuccessor({.name = member,
+                        .issued_until =
+                            is_addition ? latest.issued_at
+                                        : std::max(latest.issued_at,
+                                                   directory_.GetCatchUpMonitor().GetRepairTime()),
+                        .group_change = {{group, version, is_addition}}})
+      .map([&](Revocation change) {
+        return ChangeGroup{{std::move(change)}, log_.GetHead().index, *max_change_count};
+      });
+}
+
+// Returns the ChangeGroup::max_change_count for an addition of `holder` to `group`. The revocation
+// set lacks the additions that are yet to be published or adopted.
+Result<uint32_t> GroupEditor::GetMaxChangeCount(const Certificate& holder,
+                                                const std::string& group) const {
+  const Registry& registry = log_.GetRegistry();
+  std::vector<std::string> groups = members_.GetRevocations().GetGroups(holder);
+  for (const Revocation* addition :
+       registry.ListGroupAdditions(members_.GetRevocations(), holder.name)) {
+    if (holder.issued_at <= addition->issued_until &&
+        !Contains(groups, addition->group_change->group)) {
+      groups.push_back(addition->group_change->group);
+    }
+  }
+  if (Contains(groups, group)) {
+    return 0;
+  }
+  if (groups.size() >= kMaxGroupCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is in too many groups: max_count={}",
+                     holder.name, kMaxGroupCount);
+  }
+  return static_cast<uint32_t>(registry.CountGroupChanges(holder.name) + kMaxGroupCount -
+                               groups.size());
 }
 
 // An office that repeats `change` signs it once, so that it outlasts the other signers.
@@ -189,11 +227,12 @@ void GroupEditor::AdoptRetiredAdditions() {
 }
 
 std::map<std::string, std::set<std::string>> ListGroups(const Registry& registry,
-                                                        const RevocationSet& revocations,
-                                                        WallTime now) {
+                                                        const MemberStore& members, WallTime now) {
+  const RevocationSet& revocations = members.GetRevocations();
   std::map<std::string, std::set<std::string>> groups;
   for (const Certificate& certificate : registry.ListCertificates()) {
-    if (IsMember(certificate, revocations, now)) {
+    if (IsMember(certificate, revocations, now) &&
+        !registry.IsRevokedWithOffice(certificate, members)) {
       for (const std::string& group : revocations.GetGroups(certificate)) {
         groups[group].insert(certificate.name);
       }

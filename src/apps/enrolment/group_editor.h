@@ -32,8 +32,9 @@ class GroupEditor {
  private:
   void CommitUnknownRemoval(const std::string& member, const std::string& group, Error error,
                             const Callback& callback);
-  Result<Revocation> CreateChange(const std::string& member, const std::string& group,
-                                  bool is_addition) const;
+  Result<ChangeGroup> CreateChange(const std::string& member, const std::string& group,
+                                   bool is_addition) const;
+  Result<uint32_t> GetMaxChangeCount(const Certificate& holder, const std::string& group) const;
   bool NeedsOwnSignature(const Revocation& change) const;
   Result<Revocation> SignSuccessor(Revocation change) const;
   void AdoptRetiredAdditions();
@@ -49,7 +50,6 @@ class GroupEditor {
 
 // The members of each group, from an office's registry.
 std::map<std::string, std::set<std::string>> ListGroups(const Registry& registry,
-                                                        const RevocationSet& revocations,
-                                                        WallTime now);
+                                                        const MemberStore& members, WallTime now);
 
 }  // namespace vantage

@@ -36,7 +36,7 @@ void PolicyEditor::CommitDocument(std::string document, ClientCheck has_client, 
       if (const SignedPolicy* held = log.GetRegistry().FindPolicy();
           !policy && policy.error().code == ErrorCode::kDenied && log.GetHead() != head &&
           held != nullptr &&
-          (held->document == document || (held->former_signer && held->version == version + 1))) {
+          (held->document == document || (held->former_signer && held->version > version))) {
         CommitDocument(document, has_client, callback);
       } else {
         callback(policy);

@@ -143,9 +143,11 @@ MemberListResponse Administration::Respond(const MemberListRequest& request) con
   }
   // Few records survive a restart, and a member that has not run has none.
   std::map<std::string, ListedMember> unrecorded;
-  for (const Certificate& certificate : directory_.GetLog().GetRegistry().ListCertificates()) {
+  const Registry& registry = directory_.GetLog().GetRegistry();
+  for (const Certificate& certificate : registry.ListCertificates()) {
     if (!context_.members.FindRecord(certificate.GetId()) &&
-        context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime())) {
+        context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime()) &&
+        !registry.IsRevokedWithOffice(certificate, context_.members)) {
       ListedMember& member = unrecorded[certificate.name];
       member = {certificate.name, certificate.role == Role::kOffice, "",
                 std::max(member.certificate_expiry, certificate.expires_at)};

@@ -351,7 +351,8 @@ TEST(ConsensusModelTest, FindsAConflictIfHalfOfTheVotersAreRolledBack) {
   EXPECT_TRUE(HasConflict({.voter_count = 4, .rollback_count = 2}));
 }
 
-// Known issue: a revocation discards a voter's votes as a rollback does, until an entry removes it.
+// A revocation discards a voter's votes as a rollback does, until an entry removes it.
+// journal/office_removal.md shows that any protocol that recovers from lost voters has both.
 TEST(ConsensusModelTest, FindsAConflictIfHalfOfTheVotersAreRolledBackOrRevoked) {
   EXPECT_TRUE(HasConflict({.rollback_count = 1, .revoked_count = 1}));
   EXPECT_TRUE(HasConflict({.voter_count = 4, .rollback_count = 1, .revoked_count = 2}));

@@ -40,9 +40,12 @@ struct FinishImport {
 struct ChangeGroup {
   GroupFact fact;
   uint64_t base_index = 0;
+  // Unless this is 0, the change fails with kInvalidArgument if its member has this many already.
+  // Each adds at most one group, so this bounds the groups that concurrent commands add.
+  uint32_t max_change_count = 0;
 };
 
-// The same for the policy.
+// As ChangeGroup, for the policy.
 struct ChangePolicy {
   PolicyFact fact;
   uint64_t base_index = 0;

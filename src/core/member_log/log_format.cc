@@ -95,7 +95,7 @@ template <>
 struct FieldList<ChangeGroup> {
   static void Visit(auto& codec, auto& operation) {
     FieldList<GroupFact>::Visit(codec, operation.fact);
-    codec(operation.base_index);
+    codec(operation.base_index, operation.max_change_count);
   }
 };
 

@@ -83,14 +83,15 @@ class EntryApplier {
   Result<> operator()(const ChangeGroup& operation) {
     const Revocation& entry = operation.fact.change;
     const GroupChange& change = *entry.group_change;
-    if (registry_.GetGroupChanges().size() >= RevocationSet::kMaxGroupChangeCount) {
+    if (registry_.HasGroupChange(operation.fact)) {
+      return {};
+    }
+    if (!registry_.IsNew(operation.fact)) {
       return MakeError(ErrorCode::kOverloaded, "too many changes of groups: max_count={}",
                        RevocationSet::kMaxGroupChangeCount);
     }
-    if (!registry_.IsNew(operation.fact)) {
-      return {};
-    }
     return CheckSuccessor({entry.name, change.group}, change.version, operation.base_index)
+        .and_then([&] { return CheckChangeCount(operation); })
         .and_then([&] { return AddFact(operation.fact); });
   }
 
@@ -156,6 +157,16 @@ class EntryApplier {
         operation.name_digest != registry_.GetNameDigest(claim.name)) {
       return MakeError(ErrorCode::kDenied, "the certificates of {} have changed meanwhile",
                        claim.name);
+    }
+    return {};
+  }
+
+  Result<> CheckChangeCount(const ChangeGroup& operation) const {
+    const std::string& member = operation.fact.change.name;
+    if (operation.max_change_count > 0 &&
+        registry_.CountGroupChanges(member) >= operation.max_change_count) {
+      return MakeError(ErrorCode::kInvalidArgument, "the groups of {} have changed meanwhile",
+                       member);
     }
     return {};
   }

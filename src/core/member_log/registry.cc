@@ -1,10 +1,15 @@
 #include "member_log/registry.h"
 
 #include <algorithm>
+#include <boost/range/iterator_range.hpp>
 #include <tuple>
 
 namespace vantage {
 namespace {
+
+// The expiries of the answers to one renewal request differ by less, and those of two renewals by
+// more.
+constexpr std::chrono::days kMaxAnswerSpread{1};
 
 // Of two versions of a fact, the one with the higher rank is kept.
 auto GetRank(const CertificateFact& fact) {
@@ -25,12 +30,17 @@ Registry::GroupChangeMap::key_type GetKey(const GroupFact& fact) {
           change.GetFingerprint()};
 }
 
+// An empty `member` selects all changes.
+auto SelectChanges(const Registry::GroupChangeMap& changes, const std::string& member) {
+  return boost::make_iterator_range(
+      changes.lower_bound({member, "", 0, 0}),
+      member.empty() ? changes.end() : changes.lower_bound({member + '\0', "", 0, 0}));
+}
+
 // Several offices may answer one request and a reply may be lost, so only a home's record shows
 // which certificate it holds. A saved record may predate `certificate`, if that renews the
 // record's.
 bool MayBeInUse(const Certificate& certificate, const MemberStore& members) {
-  // The expiries of the answers to one request differ by less, and those of a renewal by more.
-  constexpr std::chrono::days kMaxAnswerSpread{1};
   const MemberRecordPtr record = members.FindRecord(certificate.name);
   if (!record || record->GetCertificate().key != certificate.key) {
     return true;
@@ -95,8 +105,7 @@ bool Registry::IsNewFact(const InvitationFact& fact) const {
 }
 
 bool Registry::IsNewFact(const GroupFact& fact) const {
-  return group_changes_.size() < RevocationSet::kMaxGroupChangeCount &&
-         !group_changes_.contains(GetKey(fact));
+  return group_changes_.size() < RevocationSet::kMaxGroupChangeCount && !HasGroupChange(fact);
 }
 
 bool Registry::IsNewFact(const PolicyFact& fact) const {
@@ -117,11 +126,19 @@ uint32_t Registry::GetGroupVersion(const std::string& member, const std::string&
   return change != nullptr ? change->group_change->version : 0;
 }
 
-std::vector<const Revocation*> Registry::ListGroupAdditions(
-    const RevocationSet& revocations) const {
+bool Registry::HasGroupChange(const GroupFact& fact) const {
+  return group_changes_.contains(GetKey(fact));
+}
+
+size_t Registry::CountGroupChanges(const std::string& member) const {
+  return std::ranges::distance(SelectChanges(group_changes_, member));
+}
+
+std::vector<const Revocation*> Registry::ListGroupAdditions(const RevocationSet& revocations,
+                                                            const std::string& member) const {
   // Keyed by the member and the group.
   std::map<std::pair<std::string_view, std::string_view>, const Revocation*> latest_changes;
-  for (const auto& [key, fact] : group_changes_) {
+  for (const auto& [key, fact] : SelectChanges(group_changes_, member)) {
     const GroupChange& change = *fact.change.group_change;
     if (change.is_addition &&
         revocations.IsDistrusted(fact.change.intermediate, fact.change.former_signer)) {
@@ -276,6 +293,35 @@ std::vector<Certificate> Registry::ListOffices(bool includes_unused) const {
 bool Registry::IsUnused(const Certificate& certificate) const {
   const CertificateFact* held = FindVersion(certificate);
   return held != nullptr && held->is_unused;
+}
+
+bool Registry::IsUsed(const Certificate& certificate) const {
+  const CertificateFact* held = FindVersion(certificate);
+  return held != nullptr && !held->is_unused;
+}
+
+// Each renewal depends on the unretired signers of its predecessor. A home that has run with a
+// revoked certificate therefore holds one, unless it was restored from an earlier backup.
+bool Registry::IsRevokedWithOffice(const Certificate& certificate,
+                                   const MemberStore& members) const {
+  const RevocationSet& revocations = members.GetRevocations();
+  if (revocations.GetSize() == 0 || members.FindRecord(certificate.name)) {
+    return false;
+  }
+  std::optional<WallTime> revoked_expiry;
+  WallTime valid_expiry;
+  for (const auto& fact : GetCertificates(certificate.GetId())) {
+    const Certificate& other = fact->certificate;
+    if (fact->is_unused || !other.IsSameEnrolment(certificate)) {
+      continue;
+    }
+    if (!revocations.IsRevoked(other)) {
+      valid_expiry = std::max(valid_expiry, other.expires_at);
+    } else if (!revocations.HasRetiredSigner(other)) {
+      revoked_expiry = std::max(revoked_expiry, std::optional(other.expires_at));
+    }
+  }
+  return revoked_expiry && valid_expiry < *revoked_expiry + kMaxAnswerSpread;
 }
 
 uint64_t Registry::GetNameDigest(std::string_view name) const {

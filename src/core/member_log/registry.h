@@ -20,7 +20,8 @@ namespace vantage {
 // A certificate exists. It reserves its name, and counts as a use of its token.
 struct CertificateFact {
   Certificate certificate;
-  // True if the root issued it, and no node is known to have run with it.
+  // True if no node is known to have run with it, and it is the root's or an office's first answer
+  // to the renewals of a home.
   bool is_unused = false;
 
   bool operator==(const CertificateFact&) const = default;
@@ -93,6 +94,11 @@ class Registry {
   // Includes the revoked and the expired ones.
   std::vector<Certificate> ListOffices(bool includes_unused = false) const;
   bool IsUnused(const Certificate& certificate) const;
+  // True if a node has run with a certificate of the same enrolment and signer.
+  bool IsUsed(const Certificate& certificate) const;
+  // True if the holder of `certificate` is revoked with an office that was not retired, even if
+  // `certificate` is one that it has replaced or never stored, and is therefore valid.
+  bool IsRevokedWithOffice(const Certificate& certificate, const MemberStore& members) const;
   // Changes with the certificates of `name`. Is not 0.
   uint64_t GetNameDigest(std::string_view name) const;
 
@@ -104,8 +110,12 @@ class Registry {
   using GroupChangeMap =
       std::map<std::tuple<std::string, std::string, uint32_t, uint64_t>, GroupFact>;
   const GroupChangeMap& GetGroupChanges() const { return group_changes_; }
-  // The additions that apply to an unrevoked member, or would if they were adopted.
-  std::vector<const Revocation*> ListGroupAdditions(const RevocationSet& revocations) const;
+  bool HasGroupChange(const GroupFact& fact) const;
+  size_t CountGroupChanges(const std::string& member) const;
+  // The additions that apply to an unrevoked member, or would if they were adopted. An empty
+  // `member` selects all members.
+  std::vector<const Revocation*> ListGroupAdditions(const RevocationSet& revocations,
+                                                    const std::string& member = {}) const;
 
   // Returns null without a policy.
   const SignedPolicy* FindPolicy() const { return policy_.get(); }
