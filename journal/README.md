@@ -131,7 +131,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - The limits of [queued writes](bug_first_writes_exceeded_the_memory_limit.md), [a tree's depth](bug_deepest_directory_took_no_file.md) and [the access log](bug_burst_exceeded_the_access_log_size.md)
 - [The precondition starts with the command](command_age.md)
 - [Telling a missing source from an empty one](absence_is_not_deletion.md)
-- [A record holds only for the storage that it was written for](storage_identity.md)
+- [A record holds only for the storage that it was written for](storage_identity.md), and [a scan judges the handles that it reads](bug_scan_read_a_remounted_disk_as_empty.md)
 - [What may delete retained data](retention_rules.md)
 - [A version is the root of a Merkle manifest](transfer_manifest.md)
 - [The speed of transfers from one source](transfer_speed.md)

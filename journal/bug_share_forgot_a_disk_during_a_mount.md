@@ -13,6 +13,6 @@ An independent, model-run test then found two more ways to lose an entry during 
   since the disk was back by then. The check now asks the kernel whether any mount changed while it looked.
 - After a lazy unmount of the share's own disk, its open root resolved to `/`. That counted as a new path of the share, and replaced the record. The path is now verified before the record is read, as well as after.
 
-A scan has the same gap between its two readings. That is known issue T13; it showed with absences of 0.5 ms, and not in 600 runs each with 5, 20 and 50 ms.
+A scan had the same gap between its two readings, which was [fixed later](bug_scan_read_a_remounted_disk_as_empty.md). It showed with absences of 0.5 ms, and not in 600 runs each with 5, 20 and 50 ms.
 
 **Tests.** `test_volume_that_appears_during_a_request_does_not_replace_the_disk` and `test_unmount_of_an_outer_disk_during_a_request_keeps_the_inner_one_recorded`.

@@ -4,15 +4,17 @@ import contextlib
 import ctypes
 import os
 import shutil
+import subprocess
+import tempfile
 import threading
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from cluster import TIMEOUT, wait_until
 from disks import create_disk, mount_directory, mount_tmpfs, requires_loop_devices
-from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, read_texts,
                     requires_root, write_random_file, write_texts)
 from sources import move_symlink, start_accepted_get, unmount_temporarily, write_sparse_file
@@ -280,7 +282,6 @@ def test_unmount_of_an_outer_disk_during_a_request_keeps_the_inner_one_recorded(
 
 
 @requires_root
-@mark_known_bug("a scan misses a remount within a millisecond", is_deterministic=False)
 def test_disk_that_is_remounted_during_a_scan_is_not_empty(start_download, home, tmp_path):
     disk = write_texts(tmp_path / "share", {"game/a": "1"}) / "game/shots"
     with mount_tmpfs(tmp_path / "volume", "1M") as volume:
@@ -293,7 +294,111 @@ def test_disk_that_is_remounted_during_a_scan_is_not_empty(start_download, home,
             return (copy / "shots/b").exists()
 
         results = remount_during_commands(volume, disk, has_file_after_download, 100, 1)
-    check_promise(all(results), "the disk's file is deleted from the copy")
+    assert all(results), "the disk's file is deleted from the copy"
+
+
+@requires_root
+@pytest.mark.parametrize("disk_path", ["", "game"], ids=["share", "source"])
+def test_bare_mount_point_is_never_the_source(start_download, home, tmp_path, disk_path):
+    disk = write_texts(tmp_path / "share", {"game/stray": "beneath the mount point"}) / disk_path
+    with mount_tmpfs(tmp_path / "volume", "1M") as volume:
+        with mount_directory(["mount", "--bind", volume], disk):
+            write_texts(tmp_path / "share", {"game/a": "1"})
+            copy = start_download(tmp_path / "share").destination
+
+        def read_after_download() -> dict[str, str]:
+            home.run("get", "--delete", "--retry-timeout", "0", "london:builds/game/", copy,
+                     expected_code=None)
+            return read_texts(copy)
+
+        results = remount_during_commands(volume, disk, read_after_download, 100, 1)
+    assert all(texts == {"a": "1"} for texts in results)
+
+
+@contextlib.contextmanager
+def mount_nested_disks(tree: Path) -> Iterator[Callable[[], None]]:
+    """Mounts disks at `tree` and `tree`/shots, and yields a function that remounts both.
+
+    An earlier handle of `tree` then shows the bare mount point of the inner disk.
+    """
+    def remount_disks() -> None:
+        with tempfile.TemporaryDirectory() as parent, \
+                mount_directory(["mount", "--rbind", "--make-rprivate", tree],
+                                Path(parent, "spare")) as spare:
+            subprocess.run(["umount", "--lazy", tree], check=True)
+            subprocess.run(["mount", "--rbind", "--make-rprivate", spare, tree], check=True)
+
+    with mount_tmpfs(tree, "64M"), mount_tmpfs(tree / "shots", "64M"):
+        yield remount_disks
+
+
+@requires_root
+def test_queued_get_copies_an_inner_disk_that_was_remounted(download, office, home):
+    with mount_nested_disks(download.source) as remount_disks:
+        write_texts(download.source, {"a": "1", "shots/take": "1"})
+        download.run()
+        exit_code, stderr = run_queued_download(download, office, home, "game", remount_disks)
+    assert exit_code == 0, stderr
+    assert read_texts(download.destination) == {"a": "1", "shots/take": "1"}
+
+
+@requires_root
+def test_waiting_put_does_not_read_a_remounted_inner_disk_as_empty(upload):
+    write_random_file(upload.source / "large", LARGE_SIZE)
+    write_texts(upload.destination, {"shots/take": "1"})
+    with mount_nested_disks(upload.source_directory / "project") as remount_disks:
+        write_texts(upload.source_directory / "project", {"a": "1", "shots/take": "1"})
+        with upload.start_staging() as first, \
+                upload.start_waiting("project", options=["--delete"]) as second:
+            wait_until_idle(second)
+            remount_disks()
+            first.finish()
+            assert "no longer mounted" in second.communicate(timeout=TIMEOUT)[1]
+    assert (upload.destination / "shots/take").exists()
+
+
+@requires_root
+def test_no_commit_goes_beneath_an_inner_disk_that_was_remounted(transfer):
+    write_random_file(transfer.source / "shots/large", LARGE_SIZE)
+    with mount_nested_disks(transfer.destination) as remount_disks:
+        with transfer.start_staging() as command:
+            remount_disks()
+            command.finish(expected_code=None)
+        if command.process.returncode != 0:
+            transfer.run()
+        assert read_texts(transfer.destination) == read_texts(transfer.source)
+
+
+@requires_root
+def test_history_of_a_missing_inner_disk_is_an_error(upload, home, share, tmp_path):
+    write_texts(upload.source, {"take": "2"})
+    upload.run(".", "other")
+    with mount_tmpfs(upload.destination, "1M") as disk:
+        write_texts(disk, {"take": "1"})
+        upload.run()
+        [commit] = upload.list_commits()
+        with unmount_temporarily(disk, tmp_path):
+            for arguments in (["history", "london:builds/game/take"], ["history", "london:builds/"],
+                              ["get", "--before", commit["id"], "london:builds/game",
+                               tmp_path / "before"]):
+                assert "is not mounted" in home.run(*arguments, expected_code=1).stderr
+            assert len(upload.list_commits("other")) == 1
+        assert upload.list_commits() == [commit]
+
+
+@requires_root
+def test_removed_mount_point_is_forgotten(download):
+    write_texts(download.source, {"a": "1"})
+    with mount_tmpfs(download.source / "shots", "1M") as disk:
+        write_texts(disk, {"take": "1"})
+        download.run()
+    assert "is not mounted" in download.run_failing(options=["--delete"])
+    disk.rmdir()
+    download.run(options=["--delete"])
+    assert read_texts(download.destination) == {"a": "1"}
+    write_texts(disk, {"take": "2"})
+    download.run(options=["--delete"])
+    assert read_texts(download.destination) == {"a": "1", "shots/take": "2"}
 
 
 @requires_loop_devices

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/text.h"
 #include "config/transfer_arguments.h"
@@ -20,6 +21,8 @@ namespace {
 // Version 1 has no identities.
 constexpr uint8_t kMountRecordVersion = 2;
 constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
+// Each further attempt to update a record follows another thread's update.
+constexpr int kMaxUpdateAttemptCount = 8;
 
 // Returns an empty record if the file is missing.
 Result<MountRecord> LoadRecord(const std::filesystem::path& record_path, const std::string& path) {
@@ -48,6 +51,67 @@ bool HasStorage(const MountPoints& mount_points, const std::filesystem::path& mo
          storage.identity == recorded.identity ||
          (may_be_replaced &&
           (storage.is_whole_file_system || storage.file_system_id == recorded.file_system_id));
+}
+
+// Returns false, and writes nothing, if another thread has replaced `old_record`. A failed write is
+// logged: what the record lacks is mounted now, and the next call tries again.
+bool ReplaceRecord(const std::filesystem::path& record_path, const MountRecord& old_record,
+                   const MountRecord& record) {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  if (LoadRecord(record_path, "") != old_record) {
+    return false;
+  }
+  static_cast<void>(WriteDurableFile(record_path, record.Encode(), ExistingFile::kReplace)
+                        .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
+  return true;
+}
+
+// Adds `mount_points`, and the entries of `old_record` that still apply, to `record`. Returns
+// MountComparison::unmounted_paths.
+Result<std::vector<std::string>> MergeMounts(const MountRecord& old_record,
+                                             const MountPoints& mount_points,
+                                             const std::string& path,
+                                             const ReplacementPredicate& may_be_replaced,
+                                             MountRecord& record) {
+  for (const auto& [mount_point, storage] : mount_points) {
+    record.mount_points[mount_point] = {.identity = storage.identity,
+                                        .file_system_id = storage.file_system_id};
+  }
+  std::vector<std::string> unmounted_paths;
+  for (const auto& [mount_point, recorded] : old_record.mount_points) {
+    if (old_record.key != record.key) {
+      break;
+    }
+    const std::string text = mount_point.generic_string();
+    if (HasStorage(mount_points, mount_point, recorded, may_be_replaced(text))) {
+      if (MountedStorage& current = record.mount_points[mount_point]; current.identity.empty()) {
+        current = recorded;
+      }
+      continue;
+    }
+    if (!mount_points.contains(mount_point)) {
+      // Only the disk that held its directory can show that it has been removed.
+      const bool is_hidden = std::ranges::any_of(unmounted_paths, [&](const std::string& outer) {
+        return GetRelativePath(text, outer).has_value();
+      });
+      if (!is_hidden && !GetRelativePath(text, path).value_or("").empty() &&
+          IsMissingFromMounts(mount_point, path, mount_points)) {
+        continue;
+      }
+      // A symlink may have moved `path` away from a disk that is still mounted. For any other mount
+      // point, a second listing could show a volume that has been mounted since the first.
+      if (!GetRelativePath(text, path) && !GetRelativePath(path, text)) {
+        ASSIGN_OR_RETURN(const MountPoints related_mount_points, ListMountPoints(mount_point));
+        if (related_mount_points.contains(mount_point)) {
+          continue;
+        }
+      }
+    }
+    unmounted_paths.push_back(text);
+    record.mount_points[mount_point] = recorded;
+  }
+  return unmounted_paths;
 }
 
 }  // namespace
@@ -86,57 +150,31 @@ Bytes MountRecord::Encode() const {
   return content;
 }
 
+Result<MountComparison> CompareMounts(const std::filesystem::path& record_path,
+                                      const std::string& key, const std::string& path,
+                                      const ReplacementPredicate& may_be_replaced,
+                                      RecordAccess access) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    // In this order, a disk that another thread records is not missing from an earlier reading.
+    ASSIGN_OR_RETURN(const MountRecord old_record, LoadRecord(record_path, path));
+    ASSIGN_OR_RETURN(MountListing listing, CreateMountLister()(path));
+    MountRecord record{key};
+    ASSIGN_OR_RETURN(std::vector<std::string> unmounted_paths,
+                     MergeMounts(old_record, listing.mount_points, path, may_be_replaced, record));
+    if (access == RecordAccess::kRead || record == old_record ||
+        (old_record.key.empty() && record.mount_points.empty()) ||
+        ReplaceRecord(record_path, old_record, record) || attempt_count == kMaxUpdateAttemptCount) {
+      return MountComparison{std::move(listing), std::move(unmounted_paths)};
+    }
+  }
+}
+
 Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
                                                     const std::string& key, const std::string& path,
-                                                    const ReplacementPredicate& may_be_replaced,
-                                                    RecordAccess access) {
-  ASSIGN_OR_RETURN(const MountPoints mount_points, ListMountPoints(path));
-  ASSIGN_OR_RETURN(const MountRecord old_record, LoadRecord(record_path, path));
-  MountRecord record{key};
-  for (const auto& [mount_point, storage] : mount_points) {
-    record.mount_points[mount_point] = {.identity = storage.identity,
-                                        .file_system_id = storage.file_system_id};
-  }
-  std::vector<std::string> unmounted_paths;
-  for (const auto& [mount_point, recorded] : old_record.mount_points) {
-    if (old_record.key != key) {
-      break;
-    }
-    const std::string text = mount_point.generic_string();
-    if (HasStorage(mount_points, mount_point, recorded, may_be_replaced(text))) {
-      if (MountedStorage& current = record.mount_points[mount_point]; current.identity.empty()) {
-        current = recorded;
-      }
-      continue;
-    }
-    if (!mount_points.contains(mount_point)) {
-      // Only the disk that held its directory can show that it has been removed.
-      const bool is_hidden = std::ranges::any_of(unmounted_paths, [&](const std::string& outer) {
-        return GetRelativePath(text, outer).has_value();
-      });
-      if (!is_hidden && !GetRelativePath(text, path).value_or("").empty() &&
-          IsMissingFromMounts(mount_point, path, mount_points)) {
-        continue;
-      }
-      // A symlink may have moved `path` away from a disk that is still mounted. For any other mount
-      // point, a second listing could show a volume that has been mounted since the first.
-      if (!GetRelativePath(text, path) && !GetRelativePath(path, text)) {
-        ASSIGN_OR_RETURN(const MountPoints related_mount_points, ListMountPoints(mount_point));
-        if (related_mount_points.contains(mount_point)) {
-          continue;
-        }
-      }
-    }
-    unmounted_paths.push_back(text);
-    record.mount_points[mount_point] = recorded;
-  }
-  // What the record lacks is mounted now, and the next call tries again.
-  if (access == RecordAccess::kUpdate && record != old_record &&
-      (!old_record.key.empty() || !record.mount_points.empty())) {
-    static_cast<void>(WriteDurableFile(record_path, record.Encode(), ExistingFile::kReplace)
-                          .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
-  }
-  return unmounted_paths;
+                                                    const ReplacementPredicate& may_be_replaced) {
+  return CompareMounts(record_path, key, path, may_be_replaced).map([](MountComparison comparison) {
+    return std::move(comparison.unmounted_paths);
+  });
 }
 
 Result<> CheckAncestorsAreMounted(const std::vector<std::filesystem::path>& record_paths,
@@ -195,6 +233,37 @@ bool OverlapsTree(std::string_view other_path, std::string_view path, const Excl
 
 MountGuard::MountGuard(std::string path)
     : path_(std::move(path)), mount_points_(ListMountPoints(path_)) {}
+
+std::set<std::string> MountGuard::ListInnerMountPoints(const std::string& path) const {
+  std::set<std::string> inner_paths;
+  for (const auto& [mount_point, storage] : mount_points_.value_or(MountPoints())) {
+    inner_paths.insert(GetRelativePath(mount_point.generic_string(), path).value_or(""));
+  }
+  inner_paths.erase("");
+  return inner_paths;
+}
+
+Result<bool> MountGuard::IsOnKnownStorage(const std::string& path, const FileHandle& handle,
+                                          const MountLister& list_mounts) const {
+  RETURN_IF_ERROR(mount_points_);
+  std::optional<MountListing> current;
+  for (const auto& [mount_point, storage] : *mount_points_) {
+    if (!GetRelativePath(path, mount_point.generic_string())) {
+      continue;
+    }
+    if (!current) {
+      ASSIGN_OR_RETURN(current, list_mounts(path));
+      ASSIGN_OR_RETURN(const uint64_t mount_id, handle.GetMountTableId());
+      if (mount_id != current->mount_id) {
+        return false;
+      }
+    }
+    if (!HasStorage(current->mount_points, mount_point, storage, /*may_be_replaced=*/false)) {
+      return false;
+    }
+  }
+  return true;
+}
 
 Result<> MountGuard::CheckMounts(const std::string& path, const ExcludeList& excludes) const {
   RETURN_IF_ERROR(mount_points_);

@@ -6,11 +6,13 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "file_system/file_system.h"
 #include "io/mount_table.h"
 #include "transfer/exclude_list.h"
 
@@ -37,14 +39,24 @@ using ReplacementPredicate = std::function<bool(const std::string& mount_point)>
 // With kRead, the result is the same, and the record stays unchanged.
 enum class RecordAccess : uint8_t { kUpdate, kRead };
 
+struct MountComparison {
+  // The reading that was compared with the record.
+  MountListing listing;
+  std::vector<std::string> unmounted_paths;
+};
+
 // Adds the mount points at, above and below the canonical `path` to the file `record_path`, and
-// returns those of earlier calls with the same `key` that are not mounted now. Forgets one below
+// finds those of earlier calls with the same `key` that are not mounted now. Forgets one below
 // `path` whose directory has been removed from its disk. Fails if the record is damaged; errors
-// name local paths.
+// name local paths. Thread-safe.
+Result<MountComparison> CompareMounts(const std::filesystem::path& record_path,
+                                      const std::string& key, const std::string& path,
+                                      const ReplacementPredicate& may_be_replaced,
+                                      RecordAccess access = RecordAccess::kUpdate);
+// Returns only MountComparison::unmounted_paths.
 Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
                                                     const std::string& key, const std::string& path,
-                                                    const ReplacementPredicate& may_be_replaced,
-                                                    RecordAccess access = RecordAccess::kUpdate);
+                                                    const ReplacementPredicate& may_be_replaced);
 // Fails if any of `record_paths` names a mount point at or above `path` that has neither its
 // recorded storage nor a replacement as in ReplacementPredicate. Writes nothing.
 Result<> CheckAncestorsAreMounted(const std::vector<std::filesystem::path>& record_paths,
@@ -58,11 +70,23 @@ tl::unexpected<Error> MakeUnmountedError(const std::string& mount_point,
 // True if `other_path` is at or above `path`, or below it and not excluded.
 bool OverlapsTree(std::string_view other_path, std::string_view path, const ExcludeList& excludes);
 
-// The record of one command, for a path that no daemon watches.
+// The mounts that a command or a request found at its start. All paths are absolute and canonical.
 class MountGuard {
  public:
-  // `path` is canonical.
+  MountGuard() = default;
+  // Reads the mount table.
   explicit MountGuard(std::string path);
+  MountGuard(std::string path, MountPoints mount_points)
+      : path_(std::move(path)), mount_points_(std::move(mount_points)) {}
+
+  const std::string& GetPath() const { return path_; }
+  // Returns the mount points below `path`, relative to it.
+  std::set<std::string> ListInnerMountPoints(const std::string& path) const;
+  // True if `handle`, opened at `path`, is on the storage that was mounted there or above.
+  // Unlike CheckMounts(), this holds for all that is read through the handle, whatever is mounted
+  // before or afterwards.
+  Result<bool> IsOnKnownStorage(const std::string& path, const FileHandle& handle,
+                                const MountLister& list_mounts = CreateMountLister()) const;
 
   // Fails if a mount that overlapped the tree at the canonical `path` has gone or been replaced.
   Result<> CheckMounts(const std::string& path, const ExcludeList& excludes) const;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <utility>
 
 namespace vantage::transfer {
 namespace {
@@ -36,6 +37,27 @@ TEST_F(MountRecordTest, TruncatedRecordIsAnError) {
   for (size_t size = 0; size < kVersion1Record.size(); ++size) {
     EXPECT_FALSE(FindPaths(kVersion1Record.substr(0, size))) << size;
   }
+}
+
+TEST_F(MountRecordTest, UpdateKeepsTheDiskThatAnotherThreadHasRecorded) {
+  const std::string share = std::filesystem::canonical(testing::TempDir()).string();
+  const std::string removed_mount_point = path_.string() + "-removed";
+  const auto write_record = [&](const MountPoints& mount_points) {
+    std::ofstream(path_, std::ios::binary) << AsText(MountRecord{share, mount_points}.Encode());
+  };
+  write_record({{removed_mount_point, {}}});
+  bool has_written = false;
+  // This runs between the reading and the writing of the record.
+  const auto record_disk = [&](const std::string&) {
+    if (!std::exchange(has_written, true)) {
+      write_record({{removed_mount_point, {}}, {path_, {}}});
+    }
+    return false;
+  };
+  ASSERT_TRUE(FindUnmountedPaths(path_, share, share, record_disk));
+  EXPECT_EQ(std::ranges::count(FindUnmountedPaths(path_, share, share, record_disk).value(),
+                               path_.string()),
+            1);
 }
 
 }  // namespace

@@ -36,6 +36,23 @@ Result<> CheckIsMounted(const OpenShare& share, const Request& request, std::str
   return {};
 }
 
+// Fails unless `handle`, which was opened at `path`, is on the disk that `share` has found there.
+// The repeated request tells whether that disk is still missing.
+Result<> CheckHandleStorage(const OpenShare& share, const FileHandle& handle,
+                            std::string_view path) {
+  const MountGuard& guard = share.layout.inner_mounts;
+  ASSIGN_OR_RETURN(const FileStatus status, handle.GetStatus());
+  // A deleted file has no path, and keeps its content.
+  ASSIGN_OR_RETURN(const bool is_mounted,
+                   status.type == FileType::kFile && status.link_count == 0
+                       ? true
+                       : guard.IsOnKnownStorage(JoinPath(guard.GetPath(), path), handle));
+  return is_mounted
+             ? Result<>()
+             : MakeError(ErrorCode::kOverloaded, "the file system of {} is no longer mounted",
+                         QuoteText(share.root->GetDisplayPath(path)));
+}
+
 // Fails if the tree at `path`, which has no symlink, overlaps a mirror that is not filled.
 Result<> CheckMirrorsAreFilled(const OpenShare& share, const Request& request,
                                std::string_view path) {
@@ -70,9 +87,9 @@ Result<> CheckAvoidsMirrors(const OpenShare& share, const Request& request, std:
   return {};
 }
 
-// Fails unless `target_path` is in the share as that is now.
+// Fails unless `target_path` and its `home` are in the share as that is now.
 Result<> CheckUploadLocation(const OpenShare& share, const Request& request,
-                             const std::string& target_path) {
+                             const std::string& target_path, const Directory& home) {
   ASSIGN_OR_RETURN(const OpenShare current, share.Reopen());
   ASSIGN_OR_RETURN(const FileStatus status, share.root->GetStatus());
   ASSIGN_OR_RETURN(const FileStatus current_status, current.root->GetStatus());
@@ -81,9 +98,26 @@ Result<> CheckUploadLocation(const OpenShare& share, const Request& request,
                      "the directory of share {} was replaced during the transfer",
                      QuoteText(request.share));
   }
+  // The root of a detached mount shows none of the disks below it.
+  if (status.mount_id != current_status.mount_id) {
+    return MakeError(ErrorCode::kConflict, "share {} was mounted again during the transfer",
+                     QuoteText(request.share));
+  }
   ASSIGN_OR_RETURN(const std::string path, ResolveSharePath(*current.root, target_path));
   RETURN_IF_ERROR(CheckAvoidsMirrors(current, request, path));
-  return CheckIsMounted(current, request, path, request.is_tree);
+  RETURN_IF_ERROR(CheckIsMounted(current, request, path, request.is_tree));
+  ASSIGN_OR_RETURN(
+      const std::string home_path,
+      request.is_tree ? path : ResolveSharePath(*current.root, GetParentPath(target_path)));
+  return CheckHandleStorage(current, home, home_path);
+}
+
+// The commits on a disk that is not mounted are neither expired nor unknown.
+Result<> CheckHistoryIsMounted(const OpenShare& share, const Request& request) {
+  return CheckIsMounted(
+      share, request,
+      ResolveSharePath(*share.root, request.path).value_or(NormalizePath(request.path)),
+      /*is_tree=*/true);
 }
 
 // Returns the source at `path`, and that path without symlinks.
@@ -107,14 +141,18 @@ Result<std::pair<Source, std::string>> OpenInShare(const OpenShare& share,
 Result<Source> OpenSource(const Request& request, const OpenShare& share, Accept& accept) {
   accept.resolved_path = request.path;
   if (!request.transaction_id.empty()) {
-    ASSIGN_OR_RETURN(const RetainedEntry retained,
-                     OpenRetainedEntry(share.file_system, *share.root, request.path,
-                                       share.retention, request.transaction_id));
-    return Source::Open(share.file_system, retained.root, retained.path);
+    const Result<RetainedEntry> retained = OpenRetainedEntry(
+        share.file_system, *share.root, request.path, share.retention, request.transaction_id);
+    RETURN_IF_ERROR(retained ? Result<>() : CheckHistoryIsMounted(share, request));
+    RETURN_IF_ERROR(retained);
+    return Source::Open(share.file_system, retained->root, retained->path);
   }
   ASSIGN_OR_RETURN(auto opened, OpenInShare(share, request.path));
   const std::string& resolved_path = opened.second;
   RETURN_IF_ERROR(CheckIsMounted(share, request, resolved_path, opened.first.IsTree()));
+  RETURN_IF_ERROR(CheckHandleStorage(share, opened.first.GetRoot(), resolved_path));
+  const MountGuard& guard = share.layout.inner_mounts;
+  opened.first.SetMounts({guard, JoinPath(guard.GetPath(), resolved_path), ErrorCode::kOverloaded});
   RETURN_IF_ERROR(opened.first.IsTree() ? CheckMirrorsAreFilled(share, request, resolved_path)
                                         : Result<>());
   if (resolved_path.size() <= kMaxPathSize) {
@@ -257,12 +295,14 @@ Result<Summary> HandlePut(MessageStream& messages, const AuthorizedRequest& auth
 Result<> SendListing(MessageStream& messages, const Request& request, const OpenShare& share) {
   ASSIGN_OR_RETURN(const auto opened, OpenInShare(share, request.path));
   RETURN_IF_ERROR(CheckIsMounted(share, request, opened.second, /*is_tree=*/false));
+  RETURN_IF_ERROR(CheckHandleStorage(share, opened.first.GetRoot(), opened.second));
   return opened.first.VisitListing([&](const Entry& entry) {
     return messages.Send(MessageType::kEntry, ListedEntry::FromEntry(entry).Encode());
   });
 }
 
 Result<> SendHistory(MessageStream& messages, const Request& request, const OpenShare& share) {
+  RETURN_IF_ERROR(CheckHistoryIsMounted(share, request));
   ASSIGN_OR_RETURN(const std::vector<HistoryEntry> commits,
                    ListHistory(share.file_system, *share.root, request.path, share.retention));
   for (const HistoryEntry& commit : commits) {

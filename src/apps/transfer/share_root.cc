@@ -64,29 +64,28 @@ std::vector<std::filesystem::path> ListOtherMountRecords(const ShareConfig& shar
   return paths;
 }
 
-// Returns ShareLayout::unmounted_paths, given the other fields.
-Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
-                                                      const Config& config,
-                                                      const std::string& root_path,
-                                                      const ShareLayout& layout, RootUse use) {
+// Returns the unmounted paths as in ShareLayout, of which it needs the mirrors.
+Result<MountComparison> CheckAndRecordMounts(const ShareConfig& share, const Config& config,
+                                             const std::string& root_path,
+                                             const ShareLayout& layout, RootUse use) {
   const std::filesystem::path record_path =
       config.state_directory / kShareMountsDirectoryName / share.name;
-  Result<std::vector<std::string>> unmounted_paths = FindUnmountedPaths(
+  Result<MountComparison> comparison = CompareMounts(
       record_path, root_path, root_path,
       [&](const std::string& mount_point) {
         // A mirror fills a new disk before that is offered.
         return layout.IsMirrored(GetRelativePath(mount_point, root_path).value_or(""));
       },
       use == RootUse::kProbe ? RecordAccess::kRead : RecordAccess::kUpdate);
-  if (!unmounted_paths && use == RootUse::kRequest) {
+  if (!comparison && use == RootUse::kRequest) {
     // A member must not learn this node's paths.
-    spdlog::warn("share {}: {}", QuoteText(share.name), unmounted_paths.error().message);
-    return MakeError(unmounted_paths.error().code,
+    spdlog::warn("share {}: {}", QuoteText(share.name), comparison.error().message);
+    return MakeError(comparison.error().code,
                      "cannot verify that the disks of share {} are mounted; the server's log names "
                      "the cause",
                      QuoteText(share.name));
   }
-  RETURN_IF_ERROR(unmounted_paths);
+  RETURN_IF_ERROR(comparison);
   const auto report_unmounted_path = [&](const std::string& path,
                                          const Error& problem) -> Result<> {
     if (use == RootUse::kProbe) {
@@ -97,7 +96,7 @@ Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
                                     QuoteText(share.name))
                         : Result<>();
   };
-  for (std::string& path : *unmounted_paths) {
+  for (std::string& path : comparison->unmounted_paths) {
     const Error problem = MakeUnmountedError(path, record_path).value();
     path = GetRelativePath(path, root_path).value_or("");
     RETURN_IF_ERROR(report_unmounted_path(path, problem));
@@ -108,7 +107,7 @@ Result<std::vector<std::string>> CheckAndRecordMounts(const ShareConfig& share,
       !status) {
     RETURN_IF_ERROR(report_unmounted_path("", status.error()));
   }
-  return unmounted_paths;
+  return comparison;
 }
 
 // Resolves a share's path one component at a time, so that it can inspect each symlink.
@@ -217,22 +216,29 @@ Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
   }
   ShareRoot root{resolver.current.directory};
   ASSIGN_OR_RETURN(const std::string root_path, root.directory->ResolvePath());
+  const auto change_error =
+      MakeError(ErrorCode::kOverloaded, "the path of share {} is changing", QuoteText(share.name));
   const auto check_root_path = [&]() -> Result<> {
-    if (const auto status = InspectDirectory(file_system, root_path);
-        !status || !status->IsSameInode(resolver.current.status)) {
-      return MakeError(ErrorCode::kOverloaded, "the path of share {} is changing",
-                       QuoteText(share.name));
-    }
-    return {};
+    const auto status = InspectDirectory(file_system, root_path);
+    return status && status->IsSameInode(resolver.current.status) ? Result<>() : change_error;
   };
   // The path of a directory on a detached disk starts at that disk, and must not enter the record.
   RETURN_IF_ERROR(check_root_path());
   ASSIGN_OR_RETURN(root.layout.mirrors,
                    ListOfferedMirrors(config, *root.directory, root_path, inspector));
-  ASSIGN_OR_RETURN(root.layout.unmounted_paths,
+  ASSIGN_OR_RETURN(MountComparison comparison,
                    CheckAndRecordMounts(share, config, root_path, root.layout, use));
-  // The check applies to the opened directory only if no mount has come or gone meanwhile.
+  // The check applies to the opened directory only if that is on the mount that it has judged.
   RETURN_IF_ERROR(check_root_path());
+  MountPoints& mount_points = comparison.listing.mount_points;
+  const size_t outer_mount_count = std::erase_if(mount_points, [&](const auto& item) {
+    return GetRelativePath(root_path, item.first.generic_string()).has_value();
+  });
+  if (outer_mount_count > 0 && root.directory->GetMountTableId() != comparison.listing.mount_id) {
+    return change_error;
+  }
+  root.layout.unmounted_paths = std::move(comparison.unmounted_paths);
+  root.layout.inner_mounts = MountGuard(root_path, std::move(mount_points));
   return root;
 }
 

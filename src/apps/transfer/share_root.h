@@ -4,6 +4,7 @@
 
 #include "config/config.h"
 #include "file_system/file_system.h"
+#include "transfer/mount_record.h"
 #include "transfer/path_inspector.h"
 
 namespace vantage::transfer {
@@ -22,6 +23,8 @@ struct ShareLayout {
   // The paths in the share at which a file system was mounted earlier, and is not now.
   std::vector<std::string> unmounted_paths;
   std::vector<OfferedMirror> mirrors;
+  // Has the share's path, and the mounts below it.
+  MountGuard inner_mounts;
 
   // True if `path` is at or below the copy of a mirror.
   bool IsMirrored(std::string_view path) const;

@@ -75,10 +75,11 @@ class TreeWalk {
   };
 
   TreeWalk(FileSystem& file_system, const ExcludeList& excludes, EmptinessMarkers markers,
-           Visitor visit)
+           const TreeMounts& mounts, Visitor visit)
       : file_system_(file_system),
         excludes_(excludes),
         markers_(markers),
+        mounts_(mounts),
         visit_(std::move(visit)) {}
 
   Result<Digests> Run(const DirectoryPointer& root) {
@@ -118,7 +119,10 @@ class TreeWalk {
       if (excludes_.IsExcluded(path, is_directory)) {
         continue;
       }
-      const Result<Child> child = OpenChild(directory, name, path, depth);
+      Result<Child> child = OpenChild(directory, name, path, depth);
+      RETURN_IF_ERROR(child && mount_points_.contains(path)
+                          ? CheckMountPoint(directory, name, *child)
+                          : Result<>());
       if (!child) {
         RETURN_IF_ERROR(AddFailure(JoinPath(directory_path, ShortenName(name)), child.error()));
       } else {
@@ -152,6 +156,29 @@ class TreeWalk {
     return child;
   }
 
+  // Any other look at the mount point could show a disk that `child` does not, so its status is
+  // replaced by that of its handle too.
+  Result<> CheckMountPoint(const Directory& parent, const std::string& name, Child& child) const {
+    const std::string path = child.item.entry.path;
+    const EntryType type = child.item.entry.type;
+    std::shared_ptr<const FileHandle> handle = child.directory;
+    if (type == EntryType::kFile) {
+      handle = parent.OpenFile(name, OpenMode::kRead).value_or(nullptr);
+    }
+    // The snapshot has no content of such an entry.
+    if (!handle) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const FileStatus status, handle->GetStatus());
+    child.item = MakeEntry(path, type, status);
+    ASSIGN_OR_RETURN(
+        const bool is_mounted,
+        mounts_.guard.IsOnKnownStorage(JoinPath(mounts_.path, path), *handle, list_mounts_));
+    return is_mounted ? Result<>()
+                      : MakeError(mounts_.error_code, "the file system at {} is no longer mounted",
+                                  QuoteText(parent.GetDisplayPath(name)));
+  }
+
   // A shortage of descriptors is no property of an entry.
   Result<> AddFailure(std::string path, const Error& error) {
     return error.code == ErrorCode::kOverloaded
@@ -175,6 +202,9 @@ class TreeWalk {
   FileSystem& file_system_;
   const ExcludeList& excludes_;
   const EmptinessMarkers markers_;
+  const TreeMounts& mounts_;
+  const std::set<std::string> mount_points_ = mounts_.guard.ListInnerMountPoints(mounts_.path);
+  const MountLister list_mounts_ = CreateMountLister();
   const Visitor visit_;
   bool has_stable_inodes_ = false;
   Sha256Hasher entry_hasher_;
@@ -183,14 +213,15 @@ class TreeWalk {
 
 Result<TreeWalk::Digests> WalkSource(FileSystem& file_system, const FileHandle& root,
                                      const DirectoryPointer& tree, const ExcludeList& excludes,
-                                     EmptinessMarkers markers, const TreeWalk::Visitor& visit) {
+                                     EmptinessMarkers markers, const TreeMounts& mounts,
+                                     const TreeWalk::Visitor& visit) {
   if (!tree) {
     ASSIGN_OR_RETURN(const FileStatus status, root.GetStatus());
     RETURN_IF_ERROR(visit(MakeEntry("", EntryType::kFile, status)));
     return TreeWalk::Digests{ComputeSha256(AsBytes(EncodeStamp(status)))};
   }
   RETURN_IF_ERROR(CheckEnclosingTrees(file_system, *tree));
-  return TreeWalk(file_system, excludes, markers, visit).Run(tree);
+  return TreeWalk(file_system, excludes, markers, mounts, visit).Run(tree);
 }
 
 }  // namespace
@@ -243,7 +274,7 @@ class Source::Scanner {
  private:
   Result<TreeWalk::Digests> Walk(const TreeWalk::Visitor& visit) const {
     return WalkSource(*source_.file_system_, source_.GetRoot(), source_.tree_, excludes_,
-                      source_.markers_, [&](const InspectedEntry& item) {
+                      source_.markers_, source_.mounts_, [&](const InspectedEntry& item) {
                         return check_cancellation_().and_then([&] { return visit(item); });
                       });
   }
@@ -349,13 +380,13 @@ Result<SourceSnapshot> Source::TakeSnapshot(const ExcludeList& excludes, Transfe
 
 Result<Sha256Digest> Source::ComputeStampDigest(
     const ExcludeList& excludes, const std::function<Result<>()>& check_cancellation) const {
-  return WalkSource(*file_system_, GetRoot(), tree_, excludes, markers_,
+  return WalkSource(*file_system_, GetRoot(), tree_, excludes, markers_, mounts_,
                     [&](const InspectedEntry&) { return check_cancellation(); })
       .map(&TreeWalk::Digests::Combine);
 }
 
 Result<> Source::VisitMetadata(const ExcludeList& excludes, const MetadataVisitor& visit) const {
-  return WalkSource(*file_system_, GetRoot(), tree_, excludes, markers_,
+  return WalkSource(*file_system_, GetRoot(), tree_, excludes, markers_, mounts_,
                     [&](const InspectedEntry& item) { return visit(item.entry, item.status); })
       .map([](const TreeWalk::Digests&) {});
 }

@@ -7,6 +7,7 @@
 #include "transfer/emptiness_markers.h"
 #include "transfer/exclude_list.h"
 #include "transfer/messages.h"
+#include "transfer/mount_record.h"
 #include "transfer/segment_store.h"
 #include "transfer/transfer_cache.h"
 
@@ -19,6 +20,15 @@ struct SourceSnapshot {
   SegmentStore segments;
   // Set by a scan if the source has this version whenever ComputeStampDigest() returns this.
   std::optional<Sha256Digest> stamp_digest;
+};
+
+// The disks that a walk must find in a tree.
+struct TreeMounts {
+  MountGuard guard;
+  // That of the tree, absolute and canonical.
+  std::string path;
+  // That of a walk which opens anything else at a mount point of `guard`.
+  ErrorCode error_code = ErrorCode::kConflict;
 };
 
 // The file or tree that a transfer sends. It is the one that Open() found at its path. Once that
@@ -43,6 +53,7 @@ class Source {
   Result<> CheckLocation() const { return check_location_(*this); }
   // Replaces the default, which is CheckPath().
   void SetLocationCheck(LocationCheck check) { check_location_ = std::move(check); }
+  void SetMounts(TreeMounts mounts) { mounts_ = std::move(mounts); }
   void SetEmptinessMarkers(EmptinessMarkers markers) { markers_ = markers; }
   // Fails unless the path of Open() still leads to this source.
   Result<> CheckPath() const;
@@ -80,6 +91,7 @@ class Source {
   DirectoryPointer tree_;
   FilePointer file_;
   EmptinessMarkers markers_ = EmptinessMarkers::kRefuse;
+  TreeMounts mounts_;
   LocationCheck check_location_ = &Source::CheckPath;
 };
 

@@ -66,10 +66,9 @@ struct TransactionOptions {
       [](const FileStatus&) { return std::nullopt; };
   DeletionGuard deletion_guard = DeletionGuard::kNone;
   // Runs under the locks of a commit. Fails if `base` has been replaced, or if a disk that held a
-  // part of `target_path` is no longer mounted.
-  std::function<Result<>(const std::string& target_path)> check_location = [](const std::string&) {
-    return Result<>();
-  };
+  // part of `target_path` is no longer mounted. `home` is the tree, or the parent of a lone file.
+  std::function<Result<>(const std::string& target_path, const Directory& home)> check_location =
+      [](const std::string&, const Directory&) { return Result<>(); };
   // Optional, for an upload.
   UploadRegistry* registry = nullptr;
 };

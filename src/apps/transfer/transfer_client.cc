@@ -94,6 +94,13 @@ struct Command {
   Result<> CheckLocalMounts(const std::string& path) const {
     return mount_guard.CheckMounts(ResolveLocalPath(path), ExcludeList(options.exclude_patterns));
   }
+  // For a handle of the local path, or of its nearest ancestor. False if that is in another mount
+  // namespace, as below /proc/PID/root, or if the mounts have changed already.
+  bool IsKnownToMountGuard(const FileHandle& handle) const {
+    const Result<std::string> path = handle.ResolvePath();
+    return path && GetRelativePath(mount_guard.GetPath(), *path) &&
+           mount_guard.IsOnKnownStorage(*path, handle) == true;
+  }
 
   // Fails with `error` if the retry timeout has expired, or after a stop.
   Result<> AnnounceRetry(const Error& error) const {
@@ -336,7 +343,7 @@ class Download {
                 .deletes_extra_entries = options.deletes_extra_entries,
                 .precondition = options.precondition,
                 .deletion_guard = options.deletion_guard,
-                .check_location = std::bind_front(&Command::CheckLocalMounts, &command_),
+                .check_location = std::bind_front(&Download::CheckLocation, this, is_tree),
             },
         .cache = command_.cache,
         .progress = command_.progress,
@@ -346,6 +353,21 @@ class Download {
     return receiver->OpenTransaction()
         .map([&] { receiver->GetTransaction().ReportCommandAge(command_.GetAge()); })
         .or_else([&](const Error&) { receiver.reset(); });
+  }
+
+  Result<> CheckLocation(bool is_tree, const std::string& target_path,
+                         const Directory& home) const {
+    RETURN_IF_ERROR(command_.CheckLocalMounts(target_path));
+    if (!is_guarded_) {
+      return {};
+    }
+    const std::string path =
+        command_.ResolveLocalPath(is_tree ? target_path : GetParentPath(target_path));
+    ASSIGN_OR_RETURN(const bool is_mounted, command_.mount_guard.IsOnKnownStorage(path, home));
+    return is_mounted
+               ? Result<>()
+               : MakeError(ErrorCode::kConflict, "the file system of {} is no longer mounted",
+                           QuoteText(path, kMaxPathSize));
   }
 
   Result<> CheckTargetPath(const Transaction& transaction) const {
@@ -373,6 +395,10 @@ class Download {
   }
 
   Command& command_;
+  const bool is_guarded_ =
+      OpenNearestDirectory(*command_.working_directory, command_.options.local_path)
+          .map([this](const auto& directory) { return command_.IsKnownToMountGuard(*directory); })
+          .value_or(false);
   PeerOptions peers_{.socket_path = command_.options.socket_path,
                      .share = command_.options.remote.share,
                      .max_rate = command_.options.max_rate,
@@ -399,6 +425,9 @@ class Upload {
     request.is_dry_run = options.is_dry_run;
     request.precondition = options.precondition;
     request.expected_version = options.expected_version;
+    if (source_.IsTree() && command.IsKnownToMountGuard(source_.GetRoot())) {
+      source_.SetMounts({command.mount_guard, command.mount_guard.GetPath()});
+    }
     source_.SetLocationCheck([&command, &options](const Source& opened) -> Result<> {
       RETURN_IF_ERROR(opened.CheckPath());
       RETURN_IF_ERROR(command.CheckLocalMounts(options.local_path));

@@ -87,6 +87,8 @@ class FileHandle {
   std::string GetDisplayPath(std::string_view path = {}) const;
 
   virtual Result<FileStatus> GetStatus() const = 0;
+  // As MountListing::mount_id. Unlike FileStatus::mount_id, it is unique only while this is open.
+  virtual Result<uint64_t> GetMountTableId() const { return 0; }
   virtual VolumeTraits GetVolumeTraits() const = 0;
   // Returns the current absolute path, without symlinks.
   virtual Result<std::string> ResolvePath() const = 0;

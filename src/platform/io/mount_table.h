@@ -44,6 +44,20 @@ using MountPoints = std::map<std::filesystem::path, MountedStorage>;
 // does not count, nor does a mount that another hides. Accesses only mounts of local disks.
 Result<MountPoints> ListMountPoints(const std::filesystem::path& path);
 
+// What one reading of the mount table says about a path.
+struct MountListing {
+  // As ListMountPoints().
+  MountPoints mount_points;
+  // That of the mount which shows the path. A later mount can reuse it, unless this one still has
+  // an open handle.
+  uint64_t mount_id = 0;
+};
+using MountLister = std::function<Result<MountListing>(const std::filesystem::path& path)>;
+
+// Each call of the result uses the current table, which it reads again only after a change. For one
+// thread at a time.
+MountLister CreateMountLister();
+
 // True if `path` does not exist at an instant when ListMountPoints(`root`) is `mount_points`.
 bool IsMissingFromMounts(const std::filesystem::path& path, const std::filesystem::path& root,
                          const MountPoints& mount_points);

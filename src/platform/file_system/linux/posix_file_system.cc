@@ -159,6 +159,15 @@ class PosixHandle : public Interface {
 
   Result<FileStatus> GetStatus() const override { return ReadStatus(*this, GetDescriptor(), ""); }
 
+  Result<uint64_t> GetMountTableId() const override {
+    struct statx status{};
+    const int result =
+        statx(GetDescriptor(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status);
+    return CheckCall(result == 0, "inspect", *this).map([&] {
+      return uint64_t{status.stx_mnt_id};
+    });
+  }
+
   VolumeTraits GetVolumeTraits() const override {
     std::call_once(traits_flag_, [this] { traits_ = ReadVolumeTraits(GetDescriptor()); });
     return traits_;

@@ -11,8 +11,10 @@
 #include <charconv>
 #include <fstream>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "io/descriptor.h"
 #include "io/durable_file.h"
@@ -71,6 +73,18 @@ std::vector<Mount> ReadMounts() {
   return mounts;
 }
 
+class ChangeDetector {
+ public:
+  // False only if no mount has changed since the construction or the previous call.
+  bool PollChange() const {
+    pollfd change{table_.Get(), POLLPRI, 0};
+    return table_.Get() < 0 || poll(&change, 1, 0) != 0;
+  }
+
+ private:
+  const Descriptor table_{open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)};
+};
+
 bool HasPrefix(const fs::path& path, const fs::path& prefix) {
   return std::mismatch(prefix.begin(), prefix.end(), path.begin(), path.end()).first ==
          prefix.end();
@@ -112,13 +126,67 @@ std::string GetFileSystemId(const Mount& mount) {
              : mount.type + mount.device;
 }
 
+struct InspectedDirectory {
+  // As GetDirectoryIdentity().
+  std::string identity;
+  // That of the mount on which `identity` was found, if the kernel reports it.
+  std::optional<uint64_t> mount_id;
+};
+
+InspectedDirectory InspectDirectory(const fs::path& path) {
+  struct statx status{};
+  struct statfs volume{};
+  if (statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT,
+            STATX_TYPE | STATX_INO | STATX_BTIME | STATX_MNT_ID, &status) != 0 ||
+      !S_ISDIR(status.stx_mode) || statfs(path.c_str(), &volume) != 0) {
+    return {};
+  }
+  // mke2fs records whole seconds, but f_fsid has its UUID. Other types derive that from the device.
+  const fsid_t id = volume.f_type == EXT4_SUPER_MAGIC ? volume.f_fsid : fsid_t{};
+  return {fmt::format("{} {}.{} {} {}", status.stx_ino, status.stx_btime.tv_sec,
+                      status.stx_btime.tv_nsec, id.__val[0], id.__val[1]),
+          (status.stx_mask & STATX_MNT_ID) != 0 ? std::optional<uint64_t>(status.stx_mnt_id)
+                                                : std::nullopt};
+}
+
 // A file server can stall, and a tmpfs is new at each boot, so only their paths identify them.
-std::string GetStorageIdentity(const Mount& mount) {
+// Returns nothing if the mount has left its mount point since the table was read.
+std::optional<std::string> GetStorageIdentity(const Mount& mount) {
   if (IsLocalDisk(mount)) {
-    return GetDirectoryIdentity(mount.mount_point);
+    const auto [identity, mount_id] = InspectDirectory(mount.mount_point);
+    return std::cmp_equal(mount_id.value_or(mount.id), mount.id) ? std::optional(identity)
+                                                                 : std::nullopt;
   }
   // An access replaces it by the real mount.
   return mount.type == "autofs" ? "" : mount.root.string();
+}
+
+Result<MountListing> ListMounts(const std::vector<Mount>& mounts, const fs::path& path) {
+  if (mounts.empty()) {
+    return MakeSystemError("cannot read /proc/self/mountinfo", errno);
+  }
+  MountListing listing;
+  if (const Mount* mount = FindVisibleMount(mounts, path)) {
+    listing.mount_id = mount->id;
+  }
+  for (const Mount& mount : mounts) {
+    const fs::path& mount_point = mount.mount_point;
+    if (!mount_point.has_relative_path() ||
+        (!HasPrefix(path, mount_point) && !HasPrefix(mount_point, path)) ||
+        FindVisibleMount(mounts, mount_point) != &mount) {
+      continue;
+    }
+    const Mount* parent = FindVisibleMount(mounts, mount_point.parent_path());
+    if (parent != nullptr && parent->device == mount.device &&
+        ReplacePrefix(mount_point, parent->mount_point, parent->root) == mount.root) {
+      continue;
+    }
+    if (const std::optional<std::string> identity = GetStorageIdentity(mount)) {
+      listing.mount_points[mount_point] = {*identity, !mount.root.has_relative_path(),
+                                           GetFileSystemId(mount)};
+    }
+  }
+  return listing;
 }
 
 std::vector<fs::path> ListAliases(const std::vector<Mount>& mounts, const fs::path& path) {
@@ -180,19 +248,7 @@ TreeAliases FindTreeAliases(const std::vector<Mount>& mounts, const fs::path& ro
 
 }  // namespace
 
-std::string GetDirectoryIdentity(const fs::path& path) {
-  struct statx status{};
-  struct statfs volume{};
-  if (statx(AT_FDCWD, path.c_str(), AT_NO_AUTOMOUNT, STATX_TYPE | STATX_INO | STATX_BTIME,
-            &status) != 0 ||
-      !S_ISDIR(status.stx_mode) || statfs(path.c_str(), &volume) != 0) {
-    return "";
-  }
-  // mke2fs records whole seconds, but f_fsid has its UUID. Other types derive that from the device.
-  const fsid_t id = volume.f_type == EXT4_SUPER_MAGIC ? volume.f_fsid : fsid_t{};
-  return fmt::format("{} {}.{} {} {}", status.stx_ino, status.stx_btime.tv_sec,
-                     status.stx_btime.tv_nsec, id.__val[0], id.__val[1]);
-}
+std::string GetDirectoryIdentity(const fs::path& path) { return InspectDirectory(path).identity; }
 
 std::vector<fs::path> ListPathAliases(const fs::path& path) {
   return ListAliases(ReadMounts(), path);
@@ -205,26 +261,22 @@ TreeAliasFinder CreateTreeAliasFinder() {
 }
 
 Result<MountPoints> ListMountPoints(const fs::path& path) {
-  const std::vector<Mount> mounts = ReadMounts();
-  if (mounts.empty()) {
-    return MakeSystemError("cannot read /proc/self/mountinfo", errno);
-  }
-  MountPoints mount_points;
-  for (const Mount& mount : mounts) {
-    const fs::path& mount_point = mount.mount_point;
-    if (!mount_point.has_relative_path() ||
-        (!HasPrefix(path, mount_point) && !HasPrefix(mount_point, path)) ||
-        FindVisibleMount(mounts, mount_point) != &mount) {
-      continue;
+  return ListMounts(ReadMounts(), path).map([](MountListing listing) {
+    return std::move(listing.mount_points);
+  });
+}
+
+MountLister CreateMountLister() {
+  struct Table {
+    ChangeDetector detector;
+    std::vector<Mount> mounts = ReadMounts();
+  };
+  return [table = std::shared_ptr<const Table>()](const fs::path& path) mutable {
+    if (!table || table->mounts.empty() || table->detector.PollChange()) {
+      table = std::make_shared<const Table>();
     }
-    const Mount* parent = FindVisibleMount(mounts, mount_point.parent_path());
-    if (parent == nullptr || parent->device != mount.device ||
-        ReplacePrefix(mount_point, parent->mount_point, parent->root) != mount.root) {
-      mount_points[mount_point] = {GetStorageIdentity(mount), !mount.root.has_relative_path(),
-                                   GetFileSystemId(mount)};
-    }
-  }
-  return mount_points;
+    return ListMounts(table->mounts, path);
+  };
 }
 
 bool IsMissingFromMounts(const fs::path& path, const fs::path& root,
@@ -232,11 +284,11 @@ bool IsMissingFromMounts(const fs::path& path, const fs::path& root,
   // A change of any mount spoils an attempt.
   constexpr int kMaxAttemptCount = 8;
   for (int count = 0; count < kMaxAttemptCount; ++count) {
-    const Descriptor table(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-    if (table.Get() < 0 || !IsMissingPath(path) || ListMountPoints(root) != mount_points) {
+    const ChangeDetector detector;
+    if (!IsMissingPath(path) || ListMountPoints(root) != mount_points) {
       return false;
     }
-    if (pollfd change{table.Get(), POLLPRI, 0}; poll(&change, 1, 0) == 0) {
+    if (!detector.PollChange()) {
       return true;
     }
   }

@@ -15,6 +15,10 @@ TreeAliasFinder CreateTreeAliasFinder() {
 // directory.
 Result<MountPoints> ListMountPoints(const std::filesystem::path& /*path*/) { return MountPoints(); }
 
+MountLister CreateMountLister() {
+  return [](const std::filesystem::path&) { return Result<MountListing>(MountListing()); };
+}
+
 // No record has a mount point.
 bool IsMissingFromMounts(const std::filesystem::path& /*path*/,
                          const std::filesystem::path& /*root*/,
