@@ -106,6 +106,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [`vantage-office-load` reported its own lag](bug_office_load_reported_its_own_lag.md)
 - [Lost rejections made a running office unreachable](bug_lost_session_rejections.md)
 - [Requests that filled a relay starved its pulls](bug_requests_starved_pulls_of_a_relay.md)
+- [One download capped another member's display](bug_download_capped_a_display.md)
 - [One member's load got another's requests refused](bug_one_member_got_others_refused.md)
 - [A queue at a large office blocked failovers](bug_input_queue_blocked_failover.md)
 

@@ -125,6 +125,18 @@ def test_requests_that_fit_a_relay_beside_pulls_are_not_capped(simulate):
     assert decode_number(metrics["seconds"][12]["floor_ratio"]["p50"]) < 1.5
 
 
+@pytest.mark.parametrize(("size", "rate_per_s"), [(100_000, 0.5), (1_000_000, 0.25)])
+def test_downloads_that_are_not_starved_start_no_cap(simulate, size, rate_per_s):
+    metrics = simulate(
+        *make_relayed_mesh(200),
+        make_lookups("download", rate_per_s=rate_per_s, arrivals="periodic", response_bytes=size,
+                     start_s=8, **{"from": "other"}),
+        make_lookups(rate_per_s=1680, arrivals="periodic", connection="persistent", pool_size=256),
+        duration_s=20)
+
+    assert decode_number(metrics["seconds"][18]["floor_ratio"]["p50"]) < 1.5
+
+
 @mark_known_bug("requests that exceed a relay's link starve its pulls", is_deterministic=False)
 def test_overload_by_open_connections_leaves_pulls_a_tenth_of_their_relay(simulate):
     metrics = simulate(

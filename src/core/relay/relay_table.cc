@@ -22,8 +22,8 @@ constexpr Duration kDrainQuietTime = 500ms;
 constexpr double kMaxInteractiveFraction = 0.6;
 constexpr Bandwidth kMinInteractiveLimit = Bandwidth::FromMbps(40);
 // A circuit beyond the first fraction, beside other circuits' bulk of under the second, is capped
-// at the third. The cap ends after a fixed time, since its own queue cannot show whether it is
-// needed.
+// at the third. The cap ends with that bulk, or after a fixed time, since its own queue cannot show
+// whether it is needed.
 constexpr double kFullFraction = 0.83;
 constexpr double kStarvedFraction = 0.01;
 constexpr double kCapFraction = 0.75;
@@ -35,8 +35,9 @@ constexpr double kMinCapFraction = 0.5;
 constexpr Duration kLongCapDuration = 60s;
 // Between consecutive caps.
 constexpr Duration kMaxCapPause = 10s;
-// Starved bulk still sends a packet in this time.
-constexpr Duration kBulkLifetime = 2s;
+// Starved bulk still sends a packet in this time. Bulk that is more recent has not reached its
+// rate.
+constexpr Duration kBulkLifetime = 1s;
 // A circuit whose interactive priorities stay backlogged for this long is scheduled as bulk.
 constexpr Duration kMaxBacklogTime = 250ms;
 constexpr Duration kDemotionTime = 1s;
@@ -71,10 +72,9 @@ struct RelayTable::Leg {
   // A circuit that nearly fills the relay's link starves bulk on the hop before the relay, which
   // no priority here can change. So its rate is capped for a while, and that slows its
   // sender. Returns true meanwhile.
-  bool UpdateCap(Instant now, Bandwidth capacity, Bandwidth bulk_rate, bool has_other_bulk) {
+  bool UpdateCap(Instant now, Bandwidth capacity, Bandwidth bulk_rate, bool has_starved_bulk) {
     const Bandwidth full_rate = std::max(kMinInteractiveLimit, capacity * kFullFraction);
-    if (has_other_bulk && bulk_rate < capacity * kStarvedFraction && now >= cap_end &&
-        interactive_rate.GetRate(now) > full_rate) {
+    if (has_starved_bulk && now >= cap_end && interactive_rate.GetRate(now) > full_rate) {
       cap_count = now < cap_end + kMaxCapPause ? cap_count + 1 : 1;
       cap_end = now + (cap_count > kDrainCapCount ? kLongCapDuration : kCapDuration);
     }
@@ -280,13 +280,20 @@ void RelayTable::EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& 
     if (std::exchange(bulk_circuit_id_, header.circuit_id) != header.circuit_id) {
       other_bulk_time_ = bulk_time_;
     }
-    bulk_time_ = now;
+    if (std::exchange(bulk_time_, now) < now - kBulkLifetime) {
+      bulk_start_time_ = now;
+    }
     bulk_rate_.Add(now, static_cast<double>(payload.bytes.size()));
+    is_bulk_starved_ = now > bulk_start_time_ + kBulkLifetime &&
+                       bulk_rate_.GetRate(now) < capacity_ * kStarvedFraction;
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
     const Instant bulk_time = header.circuit_id == bulk_circuit_id_ ? other_bulk_time_ : bulk_time_;
-    const bool is_capped =
-        leg.UpdateCap(now, capacity_, bulk_rate_.GetRate(now), now < bulk_time + kBulkLifetime);
+    if (now > bulk_time + kBulkLifetime) {
+      leg.cap_end = std::min(leg.cap_end, now);
+    }
+    const bool is_capped = leg.UpdateCap(now, capacity_, bulk_rate_.GetRate(now),
+                                         is_bulk_starved_ && now <= bulk_time + kBulkLifetime);
     queue = &leg.SelectInteractiveQueue(
         now, header.priority, payload.bytes.size(), is_data, is_office_,
         interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad,

@@ -72,6 +72,10 @@ class RelayTable {
   Bandwidth max_circuit_rate_ = Bandwidth::Unlimited();
   Bandwidth capacity_ = Bandwidth::Unlimited();
   RateMeter bulk_rate_{300ms};
+  // Paced data has arrived without a pause since then.
+  Instant bulk_start_time_ = kDistantPast;
+  // As of its last packet.
+  bool is_bulk_starved_ = false;
   // The last circuit that brought paced data, when it did, and when another one last did.
   CircuitId bulk_circuit_id_ = 0;
   Instant bulk_time_ = kDistantPast;
