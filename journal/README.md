@@ -118,6 +118,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Each decision names the state that it rests on](decisions_from_the_log.md)
 - [What an office must know before it answers](catching_up.md)
 - [Removing an office keeps what it confirmed](office_removal.md), and [which homes a theft revokes](bug_members_listed_a_revoked_home.md)
+- [Homes of a stolen office](bug_retirement_readmitted_revoked_home.md) and [replaced machines](bug_takeover_ended_with_its_office.md) that returned, and [two joins of one machine](bug_repeated_joins_of_one_machine.md)
+- An office's start with [a wrong clock](bug_wrong_clock_gave_an_office_a_lease.md) or [a revoked signer's policy](bug_office_waited_for_a_policy_that_it_refused.md)
 - [Changing groups without touching the member](groups.md), and [their limit](bug_concurrent_additions_exceeded_group_limit.md)
 - [Central policy and remote support](policy.md)
 - [One readiness rule and one lease](membership_readiness.md)

@@ -11,7 +11,7 @@
 | The renewal carries the root's signature | An extension holds 64 bytes |
 | **Renew the earlier certificate, and make sure that the log has one** | Built |
 
-**Fix.** A home whose certificate is revoked with a retired signer gets a renewal of its latest unrevoked certificate in the log, by the usual rules. An expired one counts only if the office was not declared stolen. An office enrols homes through the log, so only a certificate
+**Fix.** A home whose certificate is revoked with a retired signer gets a renewal of its latest unrevoked certificate in the log, by the usual rules. The homes of a [stolen office](bug_retirement_readmitted_revoked_home.md) get none. An office enrols homes through the log, so only a certificate
 from `ca issue` can be missing there. An office now commits that one before it renews it. The warning is gone.
 
 **Cost.** A home that has never run, and whose certificate is already due, is renewed only while the log has a quorum.

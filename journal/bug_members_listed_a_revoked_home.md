@@ -14,9 +14,13 @@
 **Fix.** An office records its first answer to a home as unused, as the log already does for certificates from `ca issue`. The home's record, or its next request, makes it used. Each renewal depends on the unretired signers of its predecessor, so a
 home that has ever run with a certificate of the stolen office holds a revoked one. `Registry::IsRevokedWithOffice` applies that rule for `members`, `group list`, the member counts of `policy apply`, and a token that takes the name.
 
+Another such test found both errors of the earlier rule for tokens, which relied on records. Without a record, a token took the name of a valid home that had ignored the stolen office's answer. And a saved record with the home's first certificate
+kept the name taken after any restart. A record now counts only if its certificate is not older than the revoked one.
+
 **Cost.** One more fact in the log when a home changes its signer.
 
-**What remains.** A home that is restored from a backup with an earlier certificate is listed only while an office has its record, until its next renewal. So is one that ignored the stolen office's answer under 0.3.0, which recorded all answers as used.
+**What remains.** A home that is restored from a backup with an earlier certificate is in `members` only while it runs, and not in `group list`, until its next renewal, which is usually due at once. Release 0.3.0 recorded all answers as used, so a home that ignored
+the stolen office's answer then is listed, and keeps its name, only while an office has its record.
 A home that stored that office's answer, and has not reached another office since, stays listed until its name is revoked.
 
-**Test.** `EnrolmentTest.ListsOmitExactlyTheHomesThatRanWithACertificateOfAStolenOffice`. The finder's script now lists none of the four homes.
+**Tests.** `EnrolmentTest.ListsOmitExactlyTheHomesThatRanWithACertificateOfAStolenOffice`, `EnrolmentTest.SavedRecordDoesNotKeepTheNameOfARevokedHome`. The finder's script now lists none of the four homes.

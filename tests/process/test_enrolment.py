@@ -225,6 +225,21 @@ def test_join_that_cannot_save_its_identity_can_be_repeated(cluster, office):
         assert names == {"identity.key", "join_address.state"}
 
 
+def test_join_keeps_the_configuration_that_a_concurrent_one_has_used(office, tmp_path):
+    office.start()
+    arguments = ["join", invite(office), "--name", "twice", "--config", tmp_path / "twice.toml"]
+    office.send_signal(signal.SIGSTOP)
+    with subprocess.Popen([VANTAGE, *arguments]) as first:
+        wait_until((tmp_path / "twice-state/join.key").exists, "the first command has a key")
+        first.send_signal(signal.SIGSTOP)
+        office.send_signal(signal.SIGCONT)
+        try:
+            run_vantage(*arguments)
+        finally:
+            first.send_signal(signal.SIGCONT)
+    assert first.returncode != 0 and (tmp_path / "twice.toml").exists()
+
+
 def test_joins_continue_while_two_of_seven_offices_are_down(cluster, office):
     others = [cluster.add_node(f"office-{index}", "office", ["--intermediate"])
               for index in range(6)]

@@ -466,6 +466,53 @@ TEST(OfficeLeaseTest, LeaseThatStartsInTheFutureHasEnded) {
   EXPECT_FALSE(mesh.WaitUntilAccepting("office-0", "home-0", 1min));
 }
 
+TEST(OfficeLeaseTest, DowntimeCountsIfTheClockIsSetAfterTheStart) {
+  CatchUpMesh mesh(4, 2, kMaxIsolation);
+  const NodeIndex office = GetIndex(mesh.simulator, "office-0");
+  mesh.simulator.RunFor(30s);
+  mesh.Kill("office-0");
+  mesh.Kill("office-1");
+  mesh.simulator.RunFor(10min);
+  mesh.simulator.StepWallClock(office, -10min);
+  mesh.Restart("office-0");
+  mesh.simulator.RunFor(1s);
+  mesh.simulator.StepWallClock(office, 10min);
+  mesh.simulator.RunFor(5s);
+  EXPECT_FALSE(mesh.AcceptsStreams("office-0", "home-0"));
+  EXPECT_GE(mesh.GetLeaseAge("office-0"), kMaxIsolation);
+}
+
+TEST(OfficeLeaseTest, ClockByWhichTheOthersHaveExpiredLeavesNoLease) {
+  // The certificate of office-0 expires in 2200.
+  for (const int year_count : {100, 200}) {
+    const Scenario scenario = MakeMesh(1, 3);
+    Simulator simulator(scenario, {.adjust_identity = [&](NodeIndex, Identity& identity) {
+                          if (Certificate& own = identity.certificate; own.name != "office-0") {
+                            own.expires_at -= std::chrono::years(100);
+                            own = IssueCertificate(simulator.GetAuthority().GetRoot(), own).value();
+                          }
+                        }});
+    const auto accepts_streams = [&] {
+      return WakeRouter(simulator, "office-0").CheckRequester(GetNodeId("home-0")).has_value();
+    };
+    const NodeIndex office = GetIndex(simulator, "office-0");
+    simulator.RunUntil(10s);
+    simulator.SetPacketFilter([](const NetworkPacket&) { return false; });
+    simulator.Kill(office);
+    simulator.StepWallClock(office, std::chrono::years(year_count));
+    simulator.Restart(office);
+    simulator.RunFor(8s);
+    EXPECT_EQ(accepts_streams(), year_count == 100);
+    simulator.StepWallClock(office, -std::chrono::years(year_count));
+    simulator.RunFor(5s);
+    EXPECT_FALSE(accepts_streams()) << year_count;
+
+    simulator.SetPacketFilter([](const NetworkPacket&) { return true; });
+    simulator.RunFor(1min);
+    EXPECT_TRUE(accepts_streams()) << year_count;
+  }
+}
+
 TEST(OfficeLeaseTest, WholeMeshRestartsAfterEveryLeaseHasEnded) {
   for (const int office_count : {1, 2, 5}) {
     CatchUpMesh mesh(1, office_count, kMaxIsolation);

@@ -401,5 +401,21 @@ TEST(PolicyTest, RefusesAPolicyOfAnotherCaOrFromAHomeOneOfARevokedSigner) {
   EXPECT_TRUE(mesh.WaitForDocument(""));
 }
 
+TEST(PolicyTest, TakesFromAHomeTheRevokedSignersPolicyThatAnOfficeHasReported) {
+  PolicyMesh mesh(1, 3);
+  mesh.simulator.RunUntil(0s);
+  ASSERT_TRUE(Revoke(mesh.simulator, "office-0", SignRevocation(mesh.simulator, "office-2")));
+  const Issuer& issuer = mesh.signers.at(GetIndex(mesh.simulator, "office-2")).issuer.value();
+  const SignedPolicy reported = SignedPolicy::Sign(issuer, 1, {}, "a").value();
+  const SignedPolicy forged = SignedPolicy::Sign(issuer, 1, {}, "b").value();
+  PolicyReplica& policy = WakeRouter(mesh.simulator, "office-0").GetDirectory().GetPolicy();
+  policy.HandlePeerRank(GetNodeId("office-1"), reported.GetRank());
+  for (const std::string_view peer : {"home-0", "office-2"}) {
+    policy.HandlePeerRank(GetNodeId(peer), forged.GetRank());
+  }
+  EXPECT_FALSE(policy.Add(forged, RevocationSet::Source::kAnyMember));
+  EXPECT_TRUE(policy.Add(reported, RevocationSet::Source::kAnyMember));
+}
+
 }  // namespace
 }  // namespace vantage::testbed

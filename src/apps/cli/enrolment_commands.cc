@@ -186,10 +186,12 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
                  : CreatePublicFile(config_path, AsBytes(FormatConfig(*token, state_directory) +
                                                          FormatResolverTable(options) +
                                                          FormatPolicyTable(options)));
+  bool has_concurrent_success = false;
   const Result<> joined =
       written.and_then([&] { return LoadConfig(config_path); }).and_then([&](const Config& config) {
         SystemRandom random;
-        return CheckIdentityAbsent(config.state_directory)
+        const Result<> absent = CheckIdentityAbsent(config.state_directory);
+        return absent
             .and_then([&] {
               return options.mirror_directory.empty()
                          ? Result<>()
@@ -203,13 +205,16 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
               return SaveJoinAddress(state_store, enrolment.office_address).and_then([&] {
                 return SaveNewIdentity(config.state_directory, enrolment.identity);
               });
+            })
+            .or_else([&](const Error&) {
+              has_concurrent_success = absent && !CheckIdentityAbsent(config.state_directory);
             });
       });
   if (joined) {
     fmt::print("Joined as {}. {} {}. Start the node with \"{}\".\n", *name,
                has_config ? "Kept" : "Wrote", config_path,
                is_system_node ? installation.start_command : "vantage run --config " + config_path);
-  } else if (written && !has_config) {
+  } else if (written && !has_config && !has_concurrent_success) {
     fs::remove(config_path);
   }
   return joined;

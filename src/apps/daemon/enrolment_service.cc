@@ -72,6 +72,8 @@ EnrolmentService::EnrolmentService(const DaemonView& daemon, Identity& identity,
   if (identity.issuer) {
     Router& router = daemon.node.GetRouter();
     server_.emplace(daemon.runtime, identity, daemon.node.GetMembers(), router.GetDirectory());
+    takeover_adopter_.emplace(daemon.runtime, identity, router.GetContext().members,
+                              router.GetDirectory());
     rpc_.Serve(std::string(kRenewalService),
                [this](NodeId, ByteView datagram) { return ServeRenewal(datagram); });
   }

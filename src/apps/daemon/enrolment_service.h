@@ -7,6 +7,7 @@
 #include "daemon/daemon_view.h"
 #include "enrolment/certificate_renewer.h"
 #include "enrolment/enrolment_server.h"
+#include "enrolment/takeover_adopter.h"
 #include "local_api/local_api_server.h"
 
 namespace vantage {
@@ -49,6 +50,7 @@ class EnrolmentService {
   DatagramSink& sink_;
   MeshCipher cipher_;
   std::optional<EnrolmentServer> server_;
+  std::optional<TakeoverAdopter> takeover_adopter_;
   CertificateRenewer renewer_;
   // The next renewal request also goes to these addresses.
   std::set<SocketAddress> referrals_;

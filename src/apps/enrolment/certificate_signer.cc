@@ -232,14 +232,12 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
   }
   // A restored home may have lost the certificate with which it left a retired office, and that
   // office may have renewed an expired one while it was cut off. The homes of a stolen office may
-  // have been stolen with it, so an expired certificate counts only with `keeps_changes`.
-  const bool accepts_expired = revocations.FindRevocation(certificate)->keeps_changes;
+  // have been stolen with it.
   std::vector<Certificate> others = registry_.ListCertificates(certificate.name);
   std::erase_if(others, [&](const Certificate& other) {
-    return !other.IsSameEnrolment(certificate) || revocations.IsRevoked(other) ||
-           (!accepts_expired && !other.CheckExpiry(runtime_.GetWallTime()));
+    return !other.IsSameEnrolment(certificate) || revocations.IsRevoked(other);
   });
-  if (others.empty() || !revocations.HasRetiredSigner(certificate)) {
+  if (others.empty() || revocations.HasStolenSigner(certificate)) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked", certificate.name);
   }
   return RenewCertificate(*std::ranges::max_element(others, {}, &Certificate::expires_at));

@@ -11,6 +11,7 @@
 #include "enrolment/group_editor.h"
 #include "enrolment/join_token.h"
 #include "enrolment/policy_editor.h"
+#include "enrolment/takeover_adopter.h"
 #include "membership/test_authority.h"
 #include "node/node.h"
 #include "routing/router.h"
@@ -110,6 +111,27 @@ struct EnrolmentTest : testing::Test {
   void Revoke(std::string_view name) {
     ASSERT_TRUE(GetDirectory().AddRevocation(
         Revocation::Sign(authority.GetRoot(), name, runtime.GetWallTime()).value().Encode()));
+  }
+
+  void Publish(const Revocation& revocation) {
+    ASSERT_TRUE(
+        GetDirectory().AddRevocation(Revocation::Sign(authority.GetRoot(), revocation)->Encode()));
+  }
+  // Returns `home` after a renewal by `signer`, 300 days later.
+  Identity RenewAt(std::string_view signer, Identity home) {
+    AdvanceTime(days(300));
+    const Issuer own = std::exchange(office.issuer.value(), authority.CreateIntermediate(signer));
+    home.certificate = Renew(home).value();
+    office.issuer = own;
+    return home;
+  }
+  std::vector<std::string> ListMemberNames() {
+    std::vector<std::string> names;
+    node->GetRouter().ListMembers([&](const Result<MemberList>& list) {
+      std::ranges::transform(list->members, std::back_inserter(names), &MemberReport::name);
+    });
+    AdvanceTime(1s);
+    return names;
   }
 
   TestAuthority authority;
@@ -566,16 +588,105 @@ TEST_F(EnrolmentTest, ListsOmitExactlyTheHomesThatRanWithACertificateOfAStolenOf
   state_store.GetDisk().erase(std::string(kRecordsStateName));
   RestartSigner();
 
-  std::vector<std::string> names;
-  node->GetRouter().ListMembers([&](const Result<MemberList>& list) {
-    std::ranges::transform(list->members, std::back_inserter(names), &MemberReport::name);
-  });
-  AdvanceTime(1s);
-  EXPECT_THAT(names, testing::ElementsAre("independent", "london", "restored"));
+  EXPECT_THAT(ListMemberNames(), testing::ElementsAre("independent", "london", "restored"));
   EXPECT_THAT(ListGroups(GetDirectory().GetLog().GetRegistry(), node->GetMembers(),
                          runtime.GetWallTime())["artists"],
               testing::ElementsAre("independent", "restored"));
   EXPECT_THAT(GetRefusal(Join(Invite({.name = "independent"}), "independent")), HasSubstr("taken"));
+}
+
+TEST_F(EnrolmentTest, NoRetirementReadmitsTheHomeOfAStolenOffice) {
+  const Identity home = RenewAt("paris", RenewAt("rome", CreateHome("home")));
+  PublishRecord(home);
+  Revoke("paris");
+  for (const std::string name : {"rome", "paris"}) {
+    Publish({.name = name, .is_retirement = true});
+    EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("revoked")) << name;
+    EXPECT_THAT(ListMemberNames(), testing::ElementsAre("london")) << name;
+  }
+}
+
+TEST_F(EnrolmentTest, HomeOfARetiredOfficeReturnsUntilThatIsDeclaredStolen) {
+  const Identity home = RenewAt("paris", CreateHome("home"));
+  PublishRecord(home);
+  Publish({.name = "paris", .is_retirement = true});
+  Publish({.name = "paris", .keeps_changes = true});
+  EXPECT_EQ(GetRefusal(Renew(home)), "");
+  Revoke("paris");
+  EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("revoked"));
+}
+
+TEST_F(EnrolmentTest, SavedRecordDoesNotKeepTheNameOfARevokedHome) {
+  const Identity first = CreateHome("home");
+  PublishRecord(RenewAt("paris", first));
+  Revoke("paris");
+  ASSERT_TRUE(node->GetRouter().GetContext().members.InsertRecord(MemberRecord::Sign(first, {})));
+  EXPECT_THAT(ListMemberNames(), testing::ElementsAre("london"));
+  EXPECT_EQ(GetRefusal(Join(Invite({.name = "home"}), "home")), "");
+}
+
+TEST_F(EnrolmentTest, TakeoverOutlastsItsOfficeUnlessThatIsStolen) {
+  const RevocationSet& revocations = node->GetMembers().GetRevocations();
+  const Issuer london = office.issuer.value();
+  std::map<std::string, Certificate> replaced;
+  for (const std::string signer : {"retired", "lost", "stolen"}) {
+    const Identity first = CreateHome("home-" + signer);
+    ASSERT_TRUE(GetDirectory().GetLog().Record(CertificateFact{first.certificate}));
+    CertificateClaims renewal = replaced[signer] = first.certificate;
+    renewal.expires_at += days(300);
+    ASSERT_TRUE(GetDirectory().GetLog().Record(
+        CertificateFact{IssueCertificate(authority.CreateIntermediate("paris"), renewal).value()}));
+  }
+  Revoke("paris");
+  for (const auto& [signer, certificate] : replaced) {
+    office.issuer = authority.CreateIntermediate(signer);
+    ASSERT_TRUE(Join(Invite({.name = certificate.name}), certificate.name));
+  }
+  office.issuer = london;
+  const TakeoverAdopter adopter(runtime, office, node->GetRouter().GetContext().members,
+                                GetDirectory());
+  Publish({.name = "retired", .is_retirement = true});
+  AdvanceTime(1s);
+  Publish({.name = "retired", .keeps_changes = true});
+  EXPECT_TRUE(revocations.IsRevoked(replaced["retired"]));
+
+  Publish({.name = "lost", .is_retirement = true});
+  Publish({.name = "lost", .keeps_changes = true});
+  Revoke("stolen");
+  AdvanceTime(1s);
+  EXPECT_TRUE(revocations.IsRevoked(replaced["lost"]));
+  EXPECT_FALSE(revocations.IsRevoked(replaced["stolen"]));
+  const size_t revocation_count = revocations.GetSize();
+  AdvanceTime(10s);
+  EXPECT_EQ(revocations.GetSize(), revocation_count);
+}
+
+TEST_F(EnrolmentTest, GroupListOmitsACertificateThatItsMachineNeverGot) {
+  Identity home = CreateHome("home");
+  for (const std::string group : {"leads", "artists"}) {
+    const JoinRequest request{
+        .accepts_any_office = true, .name = "home", .key = home.certificate.key};
+    home.certificate =
+        Exchange(JoinRequest::Sign(Invite({.groups = {group}}), request)).certificate.value();
+  }
+  PublishRecord(home);
+  EXPECT_THAT(
+      ListGroups(GetDirectory().GetLog().GetRegistry(), node->GetMembers(), runtime.GetWallTime()),
+      testing::ElementsAre(testing::Key("artists")));
+}
+
+TEST_F(EnrolmentTest, RemovalAfterARepairWithAFastClockCoversNoLaterMachine) {
+  GroupEditor groups(runtime, office, node->GetRouter().GetContext().members, GetDirectory());
+  PublishRecord(CreateHome("home"));
+  runtime.SetTime(runtime.GetNow(), kStartTime + 8h);
+  GetDirectory().GetCatchUpMonitor().ForceReady();
+  runtime.SetTime(runtime.GetNow(), kStartTime + 1min);
+  WallTime issued_until;
+  groups.ChangeMembership(
+      "home", "artists", /*is_addition=*/false, [] { return true; },
+      [&](const Result<Revocation>& change) { issued_until = change.value().issued_until; });
+  AdvanceTime(1s);
+  EXPECT_EQ(issued_until, runtime.GetWallTime());
 }
 
 TEST_F(EnrolmentTest, LaterCertificateEndsRenewalsOnlyOnceItsMachineHasRun) {

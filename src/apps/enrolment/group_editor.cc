@@ -18,6 +18,15 @@ bool IsMember(const Certificate& certificate, const RevocationSet& revocations, 
          certificate.CheckExpiry(certificate.is_renewable ? now - kRenewalGracePeriod : now);
 }
 
+// A machine whose join has timed out may join again with another token, and never gets the first
+// certificate.
+bool HasOtherEnrolment(const Certificate& certificate, const MemberStore& members) {
+  const MemberRecordPtr record = members.FindRecord(certificate.name);
+  return record && record->GetCertificate().key == certificate.key &&
+         record->GetCertificate().issued_at >= certificate.issued_at &&
+         !record->GetCertificate().IsSameEnrolment(certificate);
+}
+
 // `error` is the log's refusal of a command that was decided at `version`, and `latest` is the
 // log's latest change of that member and group, or null. Changes of other groups are no conflict,
 // nor is a concurrent command with the same effect, nor an adoption.
@@ -82,10 +91,9 @@ void GroupEditor::ChangeMembership(std::string member, std::string group, bool i
 // may be misspelt.
 void GroupEditor::CommitUnknownRemoval(const std::string& member, const std::string& group,
                                        Error error, const Callback& callback) {
-  const Result<Revocation> removal =
-      SignSuccessor({.name = member,
-                     .issued_until = directory_.GetCatchUpMonitor().GetRepairTime(),
-                     .group_change = {{group, 0, false}}});
+  const Result<Revocation> removal = SignSuccessor({.name = member,
+                                                    .issued_until = GetLatestLostIssueTime(),
+                                                    .group_change = {{group, 0, false}}});
   if (!removal) {
     callback(removal);
     return;
@@ -139,10 +147,9 @@ Result<ChangeGroup> GroupEditor::CreateChange(const std::string& member, const s
   const uint32_t version = previous != changes.end() ? previous->second->group_change->version : 0;
   // A removal also covers the certificates that a repaired log has lost.
   return SignSuccessor({.name = member,
-                        .issued_until =
-                            is_addition ? latest.issued_at
-                                        : std::max(latest.issued_at,
-                                                   directory_.GetCatchUpMonitor().GetRepairTime()),
+                        .issued_until = is_addition
+                                            ? latest.issued_at
+                                            : std::max(latest.issued_at, GetLatestLostIssueTime()),
                         .group_change = {{group, version, is_addition}}})
       .map([&](Revocation change) {
         return ChangeGroup{{std::move(change)}, log_.GetHead().index, *max_change_count};
@@ -171,6 +178,12 @@ Result<uint32_t> GroupEditor::GetMaxChangeCount(const Certificate& holder,
   }
   return static_cast<uint32_t>(registry.CountGroupChanges(holder.name) + kMaxGroupCount -
                                groups.size());
+}
+
+// Of the certificates that a repaired log may have lost. The clock may have been ahead at the
+// repair.
+WallTime GroupEditor::GetLatestLostIssueTime() const {
+  return std::min(directory_.GetCatchUpMonitor().GetRepairTime(), runtime_.GetWallTime());
 }
 
 // An office that repeats `change` signs it once, so that it outlasts the other signers.
@@ -231,7 +244,7 @@ std::map<std::string, std::set<std::string>> ListGroups(const Registry& registry
   const RevocationSet& revocations = members.GetRevocations();
   std::map<std::string, std::set<std::string>> groups;
   for (const Certificate& certificate : registry.ListCertificates()) {
-    if (IsMember(certificate, revocations, now) &&
+    if (IsMember(certificate, revocations, now) && !HasOtherEnrolment(certificate, members) &&
         !registry.IsRevokedWithOffice(certificate, members)) {
       for (const std::string& group : revocations.GetGroups(certificate)) {
         groups[group].insert(certificate.name);

@@ -35,6 +35,7 @@ class GroupEditor {
   Result<ChangeGroup> CreateChange(const std::string& member, const std::string& group,
                                    bool is_addition) const;
   Result<uint32_t> GetMaxChangeCount(const Certificate& holder, const std::string& group) const;
+  WallTime GetLatestLostIssueTime() const;
   bool NeedsOwnSignature(const Revocation& change) const;
   Result<Revocation> SignSuccessor(Revocation change) const;
   void AdoptRetiredAdditions();

@@ -131,9 +131,12 @@ uint32_t Administration::GetContactAge(NodeId member) const {
 
 MemberListResponse Administration::Respond(const MemberListRequest& request) const {
   MemberListResponse response{.is_incomplete = !directory_.IsLogCurrent()};
+  const Registry& registry = directory_.GetLog().GetRegistry();
   for (const auto& [id, record] : context_.members.GetRecords()) {
     const uint32_t age = GetContactAge(id);
-    if (request.include_all || age != ListedMember::kNoContact) {
+    if (age != ListedMember::kNoContact ||
+        (request.include_all &&
+         !registry.IsRevokedWithOffice(record->GetCertificate(), context_.members))) {
       response.members.push_back({record->GetName(), record->IsOffice(), record->software_version,
                                   record->GetCertificate().expires_at, age});
     }
@@ -143,7 +146,6 @@ MemberListResponse Administration::Respond(const MemberListRequest& request) con
   }
   // Few records survive a restart, and a member that has not run has none.
   std::map<std::string, ListedMember> unrecorded;
-  const Registry& registry = directory_.GetLog().GetRegistry();
   for (const Certificate& certificate : registry.ListCertificates()) {
     if (!context_.members.FindRecord(certificate.GetId()) &&
         context_.members.CheckCertificate(certificate, context_.runtime.GetWallTime()) &&

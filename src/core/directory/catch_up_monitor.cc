@@ -91,6 +91,24 @@ void CatchUpMonitor::RestoreLease() {
   lease_.Clear();
   if (office_state_.lease_start_time != WallTime() && age >= 0s && age < std::chrono::years(1)) {
     lease_.Renew(context_.GetNow() - age);
+    restored_lease_start_.emplace(context_.GetNow() - age, office_state_.lease_start_time);
+  }
+}
+
+// A machine without a hardware clock starts with the time of its stop, and learns only later how
+// long it was off.
+void CatchUpMonitor::AgeRestoredLease() {
+  if (!restored_lease_start_ || lease_.GetRenewalTime() != restored_lease_start_->first) {
+    restored_lease_start_.reset();
+    return;
+  }
+  auto& [start_instant, start_time] = *restored_lease_start_;
+  const std::chrono::seconds age = std::clamp<std::chrono::seconds>(
+      context_.runtime.GetWallTime() - start_time, 0s, std::chrono::years(1));
+  if (context_.GetNow() - age + kLeaseAgeMargin < start_instant) {
+    start_instant = context_.GetNow() - age;
+    lease_.Clear();
+    lease_.Renew(start_instant);
   }
 }
 
@@ -371,6 +389,11 @@ bool CatchUpMonitor::MayLackOfflineRevocation() const {
 // Counts every office that the log names, because a few voters can fail together. One whose
 // certificate has expired can hold no link, whether or not it is renewable.
 void CatchUpMonitor::UpdateOffices() {
+  const WallTime now = context_.runtime.GetWallTime();
+  // The clock may be far ahead, and every other office then seems to have expired too.
+  if (!own_certificate_.CheckExpiry(now)) {
+    return;
+  }
   const MemberLog& log = replica_.GetLog();
   const OfficeSet valid_offices = replica_.ListMeshOffices();
   // A log that is restored, or has just been fetched, may be old. It can only add offices.
@@ -387,13 +410,26 @@ void CatchUpMonitor::UpdateOffices() {
     std::ranges::transform(log.GetState().voters, std::inserter(offices, offices.end()),
                            &Voter::GetId);
   }
-  if (!offices.empty()) {
-    lease_.SetOffices(std::move(offices));
+  if (offices.empty()) {
+    return;
+  }
+  lease_.SetOffices(offices);
+  // The clock was ahead, so the lease may rest on too few offices.
+  if (now < std::exchange(omitted_office_expiry_, {})) {
+    lease_.Clear();
+    lease_.SetOffices(offices);
+  }
+  for (const Certificate& office : log.GetRegistry().ListOffices()) {
+    if (!offices.contains(office.GetId()) && !office.CheckExpiry(now) &&
+        !context_.members.GetRevocations().IsRevoked(office)) {
+      omitted_office_expiry_ = std::max(omitted_office_expiry_, office.expires_at);
+    }
   }
 }
 
 void CatchUpMonitor::UpdateState() {
   if (context_.is_office) {
+    AgeRestoredLease();
     UpdateOffices();
   }
   const bool may_become_ready = !is_ready_ && !barrier_.IsBlocking();

@@ -99,6 +99,7 @@ class CatchUpMonitor {
   void FoundMesh();
   void UpdateOffices();
   void RestoreLease();
+  void AgeRestoredLease();
   void CountComparison(NodeId peer, const ReplicaHealth& peer_health,
                        std::optional<Instant> attested_time);
   void RenewLease(NodeId office, const ReplicaHealth& health, std::optional<Instant> attested_time);
@@ -129,6 +130,10 @@ class CatchUpMonitor {
   Instant start_instant_ = context_.GetNow();
   WallTime start_time_ = context_.runtime.GetWallTime();
   WallTime repair_time_;
+  // The start of the restored lease on both clocks. Empty once it has been renewed.
+  std::optional<std::pair<Instant, WallTime>> restored_lease_start_;
+  // The latest expiry of the offices that `lease_` omits because they have expired.
+  WallTime omitted_office_expiry_;
   // Empty once this office has been ready.
   OfflineRevocations offline_revocations_{context_.members};
   // The latest report of each peer with which the revocations were compared before readiness.

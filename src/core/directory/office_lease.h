@@ -32,6 +32,7 @@ class OfficeLease {
   Duration GetAge() const;
   // When the lease ends unless a link is confirmed.
   Instant GetExpiry() const;
+  std::optional<Instant> GetRenewalTime() const { return renewal_time_; }
   bool HasConfirmedLink() const;
 
   void SetOfficeDuration(Duration duration) { office_duration_ = duration; }

@@ -1,5 +1,6 @@
 #include "directory/policy_replica.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace vantage {
@@ -44,7 +45,10 @@ Result<> PolicyReplica::Add(const SignedPolicy& policy, RevocationSet::Source so
     return {};
   }
   const MemberStore& members = context_.members;
-  if (source != RevocationSet::Source::kOfficeOrDisk &&
+  const bool is_attested = std::ranges::any_of(office_ranks_, [&](const auto& report) {
+    return report.second == policy.GetRank() && context_.IsOffice(report.first);
+  });
+  if (source != RevocationSet::Source::kOfficeOrDisk && !is_attested &&
       members.GetRevocations().IsRevoked(std::optional(policy.signer)) &&
       !replica_.PredatesLog(policy.signer)) {
     return MakeError(ErrorCode::kDenied, "policy {} was signed by a revoked intermediate",
@@ -53,6 +57,7 @@ Result<> PolicyReplica::Add(const SignedPolicy& policy, RevocationSet::Source so
   return policy.VerifyChain(members.GetCaKey(), members.GetCache()).map([&] {
     policy_ = std::make_shared<const SignedPolicy>(policy);
     rank_ = policy.GetRank();
+    std::erase_if(office_ranks_, [this](const auto& report) { return report.second <= rank_; });
     next_office_fetch_time_ = next_home_fetch_time_ = kDistantPast;
     // A log that was restored from a backup then continues from this version.
     if (context_.is_office) {
@@ -65,10 +70,16 @@ Result<> PolicyReplica::Add(const SignedPolicy& policy, RevocationSet::Source so
 }
 
 void PolicyReplica::HandlePeerRank(NodeId peer, const PolicyRank& rank) {
-  if (rank <= rank_ || rpc_.IsCalling(peer)) {
+  if (rank <= rank_) {
     return;
   }
   const bool is_from_office = context_.IsOffice(peer);
+  if (is_from_office) {
+    office_ranks_[peer] = rank;
+  }
+  if (rpc_.IsCalling(peer)) {
+    return;
+  }
   Instant& next_fetch_time = is_from_office ? next_office_fetch_time_ : next_home_fetch_time_;
   // A home spares the uplinks of other homes while it has a link to an office.
   if (context_.GetNow() < next_fetch_time ||

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -29,7 +30,8 @@ class PolicyReplica {
 
   // Verifies a committed policy, and keeps it if its rank is greater. Whoever stole a revoked
   // intermediate can still sign, so a home cannot introduce a policy with a revoked signer, unless
-  // the log must continue from that version because it began later.
+  // an office has reported its rank, or the log must continue from that version because it began
+  // later.
   Result<> Add(const SignedPolicy& policy, RevocationSet::Source source);
   void HandlePeerRank(NodeId peer, const PolicyRank& rank);
 
@@ -42,6 +44,8 @@ class PolicyReplica {
   Rpc rpc_;
   std::shared_ptr<const SignedPolicy> policy_;
   PolicyRank rank_;
+  // The latest report of each office that has a greater rank.
+  std::map<NodeId, PolicyRank> office_ranks_;
   std::vector<std::function<void()>> change_callbacks_;
   // Separate, so that a home that announces what it lacks cannot delay a fetch from an office.
   Instant next_office_fetch_time_ = kDistantPast;

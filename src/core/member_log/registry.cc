@@ -37,6 +37,15 @@ auto SelectChanges(const Registry::GroupChangeMap& changes, const std::string& m
       member.empty() ? changes.end() : changes.lower_bound({member + '\0', "", 0, 0}));
 }
 
+bool IsShortened(const Certificate& certificate) {
+  return certificate.intermediate && certificate.expires_at == certificate.intermediate->expires_at;
+}
+
+// Orders the certificates of one enrolment. One that ends with its intermediate may be the latest.
+WallTime GetRenewalRank(const Certificate& certificate) {
+  return IsShortened(certificate) ? WallTime::max() : certificate.expires_at;
+}
+
 // Several offices may answer one request and a reply may be lost, so only a home's record shows
 // which certificate it holds. A saved record may predate `certificate`, if that renews the
 // record's.
@@ -47,11 +56,10 @@ bool MayBeInUse(const Certificate& certificate, const MemberStore& members) {
   }
   const RevocationSet& revocations = members.GetRevocations();
   const Certificate& held = record->GetCertificate();
-  const bool is_shortened = held.intermediate && held.expires_at == held.intermediate->expires_at;
   const bool has_moved =
       held.intermediate && revocations.HasRetiredSigner(certificate) &&
       !revocations.HasRetiredSigner(held) &&
-      (is_shortened || certificate.expires_at < held.expires_at + kMaxAnswerSpread);
+      (IsShortened(held) || certificate.expires_at < held.expires_at + kMaxAnswerSpread);
   return held.IsSameEnrolment(certificate) && !has_moved &&
          (held.intermediate == certificate.intermediate ||
           held.expires_at < certificate.expires_at);
@@ -301,14 +309,12 @@ bool Registry::IsUsed(const Certificate& certificate) const {
 }
 
 // Each renewal depends on the unretired signers of its predecessor. A home that has run with a
-// revoked certificate therefore holds one, unless it was restored from an earlier backup.
+// revoked certificate therefore holds one, unless it has since left that office after a retirement,
+// or was restored from an earlier backup. Either gives it a later certificate.
 bool Registry::IsRevokedWithOffice(const Certificate& certificate,
                                    const MemberStore& members) const {
   const RevocationSet& revocations = members.GetRevocations();
-  if (revocations.GetSize() == 0 || members.FindRecord(certificate.name)) {
-    return false;
-  }
-  std::optional<WallTime> revoked_expiry;
+  const Certificate* revoked = nullptr;
   WallTime valid_expiry;
   for (const auto& fact : GetCertificates(certificate.GetId())) {
     const Certificate& other = fact->certificate;
@@ -316,12 +322,35 @@ bool Registry::IsRevokedWithOffice(const Certificate& certificate,
       continue;
     }
     if (!revocations.IsRevoked(other)) {
-      valid_expiry = std::max(valid_expiry, other.expires_at);
-    } else if (!revocations.HasRetiredSigner(other)) {
-      revoked_expiry = std::max(revoked_expiry, std::optional(other.expires_at));
+      valid_expiry = std::max(valid_expiry, GetRenewalRank(other));
+    } else if (revocations.HasStolenSigner(other) &&
+               (revoked == nullptr || revoked->expires_at < other.expires_at)) {
+      revoked = &other;
     }
   }
-  return revoked_expiry && valid_expiry < *revoked_expiry + kMaxAnswerSpread;
+  if (revoked == nullptr) {
+    return false;
+  }
+  // A saved record may predate `revoked`. Any other shows which answer the home has stored.
+  if (const MemberRecordPtr record = members.FindRecord(certificate.name);
+      record && record->GetCertificate().IsSameEnrolment(certificate) &&
+      GetRenewalRank(record->GetCertificate()) > revoked->expires_at - kMaxAnswerSpread) {
+    return false;
+  }
+  return valid_expiry < revoked->expires_at + (revocations.HasRetiredSigner(*revoked)
+                                                   ? std::chrono::days::zero()
+                                                   : kMaxAnswerSpread);
+}
+
+std::vector<std::vector<Certificate>> Registry::ListContestedCertificates() const {
+  std::vector<std::vector<Certificate>> lists;
+  for (const auto& [member, list] : certificates_) {
+    const VerifyingKey& key = list.front()->certificate.key;
+    if (std::ranges::any_of(list, [&](const auto& fact) { return fact->certificate.key != key; })) {
+      lists.push_back(ListCertificates(member));
+    }
+  }
+  return lists;
 }
 
 uint64_t Registry::GetNameDigest(std::string_view name) const {

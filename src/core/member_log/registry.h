@@ -96,9 +96,11 @@ class Registry {
   bool IsUnused(const Certificate& certificate) const;
   // True if a node has run with a certificate of the same enrolment and signer.
   bool IsUsed(const Certificate& certificate) const;
-  // True if the holder of `certificate` is revoked with an office that was not retired, even if
+  // True if the holder of `certificate` is revoked with a stolen office, even if
   // `certificate` is one that it has replaced or never stored, and is therefore valid.
   bool IsRevokedWithOffice(const Certificate& certificate, const MemberStore& members) const;
+  // The certificates of the names that several keys have held, as one list for each name.
+  std::vector<std::vector<Certificate>> ListContestedCertificates() const;
   // Changes with the certificates of `name`. Is not 0.
   uint64_t GetNameDigest(std::string_view name) const;
 

@@ -244,6 +244,15 @@ bool RevocationSet::HasRetiredSigner(const Certificate& certificate) const {
                              [this](const FormerSigner& signer) { return IsRetired(signer); });
 }
 
+bool RevocationSet::HasStolenSigner(const Certificate& certificate) const {
+  const auto is_stolen = [this](const auto& signer) {
+    return IsRevoked(signer) &&
+           (!IsRetired(signer) || FindRevocation(signer, &LatestEntries::discarding_changes));
+  };
+  return is_stolen(certificate.intermediate) ||
+         std::ranges::any_of(certificate.former_signers, is_stolen);
+}
+
 WallTime RevocationSet::GetNextIssueTime(const std::string& name, WallTime now) const {
   const Revocation* revocation = FindRevocation(name, now, &LatestEntries::by_any_issuer);
   return revocation != nullptr ? revocation->issued_until + 1s : now;

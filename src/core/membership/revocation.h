@@ -130,6 +130,8 @@ class RevocationSet {
   bool IsAdoptionEnded(const std::optional<FormerSigner>& former_signer) const;
   // True if the intermediate or a former signer of `certificate` is retired.
   bool HasRetiredSigner(const Certificate& certificate) const;
+  // True if one of them is revoked, and is not retired with `keeps_changes`.
+  bool HasStolenSigner(const Certificate& certificate) const;
   // True if an intermediate of `office` has signed an entry.
   bool IsSigner(const std::string& office) const { return signers_.contains(office); }
   bool HasRevokedName(const std::string& name) const {

@@ -127,9 +127,12 @@ Result<SigningKey> AcquireJoinKey(const std::filesystem::path& state_directory,
   const std::filesystem::path path = state_directory / kJoinKeyName;
   if (IsMissingPath(path)) {
     const SigningKey key = SigningKey::Generate(random);
-    return WriteTaggedFile(path, kJoinKeyType, {CopyBytes(key.GetSeed())}, ExistingFile::kRefuse,
-                           FileOwner::kDirectoryOwner)
-        .map([&] { return key; });
+    const Result<> written = WriteTaggedFile(path, kJoinKeyType, {CopyBytes(key.GetSeed())},
+                                             ExistingFile::kRefuse, FileOwner::kDirectoryOwner);
+    // A concurrent command may have created the file.
+    if (written || !IsExistingPath(path)) {
+      return written.map([&] { return key; });
+    }
   }
   return ReadKeyFile(path, kJoinKeyType);
 }
