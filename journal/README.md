@@ -132,9 +132,11 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [The cost of one put](cost_of_a_put.md), beside [other puts](bug_simultaneous_puts_nearly_stopped.md), [many files](bug_put_listed_its_whole_directory.md) and [few descriptors](bug_deep_puts_had_unknown_outcomes.md)
 - Waiting for [the first answer](bug_transfer_failed_before_the_first_answer.md), [a stalled origin](bug_swarm_waited_for_a_stalled_origin.md), [a stalled hash cache](bug_stalled_state_disk_stopped_shares.md) and [an equal DNS question](bug_equal_tcp_question_was_refused.md)
 - The limits of [queued writes](bug_first_writes_exceeded_the_memory_limit.md), [a tree's depth](bug_deepest_directory_took_no_file.md) and [the access log](bug_burst_exceeded_the_access_log_size.md)
-- [The precondition starts with the command](command_age.md)
+- [The precondition starts with the command](command_age.md), also after [a step of the clock](bug_clock_step_reordered_transfers.md) or [a move of a symlink](bug_delayed_put_followed_a_moved_symlink.md)
 - [Telling a missing source from an empty one](absence_is_not_deletion.md)
 - [A record holds only for the storage that it was written for](storage_identity.md), and [a scan judges the handles that it reads](bug_scan_read_a_remounted_disk_as_empty.md)
+- Records of a share: [a forgotten disk](bug_share_forgot_a_disk_without_its_record.md), and [a damaged storage ID](bug_damaged_storage_record_was_replaced.md)
+- Commits [without free inodes](bug_put_without_inodes_changed_the_tree.md), and [beside one that ends on FUSE](bug_waiting_get_inspected_a_removed_directory.md)
 - [What may delete retained data](retention_rules.md)
 - [A version is the root of a Merkle manifest](transfer_manifest.md)
 - [The speed of transfers from one source](transfer_speed.md)

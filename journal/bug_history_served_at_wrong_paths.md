@@ -10,4 +10,7 @@
 
 **Cost.** `get --before` of a path above the former root fails, and names the path to use. For a record of 0.3.0, the inference is wrong if the home starts with the former root's name, as in `art/art`, or if the root has moved down to a mount point with its own history.
 
-**Test.** `test_history_follows_its_directory_into_a_wider_share`.
+The first sweep therefore now stores the inferred value, unless another share encloses the history, so a later move is mapped correctly. A move before that sweep cannot be: a `put` to `art/x`
+in the root `srv/art`, and one in the root `srv` that the daemon could not write, leave the same record in the same history.
+
+**Tests.** `test_history_follows_its_directory_into_a_wider_share` and `test_commit_of_release_0_3_0_keeps_its_path_when_the_root_moves`.

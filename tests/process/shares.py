@@ -27,6 +27,8 @@ LARGE_SIZE = 24_000_000
 PROGRESS_TIMEOUT_S = 10
 # The hash cache ignores a file that changed within the last 20 ms.
 CACHEABLE_AGE_S = 0.05
+# As `faketime -m` sets it. That program fails if a killed process with its ID has left a semaphore.
+FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1"
 WITHOUT_CAPABILITIES = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="chown and mount need root")
@@ -91,10 +93,8 @@ def make_user_wrapper(user_id):
 
 def make_clock_wrapper(offset):
     """Returns a wrapper that shifts the wall clock. Unlike `faketime`, it leaves no process."""
-    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
-                                      text=True).strip()
-    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
-            "NO_FAKE_STAT=1"]
+    return ["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME={offset}",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
 
 
 def allow_group_access(directory):

@@ -13,13 +13,13 @@ from cluster import TIMEOUT, format_address, wait_until
 from members import (add_joined_node, copy_disk, inspect_name, invite, is_ready_after_startup, join,
                      open_stream, restart_with_disk, revoke, wait_until_voting)
 from servers import echo
+from shares import FAKETIME_LIBRARY
 
 
 def make_clock_wrapper(offset):
     """The program `faketime` would not pass signals on to a daemon."""
-    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
-                                      text=True).strip()
-    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+    return ["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME={offset}",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1"]
 
 
 def add_reserved_home(cluster, office, lifetime):

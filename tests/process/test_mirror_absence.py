@@ -226,3 +226,20 @@ def test_mirror_at_the_root_of_a_disk_ignores_lost_and_found(cluster, office, ho
     home.start(WITHOUT_CAPABILITIES)
     wait_for_state(home, "current")
     assert sorted(os.listdir(copy)) == ["a", "lost+found"]
+
+
+def test_damaged_storage_record_is_named_and_not_overwritten(office, home, share, tmp_path):
+    write_texts(share / "latest", {"a": "1"})
+    copy = set_mirror(home, tmp_path / "copy", delete=True)
+    wait_for_texts(copy, {"a": "1"})
+    office.stop()
+    record = office.state_directory / "share-storage/builds"
+    record.write_text("damaged")
+    office.start(waits_until_ready=False)
+    write_texts(share / "latest", {"b": "1"})
+    wait_for_texts(copy, {"a": "1", "b": "1"})
+    assert record.read_bytes() == b"damaged"
+    wait_until(lambda: str(record) in office.get_status()["health"], "the health names the file")
+    assert str(record) in office.run("doctor", expected_code=1).stdout
+    record.unlink()
+    wait_until(lambda: str(record) not in office.get_status()["health"], "the problem has ended")

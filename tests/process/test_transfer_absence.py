@@ -14,9 +14,9 @@ from pathlib import Path
 
 import pytest
 from cluster import TIMEOUT, wait_until
-from disks import create_disk, mount_directory, mount_tmpfs, requires_loop_devices
+from disks import create_disk, fill_disk, mount_directory, mount_tmpfs, requires_loop_devices
 from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, read_texts,
-                    requires_root, write_random_file, write_texts)
+                    requires_root, restart_node, write_random_file, write_texts)
 from sources import move_symlink, start_accepted_get, unmount_temporarily, write_sparse_file
 
 FIRST_BUILD = {"a": "1", "b": "1"}
@@ -230,6 +230,38 @@ def test_volume_that_shows_the_bare_mount_point_of_its_disk_is_not_mounted(start
         office.start()
         assert "is not mounted" in download.run_failing(options=["--delete"])
     assert read_texts(download.destination) == {"a": "1"}
+
+
+@requires_root
+def test_inner_disk_is_remembered_after_a_rollback_of_the_shares_symlink(start_download, home,
+                                                                         tmp_path):
+    write_texts(tmp_path, {"1/game/a": "1", "2/game/a": "2"})
+    move_symlink(tmp_path / "share", "1")
+    with mount_tmpfs(tmp_path / "1/game/shots", "1M") as disk:
+        write_texts(disk, {"take": "1"})
+        download = start_download(tmp_path / "share")
+    move_symlink(tmp_path / "share", "2")
+    home.run("get", "london:builds/game", tmp_path / "other")
+    move_symlink(tmp_path / "share", "1")
+    assert "is not mounted" in download.run_failing(options=["--delete"])
+
+
+@requires_root
+def test_inner_disk_is_remembered_while_its_record_cannot_be_written(start_download, office,
+                                                                     tmp_path):
+    share = write_texts(tmp_path / "share", {"game/a": "1"})
+    with mount_tmpfs(office.state_directory / "share-mounts", "64K") as records:
+        fill_disk(records / "filler")
+        with mount_tmpfs(share / "game/shots", "1M") as disk:
+            write_texts(disk, {"take": "1"})
+            download = start_download(share)
+        assert "is not mounted" in download.run_failing(options=["--delete"])
+        (records / "filler").unlink()
+        assert "is not mounted" in download.run_failing(options=["--delete"])
+        restart_node(office)
+        assert "is not mounted" in download.run_failing(options=["--delete"])
+        (records / "builds").unlink()
+        download.run(options=["--delete"])
 
 
 def remount_during_commands(volume, mount_point, run_command, command_count, thread_count=4):

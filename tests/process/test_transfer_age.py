@@ -8,8 +8,10 @@ import time
 import pytest
 import vantage
 from cluster import TIMEOUT, VANTAGE
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, PROGRESS_TIMEOUT_S, Transfer, list_paths,
-                    read_texts, restart_node, update_share, write_random_file, write_texts)
+from shares import (CACHEABLE_AGE_S, FAKETIME_LIBRARY, LARGE_SIZE, PROGRESS_TIMEOUT_S, Transfer,
+                    list_paths, read_texts, restart_node, update_share, write_random_file,
+                    write_texts)
+from sources import move_symlink
 
 # A server learns a command's start only to within the delay of a message, even on a loaded machine.
 MAX_MESSAGE_DELAY_S = 1
@@ -78,9 +80,7 @@ def test_change_before_a_delayed_put_arrives_is_a_conflict(upload, change):
 def test_edit_just_after_the_start_of_a_put_that_is_suspended_for_a_day_is_a_conflict(
         office, home, share, tmp_path):
     # The clocks advance by a day, whereas change times remain those of the kernel.
-    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
-                                      text=True).strip()
-    wrapper = ["env", f"LD_PRELOAD={library}", "NO_FAKE_STAT=1"]
+    wrapper = ["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", "NO_FAKE_STAT=1"]
     office.stop()
     office.start([*wrapper, "FAKETIME=+1d", "FAKETIME_DONT_FAKE_MONOTONIC=1"])
     offset_path = write_texts(tmp_path, {"offset": "+0"}) / "offset"
@@ -176,3 +176,19 @@ def test_resumed_put_still_accepts_a_rewrite_with_equal_content(office, upload):
             command.advance(2_000_000)
         command.finish()
     upload.assert_copied()
+
+
+@pytest.mark.parametrize("link_name", ["game", "stable"])
+def test_symlink_that_moves_before_a_delayed_put_arrives_is_a_conflict(upload, link_name):
+    share = write_texts(upload.destination_directory, {"1/asset": "1", "2/asset": "2"})
+    move_symlink(share / "stable", "1")
+    move_symlink(share / "game", "stable")
+    write_texts(upload.source, {"asset": "fixed 1"})
+    with upload.start_paused(0, "--quiet", "--delete") as command:
+        command.wait_for_connection()
+        time.sleep(MAX_MESSAGE_DELAY_S)
+        move_symlink(share / link_name, "2")
+        command.assert_conflict(share / "2")
+    move_symlink(share / link_name, "1")
+    upload.run()
+    assert read_texts(share / "1") == {"asset": "fixed 1"}

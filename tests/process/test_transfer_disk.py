@@ -1,10 +1,12 @@
 """Transfers to a small ext4 file system: power loss and a full disk."""
 
+import os
 import shutil
 import subprocess
 
 import pytest
-from disks import create_ext4_disk, fill_disk, mount_after_power_loss, requires_loop_devices
+from disks import (create_ext4_disk, fill_disk, mount_after_power_loss, mount_tmpfs,
+                   requires_loop_devices)
 from shares import (Transfer, add_share, describe_tree, read_texts, update_share, write_random_file,
                     write_texts)
 
@@ -94,3 +96,24 @@ def test_full_disk_is_an_error_and_a_rerun_resumes(transfer, disk):
     filler.unlink()
     assert transfer.run()["transferred_bytes"] < 6_000_000
     transfer.assert_copied()
+
+
+def test_put_without_inodes_to_retain_its_entries_changes_nothing(cluster, office, home, tmp_path):
+    old_texts, new_texts = ({f"{index}/file": text for index in range(20)} for text in "12")
+    exit_codes = set()
+    with mount_tmpfs(tmp_path / "share", "8M") as share:
+        add_share(office, share)
+        cluster.start()
+        source = write_texts(tmp_path / "source", new_texts)
+        for free_count in range(60, 140, 5):
+            subprocess.run(["mount", "-o", "remount,nr_inodes=100000", share], check=True)
+            destination = write_texts(share / str(free_count), old_texts)
+            volume = os.statvfs(share)
+            inode_count = volume.f_files - volume.f_ffree + free_count
+            subprocess.run(["mount", "-o", f"remount,nr_inodes={inode_count}", share], check=True)
+            result = home.run("put", source, f"london:builds/{free_count}", expected_code=None)
+            assert read_texts(destination) == (old_texts if result.returncode else new_texts)
+            exit_codes.add(result.returncode)
+            for path in share.iterdir():
+                shutil.rmtree(path)
+    assert exit_codes == {0, 1}

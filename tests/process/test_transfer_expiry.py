@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 from cluster import REPOSITORY, wait_until
 from disks import mount_tmpfs
-from shares import (list_files, read_texts, requires_root, update_share, write_random_file,
-                    write_texts)
+from shares import (list_files, make_clock_wrapper, read_texts, requires_root, update_share,
+                    write_random_file, write_texts)
 
 # tests/fixtures/generate_share.py describes it.
 OLD_SHARE = REPOSITORY / "tests/fixtures/share-0.3.0.tar.xz"
@@ -59,12 +59,7 @@ def test_wrong_clock_deletes_neither_retained_nor_partial_data(office, home, sha
     with upload.start_staging():
         pass
     office.stop()
-    # The program `faketime` would stay between the test and the daemon.
-    library = subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"],
-                                      text=True).strip()
-    wait_for_sweep(share, lambda: office.start(
-        ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1",
-         "NO_FAKE_STAT=1"], waits_until_ready=False))
+    wait_for_sweep(share, lambda: office.start(make_clock_wrapper(offset), waits_until_ready=False))
     office.stop(signal.SIGKILL)
     office.start()
     assert read_before(home, commit_id, "london:builds") == "retained"
@@ -210,3 +205,18 @@ def test_fast_clock_after_a_reboot_keeps_the_partial_data_of_a_get(home, share, 
                       boot_id_path, "env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
                       "faketime", "-m", "-f", "+30d"])
     assert download.run()["transferred_bytes"] < 24_000_000
+
+
+def test_commit_of_release_0_3_0_keeps_its_path_when_the_root_moves(office, share, upload,
+                                                                    tmp_path):
+    with tarfile.open(OLD_SHARE) as archive:
+        archive.extractall(share)
+    wait_for_sweep(share, office.reload)
+    # The former root gets the name with which the commit's path starts.
+    (tmp_path / "outer").mkdir()
+    share.rename(tmp_path / "outer/retained")
+    update_share(office, path=str(tmp_path / "outer"))
+    assert upload.list_commits("retained/asset") == []
+    [commit] = upload.list_commits("retained/retained/asset")
+    assert read_texts(upload.get_before(commit["id"], "retained/retained")) == {
+        "asset": "retained asset", "data/map": "retained map"}

@@ -9,6 +9,7 @@
 
 #include "transactions/simulation.h"
 #include "transfer/file_operations.h"
+#include "transfer/transaction_directory.h"
 
 namespace vantage::transfer {
 namespace {
@@ -360,6 +361,19 @@ TEST(PlantedFaultTest, CheckersDetectEach) {
               is_not_linearizable);
   EXPECT_THAT(FindViolation("WriteSkew", Fault::kSuspension, kLocksAreNotShared),
               is_not_linearizable);
+}
+
+// Unlike a local file system, FUSE fails each call on the handle of a removed directory.
+TEST(RemovedDirectoryTest, LockOfAnEndedTransactionIsNoError) {
+  Simulation simulation(0, {}, AddDirectories({{"tree/a", "old"}}));
+  MemoryFileSystem& process = simulation.StartProcess();
+  Result<TransactionDirectory> transaction = TransactionDirectory::Create(
+      process, process.OpenRoot("", "", Confinement::kBeneath).value(),
+      GenerateTransactionId(process, process.GetTime()), {.name = "file"}, /*is_disk_full=*/false);
+  process.on_call = [](bool /*is_write*/) -> Result<> {
+    return tl::unexpected(Error{.code = ErrorCode::kIo, .file_error = FileError::kNotFound});
+  };
+  EXPECT_EQ(transaction.value().Lock(), false);
 }
 
 }  // namespace

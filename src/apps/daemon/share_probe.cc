@@ -17,7 +17,8 @@ Result<> ProbeShare(const ShareConfig& share, const Config& config,
   ASSIGN_OR_RETURN(const transfer::ShareRoot root,
                    transfer::OpenShareRoot(share, config, inspector, transfer::RootUse::kProbe));
   RETURN_IF_ERROR(root.directory->CheckAccess(/*includes_writing=*/false));
-  return share.allow_write.empty() ? Result<>() : write_probe.CheckTree(*root.directory);
+  RETURN_IF_ERROR(share.allow_write.empty() ? Result<>() : write_probe.CheckTree(*root.directory));
+  return transfer::CheckStorageRecord(share, config);
 }
 
 }  // namespace

@@ -100,6 +100,33 @@ bool AreDistinctEntries(const Directory& root, std::string_view path, std::strin
          std::ranges::count(*children, *other_name, &DirectoryEntry::name) != 0;
 }
 
+// True if resolving `path` follows a symlink whose change time `is_changed` accepts.
+bool FollowsChangedSymlink(const Directory& base, const std::string& path,
+                           const std::function<bool(const FileTime&)>& is_changed) {
+  // The kernel's limit for one path.
+  constexpr size_t kMaxSymlinkCount = 40;
+  std::vector<std::string> paths = {path};
+  for (size_t index = 0; index < paths.size(); ++index) {
+    for (std::string prefix = paths[index]; GetParentPath(prefix) != prefix;
+         prefix = GetParentPath(prefix)) {
+      const Result<FileStatus> status = base.GetChildStatus(prefix);
+      if (!status || status->type != FileType::kSymlink) {
+        continue;
+      }
+      if (is_changed(status->change_time)) {
+        return true;
+      }
+      const std::string target = base.ReadSymlink(prefix).value_or("");
+      const std::string target_path =
+          target.starts_with('/') ? target : JoinPath(GetParentPath(prefix), target);
+      if (paths.size() <= kMaxSymlinkCount && std::ranges::count(paths, target_path) == 0) {
+        paths.push_back(target_path);
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool IsTooDeep(std::string_view path) {
@@ -291,9 +318,11 @@ Result<> Destination::DistrustChangesSince(FileSystem::Time start_time, Duration
   }
   const FileTime min_time = ToFileTime(start_time + clock_lead);
   const FileTime max_time = ToFileTime(FromFileTime(end->change_time) + clock_lead);
+  const auto is_changed = [&](const FileTime& time) { return time > min_time && time <= max_time; };
+  const bool has_moved = FollowsChangedSymlink(*options.base, GetHomePath(), is_changed);
   SnapshotTable changed;
   RETURN_IF_ERROR(observed.VisitSnapshots([&](const std::string& path, const Snapshot& snapshot) {
-    return path != kTimePath && snapshot.change_time > min_time && snapshot.change_time <= max_time
+    return path != kTimePath && (has_moved || is_changed(snapshot.change_time))
                ? changed.PutSnapshot(path, kUnmatchedSnapshot)
                : Result<>();
   }));

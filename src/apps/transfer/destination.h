@@ -59,7 +59,8 @@ struct Destination {
   // Adds to `nested_homes`, as Observe() does.
   Result<> FindNestedHomes();
   // Makes each entry that changed between `start_time` and the observation count as unobserved.
-  // The clock that sets change times is `clock_lead` ahead of FileSystem::GetTime().
+  // If a symlink in the home's path did, all do. The clock that sets change times is `clock_lead`
+  // ahead of FileSystem::GetTime().
   Result<> DistrustChangesSince(FileSystem::Time start_time, Duration clock_lead);
   // Returns the version that a transfer from the destination would have, if that exists. Calls
   // `check_lock` for each directory.

@@ -1,6 +1,7 @@
 #include "transfer/history.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/text.h"
@@ -94,6 +95,23 @@ Result<bool> HasEntry(const Directory& root, const std::string& path) {
   return status.has_value();
 }
 
+// Sorts by time, newest first. The commits of one boot then exchange their positions by their
+// uptime, because the clock may have been set. `uptimes` is by ID.
+std::vector<HistoryEntry> SortCommits(std::vector<HistoryEntry> entries,
+                                      const std::map<std::string, UptimeReading>& uptimes) {
+  std::ranges::sort(entries, std::greater(), &HistoryEntry::time);
+  std::map<uint64_t, std::multimap<uint64_t, HistoryEntry, std::greater<>>> commits_by_boot;
+  for (const HistoryEntry& entry : entries) {
+    const auto [boot_key, milliseconds] = uptimes.at(entry.id);
+    commits_by_boot[boot_key].emplace(milliseconds, entry);
+  }
+  for (HistoryEntry& entry : entries) {
+    auto& commits = commits_by_boot[uptimes.at(entry.id).boot_key];
+    entry = std::move(commits.extract(commits.begin()).mapped());
+  }
+  return entries;
+}
+
 // For a transaction in a history. Returns true if it has deleted displaced entries.
 Result<bool> DeleteIfExpired(TransactionDirectory& transaction, const Retention& retention) {
   const Duration period = GetPeriod(transaction, retention);
@@ -137,8 +155,30 @@ Result<bool> DeleteIfInterruptedAndExpired(TransactionDirectory& transaction,
   return transaction.DeleteUncollectedEntries().map([] { return true; });
 }
 
-Result<> SweepTransaction(FileSystem& file_system, const Directory& share,
-                          TransactionDirectory& transaction, const Retention& retention) {
+// Release 0.3.0 did not record which ancestor of the home holds the history. The inference is right
+// until the share's root moves, so its first result is stored. An enclosing share could be either
+// the record's or this one's former root.
+Result<> RecordHistoryDepth(TransactionDirectory& transaction, const PathMapping& mapping,
+                            const Retention& retention) {
+  const auto lacks_depth = [&] {
+    const TransactionRecord& record = transaction.GetRecord();
+    return record.state == TransactionState::kCommitted && record.is_upload &&
+           !record.history_depth;
+  };
+  if (!lacks_depth() || !mapping.history_depth ||
+      !retention.list_enclosing_shares(*transaction.GetParent(), "").empty() ||
+      transaction.Lock() != true || !lacks_depth()) {
+    return {};
+  }
+  TransactionRecord record = transaction.GetRecord();
+  record.history_depth = mapping.history_depth;
+  return transaction.WriteRecord(std::move(record));
+}
+
+Result<> SweepTransaction(const Directory& share, TransactionDirectory& transaction,
+                          const PathMapping& mapping, const Retention& retention) {
+  // The next sweep repeats it.
+  static_cast<void>(RecordHistoryDepth(transaction, mapping, retention));
   transaction.SaveAge();
   if (transaction.IsInHistory()) {
     return DeleteIfExpired(transaction, retention).map([](bool) {});
@@ -175,6 +215,7 @@ Result<std::string> ResolveSharePath(const Directory& share, const std::string& 
 Result<std::vector<HistoryEntry>> ListHistory(FileSystem& file_system, const Directory& share,
                                               const std::string& path, const Retention& retention) {
   std::vector<HistoryEntry> entries;
+  std::map<std::string, UptimeReading> uptimes;
   const auto add_entry = [&](TransactionDirectory& commit, const std::string& meaning,
                              const PathMapping& mapping) -> Result<> {
     // One commit must not hide the others. OpenRetainedEntry() reports the error.
@@ -191,12 +232,12 @@ Result<std::vector<HistoryEntry>> ListHistory(FileSystem& file_system, const Dir
         std::ranges::count(entries, commit.GetId(), &HistoryEntry::id) == 0) {
       entries.push_back({commit.GetId(), record.member, record.time, record.version, commit_path,
                          record.state == TransactionState::kCommitted});
+      uptimes[commit.GetId()] = record.uptime;
     }
     return {};
   };
   RETURN_IF_ERROR(VisitCommits(file_system, share, path, retention, add_entry));
-  std::ranges::sort(entries, std::greater(), &HistoryEntry::time);
-  return entries;
+  return SortCommits(std::move(entries), uptimes);
 }
 
 Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory& share,
@@ -236,8 +277,8 @@ Result<RetainedEntry> OpenRetainedEntry(FileSystem& file_system, const Directory
 
 Result<> SweepShare(FileSystem& file_system, const Directory& share, const Retention& retention) {
   Result<> first_error;
-  const auto sweep = [&](TransactionDirectory& transaction, const PathMapping& /*mapping*/) {
-    const Result<> result = SweepTransaction(file_system, share, transaction, retention);
+  const auto sweep = [&](TransactionDirectory& transaction, const PathMapping& mapping) {
+    const Result<> result = SweepTransaction(share, transaction, mapping, retention);
     first_error = first_error ? result : first_error;
     return Result<>();
   };

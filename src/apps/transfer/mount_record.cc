@@ -23,9 +23,10 @@ constexpr uint8_t kMountRecordVersion = 2;
 constexpr size_t kMaxMountRecordSize = size_t{16} << 20;
 // Each further attempt to update a record follows another thread's update.
 constexpr int kMaxUpdateAttemptCount = 8;
+constexpr size_t kMaxEarlierKeyCount = 64;
 
 // Returns an empty record if the file is missing.
-Result<MountRecord> LoadRecord(const std::filesystem::path& record_path, const std::string& path) {
+Result<MountRecord> ReadRecord(const std::filesystem::path& record_path, const std::string& path) {
   if (IsMissingPath(record_path)) {
     return MountRecord();
   }
@@ -38,6 +39,57 @@ Result<MountRecord> LoadRecord(const std::filesystem::path& record_path, const s
                      QuoteText(path, kMaxPathSize));
   }
   return record;
+}
+
+struct RecordState {
+  // The file's content.
+  MountRecord stored;
+  // Differs after a failed write, as on a full disk.
+  MountRecord latest;
+};
+
+// The states of the records that this process has not yet written, by their paths.
+struct UnsavedRecords {
+  std::mutex mutex;
+  std::map<std::filesystem::path, std::optional<RecordState>> states;
+};
+
+UnsavedRecords& GetUnsavedRecords() {
+  // Never destroyed, because threads that are blocked on a disk can outlive main().
+  static auto* const kRecords = new UnsavedRecords();
+  return *kRecords;
+}
+
+void SetUnsavedState(const std::filesystem::path& record_path, std::optional<RecordState> state) {
+  const std::lock_guard lock(GetUnsavedRecords().mutex);
+  GetUnsavedRecords().states[record_path] = std::move(state);
+}
+
+// A file that an operator has deleted or replaced overrides the unsaved state.
+Result<RecordState> LoadRecord(const std::filesystem::path& record_path, const std::string& path) {
+  // This precedes the reading of the file, which another thread may be writing.
+  std::unique_lock lock(GetUnsavedRecords().mutex);
+  const std::optional<RecordState> unsaved = GetUnsavedRecords().states[record_path];
+  lock.unlock();
+  ASSIGN_OR_RETURN(const MountRecord stored, ReadRecord(record_path, path));
+  return unsaved && unsaved->stored == stored ? *unsaved : RecordState{stored, stored};
+}
+
+// Returns `record` with `key` as its present one.
+MountRecord SelectKey(MountRecord record, const std::string& key) {
+  if (record.key == key) {
+    return record;
+  }
+  MountRecord selected{key};
+  record.earlier_keys.emplace(record.earlier_keys.begin(), record.key, record.mount_points);
+  for (auto& [earlier_key, mount_points] : record.earlier_keys) {
+    if (earlier_key == key) {
+      selected.mount_points = std::move(mount_points);
+    } else if (!mount_points.empty() && selected.earlier_keys.size() < kMaxEarlierKeyCount) {
+      selected.earlier_keys.emplace_back(earlier_key, std::move(mount_points));
+    }
+  }
+  return selected;
 }
 
 bool HasStorage(const MountPoints& mount_points, const std::filesystem::path& mount_point,
@@ -53,17 +105,24 @@ bool HasStorage(const MountPoints& mount_points, const std::filesystem::path& mo
           (storage.is_whole_file_system || storage.file_system_id == recorded.file_system_id));
 }
 
-// Returns false, and writes nothing, if another thread has replaced `old_record`. A failed write is
-// logged: what the record lacks is mounted now, and the next call tries again.
+// Returns false, and writes nothing, if another thread has replaced `old_record`. After a failed
+// write, the record stays in memory, and the next call tries again.
 bool ReplaceRecord(const std::filesystem::path& record_path, const MountRecord& old_record,
                    const MountRecord& record) {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
-  if (LoadRecord(record_path, "") != old_record) {
+  const Result<RecordState> state = LoadRecord(record_path, "");
+  if (!state || state->latest != old_record) {
     return false;
   }
-  static_cast<void>(WriteDurableFile(record_path, record.Encode(), ExistingFile::kReplace)
-                        .or_else([](const Error& error) { spdlog::warn("{}", error.message); }));
+  SetUnsavedState(record_path, RecordState{state->stored, record});
+  if (const Result<> status =
+          WriteDurableFile(record_path, record.Encode(), ExistingFile::kReplace);
+      !status) {
+    spdlog::warn("{}", status.error().message);
+  } else {
+    SetUnsavedState(record_path, std::nullopt);
+  }
   return true;
 }
 
@@ -71,7 +130,7 @@ bool ReplaceRecord(const std::filesystem::path& record_path, const MountRecord& 
 // MountComparison::unmounted_paths.
 Result<std::vector<std::string>> MergeMounts(const MountRecord& old_record,
                                              const MountPoints& mount_points,
-                                             const std::string& path,
+                                             const std::string& path, const Directory* root,
                                              const ReplacementPredicate& may_be_replaced,
                                              MountRecord& record) {
   for (const auto& [mount_point, storage] : mount_points) {
@@ -80,9 +139,6 @@ Result<std::vector<std::string>> MergeMounts(const MountRecord& old_record,
   }
   std::vector<std::string> unmounted_paths;
   for (const auto& [mount_point, recorded] : old_record.mount_points) {
-    if (old_record.key != record.key) {
-      break;
-    }
     const std::string text = mount_point.generic_string();
     if (HasStorage(mount_points, mount_point, recorded, may_be_replaced(text))) {
       if (MountedStorage& current = record.mount_points[mount_point]; current.identity.empty()) {
@@ -95,7 +151,10 @@ Result<std::vector<std::string>> MergeMounts(const MountRecord& old_record,
       const bool is_hidden = std::ranges::any_of(unmounted_paths, [&](const std::string& outer) {
         return GetRelativePath(text, outer).has_value();
       });
-      if (!is_hidden && !GetRelativePath(text, path).value_or("").empty() &&
+      if (const std::string inner_path = GetRelativePath(text, path).value_or("");
+          !is_hidden && !inner_path.empty() &&
+          (root == nullptr ||
+           HasFileError(root->GetChildStatus(inner_path), FileError::kNotFound)) &&
           IsMissingFromMounts(mount_point, path, mount_points)) {
         continue;
       }
@@ -123,8 +182,14 @@ Result<MountRecord> MountRecord::Decode(ByteView content) {
   const bool is_intact = format_version >= 1 && format_version <= kMountRecordVersion &&
                          checksum == ComputeFingerprint(reader.PeekRemaining());
   MountRecord record{std::string(reader.ReadText())};
+  MountPoints* mount_points = &record.mount_points;
   while (reader.IsValid() && !reader.IsEmpty()) {
-    MountedStorage& storage = record.mount_points[std::string(reader.ReadText())];
+    const std::string mount_point(reader.ReadText());
+    if (mount_point.empty()) {
+      mount_points = &record.earlier_keys.emplace_back(reader.ReadText(), MountPoints()).second;
+      continue;
+    }
+    MountedStorage& storage = (*mount_points)[mount_point];
     if (format_version > 1) {
       storage.identity = reader.ReadText();
       storage.file_system_id = reader.ReadText();
@@ -139,11 +204,19 @@ Result<MountRecord> MountRecord::Decode(ByteView content) {
 Bytes MountRecord::Encode() const {
   Bytes payload;
   ByteWriter writer(payload);
-  writer.WriteText(key);
-  for (const auto& [mount_point, storage] : mount_points) {
-    writer.WriteText(mount_point.generic_string());
-    writer.WriteText(storage.identity);
-    writer.WriteText(storage.file_system_id);
+  const auto write_key = [&](const std::string& text, const MountPoints& entries) {
+    writer.WriteText(text);
+    for (const auto& [mount_point, storage] : entries) {
+      writer.WriteText(mount_point.generic_string());
+      writer.WriteText(storage.identity);
+      writer.WriteText(storage.file_system_id);
+    }
+  };
+  write_key(key, mount_points);
+  for (const auto& [earlier_key, entries] : earlier_keys) {
+    // No mount point is empty.
+    writer.WriteText("");
+    write_key(earlier_key, entries);
   }
   Bytes content = EncodeFields(kMountRecordVersion, ComputeFingerprint(payload));
   content.insert(content.end(), payload.begin(), payload.end());
@@ -153,15 +226,18 @@ Bytes MountRecord::Encode() const {
 Result<MountComparison> CompareMounts(const std::filesystem::path& record_path,
                                       const std::string& key, const std::string& path,
                                       const ReplacementPredicate& may_be_replaced,
-                                      RecordAccess access) {
+                                      RecordAccess access, const Directory* root) {
   for (int attempt_count = 1;; ++attempt_count) {
     // In this order, a disk that another thread records is not missing from an earlier reading.
-    ASSIGN_OR_RETURN(const MountRecord old_record, LoadRecord(record_path, path));
+    ASSIGN_OR_RETURN(const RecordState state, LoadRecord(record_path, path));
+    const MountRecord& old_record = state.latest;
+    const MountRecord selected = SelectKey(old_record, key);
     ASSIGN_OR_RETURN(MountListing listing, CreateMountLister()(path));
-    MountRecord record{key};
-    ASSIGN_OR_RETURN(std::vector<std::string> unmounted_paths,
-                     MergeMounts(old_record, listing.mount_points, path, may_be_replaced, record));
-    if (access == RecordAccess::kRead || record == old_record ||
+    MountRecord record{key, {}, selected.earlier_keys};
+    ASSIGN_OR_RETURN(
+        std::vector<std::string> unmounted_paths,
+        MergeMounts(selected, listing.mount_points, path, root, may_be_replaced, record));
+    if (access == RecordAccess::kRead || (record == old_record && record == state.stored) ||
         (old_record.key.empty() && record.mount_points.empty()) ||
         ReplaceRecord(record_path, old_record, record) || attempt_count == kMaxUpdateAttemptCount) {
       return MountComparison{std::move(listing), std::move(unmounted_paths)};
@@ -182,7 +258,7 @@ Result<> CheckAncestorsAreMounted(const std::vector<std::filesystem::path>& reco
   std::optional<MountPoints> mount_points;
   for (const std::filesystem::path& record_path : record_paths) {
     // The owner of a damaged record reports it.
-    const MountRecord record = LoadRecord(record_path, path).value_or(MountRecord());
+    const MountRecord record = LoadRecord(record_path, path).value_or(RecordState()).latest;
     for (const auto& [mount_point, recorded] : record.mount_points) {
       if (!GetRelativePath(path, mount_point.generic_string())) {
         continue;

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -22,6 +23,9 @@ struct MountRecord {
   std::string key;
   // Parents come first. MountedStorage::is_whole_file_system is not stored.
   MountPoints mount_points;
+  // The mount points of other keys, latest first. They apply again when their key returns, as after
+  // the rollback of a symlink.
+  std::vector<std::pair<std::string, MountPoints>> earlier_keys;
 
   static Result<MountRecord> Decode(ByteView content);
   Bytes Encode() const;
@@ -48,11 +52,12 @@ struct MountComparison {
 // Adds the mount points at, above and below the canonical `path` to the file `record_path`, and
 // finds those of earlier calls with the same `key` that are not mounted now. Forgets one below
 // `path` whose directory has been removed from its disk. Fails if the record is damaged; errors
-// name local paths. Thread-safe.
+// name local paths. Thread-safe. With `root`, a handle of `path`, renaming that removes nothing.
 Result<MountComparison> CompareMounts(const std::filesystem::path& record_path,
                                       const std::string& key, const std::string& path,
                                       const ReplacementPredicate& may_be_replaced,
-                                      RecordAccess access = RecordAccess::kUpdate);
+                                      RecordAccess access = RecordAccess::kUpdate,
+                                      const Directory* root = nullptr);
 // Returns only MountComparison::unmounted_paths.
 Result<std::vector<std::string>> FindUnmountedPaths(const std::filesystem::path& record_path,
                                                     const std::string& key, const std::string& path,

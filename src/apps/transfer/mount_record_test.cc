@@ -7,6 +7,8 @@
 #include <fstream>
 #include <utility>
 
+#include "file_system/native_file_system.h"
+
 namespace vantage::transfer {
 namespace {
 
@@ -31,6 +33,32 @@ class MountRecordTest : public testing::Test {
 
 TEST_F(MountRecordTest, RecordOfRelease030StillNamesItsDisks) {
   EXPECT_EQ(std::ranges::count(FindPaths(kVersion1Record).value(), "/mnt/builds"), 1);
+}
+
+TEST_F(MountRecordTest, DisksOfAnotherKeyApplyOnlyWhenThatReturns) {
+  ASSERT_TRUE(FindPaths(kVersion1Record));
+  const auto count_paths = [this](const std::string& key) {
+    const auto paths =
+        FindUnmountedPaths(path_, key, key, [](const std::string&) { return false; });
+    return std::ranges::count(paths.value(), "/mnt/builds");
+  };
+  EXPECT_EQ(count_paths("/mnt/builds/moved"), 0);
+  EXPECT_EQ(count_paths("/mnt/other"), 0);
+  EXPECT_EQ(count_paths("/mnt/builds"), 1);
+}
+
+TEST_F(MountRecordTest, RenamedRootRemovesNoMountPoint) {
+  const std::string share = path_.string() + "-share";
+  const std::string moved_share = path_.string() + "-moved";
+  std::filesystem::create_directories(moved_share + "/disk");
+  const auto root = GetNativeFileSystem().OpenRoot(moved_share, "", Confinement::kBeneath).value();
+  std::ofstream(path_, std::ios::binary)
+      << AsText(MountRecord{share, {{share + "/disk", {}}}}.Encode());
+  const auto comparison = CompareMounts(
+      path_, share, share, [](const std::string&) { return false; }, RecordAccess::kUpdate,
+      root.get());
+  std::filesystem::remove_all(moved_share);
+  EXPECT_EQ(comparison.value().unmounted_paths, std::vector{share + "/disk"});
 }
 
 TEST_F(MountRecordTest, TruncatedRecordIsAnError) {

@@ -2,7 +2,9 @@
 
 #include <ranges>
 
+#include "transfer/clock_offsets.h"
 #include "transfer/file_operations.h"
+#include "transfer/record_age.h"
 #include "transfer/result_macros.h"
 #include "transfer/staging_area.h"
 
@@ -147,16 +149,36 @@ Result<> AdoptLinkedFiles(const SnapshotTable& changes, const FileTime& end_time
   return linked_files.VisitSnapshots(std::bind_front(&SnapshotTable::PutSnapshot, &observed));
 }
 
-// Calls `visit` unless the command of `announcement` has started too long after `start_time`.
+// Returns the entry of an announcement at kTimePath. Its size is CommandStart::uptime, its inode
+// the key of that boot, and its modification time the end of the commit.
+Snapshot DescribeTimes(FileSystem& file_system, const CommandStart& start) {
+  return {.size = static_cast<uint64_t>(start.uptime.count()),
+          .modification_time = ToFileTime(file_system.GetTime()),
+          .change_time = ToFileTime(start.time),
+          .inode = ReadUptime(file_system).boot_key};
+}
+
+// True if the command that has announced `times` started at most `max_delay` after `start`.
+bool HasStartedWithin(FileSystem& file_system, const Snapshot& times, const CommandStart& start,
+                      Duration max_delay) {
+  if (times.inode == ReadUptime(file_system).boot_key) {
+    return Duration(static_cast<int64_t>(times.size)) <= start.uptime + max_delay;
+  }
+  // The other command may have read the clock after it was set back.
+  const FileSystem::Time stepped_time(start.uptime + ReadClockOffset(file_system));
+  return FromFileTime(times.change_time) <= std::min(start.time, stepped_time) + max_delay;
+}
+
+// Calls `visit` unless the command of `announcement` has started too long after `start`.
 Result<> VisitAdoptableCommit(
-    const Announcement& announcement, FileSystem::Time start_time,
+    FileSystem& file_system, const Announcement& announcement, const CommandStart& start,
     const std::function<Result<>(const SnapshotTable& changes, const FileTime& end_time)>& visit) {
   // The commit may have failed before or while it wrote the announcement.
   SnapshotTable changes;
   ASSIGN_OR_RETURN(const std::optional<Snapshot> times, changes.Decode(announcement.content)
                                                             ? changes.FindSnapshot(kTimePath)
                                                             : std::nullopt);
-  return times && FromFileTime(times->change_time) <= start_time + announcement.max_start_delay
+  return times && HasStartedWithin(file_system, *times, start, announcement.max_start_delay)
              ? visit(changes, times->modification_time)
              : Result<>();
 }
@@ -179,7 +201,7 @@ Result<> ReadAnnouncements(const TransactionDirectory& transaction, const std::s
 
 Result<> AnnounceCommit(const Destination& destination, const TransactionDirectory& transaction,
                         const Manifest& manifest, const CommitPlan& plan,
-                        FileSystem::Time start_time) {
+                        const CommandStart& start) {
   std::optional<SnapshotTable> changes;
   const auto list_changes = [&]() -> Result<> {
     if (changes) {
@@ -188,9 +210,7 @@ Result<> AnnounceCommit(const Destination& destination, const TransactionDirecto
     SnapshotTable table;
     const SnapshotTable::Visitor add = std::bind_front(&SnapshotTable::PutSnapshot, &table);
     RETURN_IF_ERROR(
-        add(std::string(kTimePath),
-            Snapshot{.modification_time = ToFileTime(destination.options.file_system.GetTime()),
-                     .change_time = ToFileTime(start_time)}));
+        add(std::string(kTimePath), DescribeTimes(destination.options.file_system, start)));
     RETURN_IF_ERROR(plan.linked_files.VisitSnapshots(add));
     RETURN_IF_ERROR(VisitChanges(destination, transaction, manifest, plan, add));
     changes = std::move(table);
@@ -288,14 +308,15 @@ bool PredecessorList::CloseInboxes() {
 
 Result<> PredecessorList::BackdateObservation(Destination& destination,
                                               const TransactionDirectory& transaction,
-                                              FileSystem::Time start_time,
-                                              Duration clock_lead) const {
+                                              const CommandStart& start,
+                                              const std::vector<Duration>& clock_leads) const {
+  FileSystem& file_system = destination.options.file_system;
   ASSIGN_OR_RETURN(const std::string home_path, destination.home->ResolvePath());
   Announcements announcements;
   RETURN_IF_ERROR(ReadAnnouncements(transaction, home_path, announcements));
   // A commit that cannot be read only remains a conflict.
   static_cast<void>(destination.options.retention
-                        ? ReadHistories(destination, transaction.GetId(), start_time, announcements)
+                        ? ReadHistories(destination, transaction.GetId(), start.time, announcements)
                         : Result<>());
   for (const auto& [id, predecessor] : predecessors_) {
     if (const auto found = announcements.find(id); found != announcements.end()) {
@@ -310,12 +331,15 @@ Result<> PredecessorList::BackdateObservation(Destination& destination,
   // Each commit can have displaced another link of one file.
   for (const auto& [id, announcement] : std::views::reverse(announcements)) {
     RETURN_IF_ERROR(VisitAdoptableCommit(
-        announcement, start_time, [&](const SnapshotTable& changes, const FileTime& end_time) {
-          return AdoptLinkedFiles(changes, ToFileTime(FromFileTime(end_time) + clock_lead),
+        file_system, announcement, start,
+        [&](const SnapshotTable& changes, const FileTime& end_time) {
+          return AdoptLinkedFiles(changes, ToFileTime(FromFileTime(end_time) + clock_leads.front()),
                                   destination.observed);
         }));
   }
-  RETURN_IF_ERROR(destination.DistrustChangesSince(start_time, clock_lead));
+  for (const Duration clock_lead : clock_leads) {
+    RETURN_IF_ERROR(destination.DistrustChangesSince(start.time, clock_lead));
+  }
   const auto adopt = [&](const std::string& path, const Snapshot& snapshot) {
     return GetRelativePath(path, kTimePath)
                ? Result<>()
@@ -324,7 +348,7 @@ Result<> PredecessorList::BackdateObservation(Destination& destination,
   };
   for (const auto& [id, announcement] : announcements) {
     RETURN_IF_ERROR(VisitAdoptableCommit(
-        announcement, start_time,
+        file_system, announcement, start,
         [&, &old_home_path = announcement.home_path](const SnapshotTable& changes,
                                                      const FileTime&) {
           return VisitInOtherHome(changes, old_home_path, home_path, destination.name, adopt);

@@ -14,11 +14,18 @@ namespace vantage::transfer {
 // In a transaction's directory: its announcement, for the transactions that it could not tell.
 inline constexpr const char* kChangesName = "changes";
 
-// Announces what `transaction` has changed, and the `start_time` of its command: to the later
+// A command started no later than this.
+struct CommandStart {
+  FileSystem::Time time;
+  // As FileSystem::GetUptime(). It orders the commands of one boot even if the clock is set.
+  Duration uptime{};
+};
+
+// Announces what `transaction` has changed, and the `start` of its command: to the later
 // transactions that overlap `destination`, and in kChangesName.
 Result<> AnnounceCommit(const Destination& destination, const TransactionDirectory& transaction,
                         const Manifest& manifest, const CommitPlan& plan,
-                        FileSystem::Time start_time);
+                        const CommandStart& start);
 
 class PredecessorList {
  public:
@@ -28,11 +35,13 @@ class PredecessorList {
   // Call it when the wait ends. Returns true if it has deleted a directory.
   bool CloseInboxes();
 
-  // Makes the observation that of `start_time`, the start of this command. It then adds the
+  // Makes the observation that of the `start` of this command. It then adds the
   // announced changes of the commands that started before, and of the awaited ones that started
-  // just after it. `clock_lead` is as for Destination::DistrustChangesSince().
+  // just after it. `clock_leads` are as for Destination::DistrustChangesSince(): first the present
+  // one, then those from before the clock was set.
   Result<> BackdateObservation(Destination& destination, const TransactionDirectory& transaction,
-                               FileSystem::Time start_time, Duration clock_lead) const;
+                               const CommandStart& start,
+                               const std::vector<Duration>& clock_leads) const;
 
  private:
   struct Predecessor {

@@ -23,6 +23,24 @@ namespace {
 // The kernel's limit for one path.
 constexpr int kMaxSymlinkCount = 40;
 
+std::filesystem::path GetStorageRecordPath(const ShareConfig& share, const Config& config) {
+  return config.state_directory / "share-storage" / share.name;
+}
+
+// Fails with kConflict if the file is damaged.
+Result<TracedFile> ReadStorageRecord(const std::filesystem::path& path) {
+  if (IsMissingPath(path)) {
+    return TracedFile();
+  }
+  ASSIGN_OR_RETURN(TracedFile file, ReadTracedFile(path, kMaxPathSize));
+  if (!file.has_trailer || file.content.size() != sizeof(uint64_t)) {
+    return MakeError(ErrorCode::kConflict,
+                     "{} is damaged, so mirrors see new storage after each start; move it away",
+                     QuoteText(path.generic_string(), kMaxPathSize));
+  }
+  return file;
+}
+
 // `root_path` is that of the share without symlinks.
 Result<std::vector<OfferedMirror>> ListOfferedMirrors(const Config& config, const Directory& root,
                                                       const std::string& root_path,
@@ -66,17 +84,17 @@ std::vector<std::filesystem::path> ListOtherMountRecords(const ShareConfig& shar
 
 // Returns the unmounted paths as in ShareLayout, of which it needs the mirrors.
 Result<MountComparison> CheckAndRecordMounts(const ShareConfig& share, const Config& config,
-                                             const std::string& root_path,
-                                             const ShareLayout& layout, RootUse use) {
+                                             const std::string& root_path, const ShareRoot& root,
+                                             RootUse use) {
   const std::filesystem::path record_path =
       config.state_directory / kShareMountsDirectoryName / share.name;
   Result<MountComparison> comparison = CompareMounts(
       record_path, root_path, root_path,
       [&](const std::string& mount_point) {
         // A mirror fills a new disk before that is offered.
-        return layout.IsMirrored(GetRelativePath(mount_point, root_path).value_or(""));
+        return root.layout.IsMirrored(GetRelativePath(mount_point, root_path).value_or(""));
       },
-      use == RootUse::kProbe ? RecordAccess::kRead : RecordAccess::kUpdate);
+      use == RootUse::kProbe ? RecordAccess::kRead : RecordAccess::kUpdate, root.directory.get());
   if (!comparison && use == RootUse::kRequest) {
     // A member must not learn this node's paths.
     spdlog::warn("share {}: {}", QuoteText(share.name), comparison.error().message);
@@ -185,8 +203,12 @@ Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config) {
   static const uint64_t kNonce = GetNativeFileSystem().DrawRandom();
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
-  const std::filesystem::path path = config.state_directory / "share-storage" / share.name;
-  Result<TracedFile> file = IsMissingPath(path) ? TracedFile() : ReadTracedFile(path, kMaxPathSize);
+  const std::filesystem::path path = GetStorageRecordPath(share, config);
+  Result<TracedFile> file = ReadStorageRecord(path);
+  // The health names the file, which stays as it is.
+  if (!file && file.error().code == ErrorCode::kConflict) {
+    return ComputeFingerprint(EncodeFields(kNonce)) | 1;
+  }
   if (!file) {
     // A member must not learn this node's paths.
     spdlog::warn("share {}: {}", QuoteText(share.name), file.error().message);
@@ -199,6 +221,10 @@ Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config) {
     static_cast<void>(WriteTracedFile(path, file->content));
   }
   return ComputeFingerprint(file->content) | 1;
+}
+
+Result<> CheckStorageRecord(const ShareConfig& share, const Config& config) {
+  return ReadStorageRecord(GetStorageRecordPath(share, config)).map([](const TracedFile&) {});
 }
 
 Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
@@ -227,7 +253,7 @@ Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
   ASSIGN_OR_RETURN(root.layout.mirrors,
                    ListOfferedMirrors(config, *root.directory, root_path, inspector));
   ASSIGN_OR_RETURN(MountComparison comparison,
-                   CheckAndRecordMounts(share, config, root_path, root.layout, use));
+                   CheckAndRecordMounts(share, config, root_path, root, use));
   // The check applies to the opened directory only if that is on the mount that it has judged.
   RETURN_IF_ERROR(check_root_path());
   MountPoints& mount_points = comparison.listing.mount_points;

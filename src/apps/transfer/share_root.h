@@ -48,7 +48,10 @@ Result<ShareRoot> OpenShareRoot(const ShareConfig& share, const Config& config,
 
 // Returns a random number other than zero that changes if this node's `state_dir` is lost or
 // restored from a backup. The share may then have lost files that nobody has deleted. No property
-// of its directory can rule that out, because a disk image reproduces them all.
+// of its directory can rule that out, because a disk image reproduces them all. While its file is
+// damaged, the result changes with each start.
 Result<uint64_t> LoadStorageId(const ShareConfig& share, const Config& config);
+// Fails if that file is unreadable or damaged. Errors name local paths.
+Result<> CheckStorageRecord(const ShareConfig& share, const Config& config);
 
 }  // namespace vantage::transfer

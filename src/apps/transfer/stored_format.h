@@ -85,6 +85,8 @@ struct TransactionRecord {
   std::optional<uint16_t> history_depth;
   // No directory that it has displaced has a reserved name in it, so a search can skip them.
   bool displaces_no_transaction = false;
+  // The instant of `time`.
+  UptimeReading uptime;
 
   static Result<TransactionRecord> Decode(ByteView content);
   Bytes Encode() const;

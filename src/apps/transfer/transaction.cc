@@ -8,6 +8,7 @@
 #include "transfer/file_operations.h"
 #include "transfer/history.h"
 #include "transfer/predecessor.h"
+#include "transfer/record_age.h"
 #include "transfer/result_macros.h"
 #include "transfer/staging_area.h"
 #include "transfer/validator.h"
@@ -96,10 +97,12 @@ class FileTransaction final : public Transaction {
     // A later report only serves to reveal a delay of the first one. The margin keeps a fast clock
     // of the command from moving the start while that hashes its source or waits.
     const FileSystem::Time time = file_system_.GetTime();
-    first_age_time_ = first_age_time_.value_or(time);
+    const Duration uptime = file_system_.GetUptime();
+    first_age_uptime_ = first_age_uptime_.value_or(uptime);
     const Duration margin =
-        std::clamp<Duration>((time - *first_age_time_) / 1000, 0s, kMaxDriftMargin);
-    start_time_ = std::min(start_time_, time - age + margin);
+        std::clamp<Duration>((uptime - *first_age_uptime_) / 1000, 0s, kMaxDriftMargin);
+    start_ = {std::min(start_.time, time - age + margin),
+              std::min(start_.uptime, uptime - age + margin)};
   }
   void ObserveOpenFiles(const std::function<bool()>& may_continue) override {
     const ActivityObserver observer([this] { ReportProgress(); });
@@ -304,10 +307,22 @@ class FileTransaction final : public Transaction {
     if (options_.precondition != Precondition::kUnchanged || IsRecovering()) {
       return {};
     }
-    RETURN_IF_ERROR(predecessors_.BackdateObservation(destination_, *directory_, start_time_,
-                                                      MeasureClockLead()));
+    std::vector<Duration> clock_leads;
+    if (options_.registry != nullptr) {
+      clock_leads =
+          options_.registry->GetClockOffsets().ListClockLeads(clock_offset_, start_.uptime);
+    }
+    clock_leads.insert(clock_leads.begin(), MeasureClockLead());
+    RETURN_IF_ERROR(
+        predecessors_.BackdateObservation(destination_, *directory_, start_, clock_leads));
     is_backdated_ = true;
     return {};
+  }
+
+  void RecordClockOffset() const {
+    if (options_.registry != nullptr) {
+      options_.registry->GetClockOffsets().RecordOffset(file_system_);
+    }
   }
 
   // A file server's clock sets the change times. One that lags or rounds down only hides changes.
@@ -525,7 +540,10 @@ class FileTransaction final : public Transaction {
     const TransactionRecord old_record = directory_->GetRecord();
     TransactionRecord record = old_record;
     record.state = TransactionState::kApplying;
-    record.time = IsRecovering() && plan.changes.empty() ? record.time : file_system_.GetTime();
+    if (!IsRecovering() || !plan.changes.empty()) {
+      record.time = file_system_.GetTime();
+      record.uptime = ReadUptime(file_system_);
+    }
     record.displaces_no_transaction =
         plan.displaced_homes.empty() && (!IsRecovering() || record.displaces_no_transaction);
     record.marked_directories = record.staged_directories;
@@ -542,6 +560,7 @@ class FileTransaction final : public Transaction {
     Result<> result = committer.ActivateMarkers()
                           .and_then([&] { return directory_->WriteRecord(record); })
                           .and_then([&] { return committer.ApplyChanges(plan.displaced); });
+    RecordClockOffset();
     if (result ||
         (committer.RevertChanges() && directory_->WriteRecord(old_record) &&
          committer.DeactivateMarkers()) ||
@@ -606,7 +625,7 @@ class FileTransaction final : public Transaction {
       }
     }
     RETURN_IF_ERROR(ApplyAttributes(destination_, *manifest_, plan));
-    static_cast<void>(AnnounceCommit(destination_, *directory_, *manifest_, plan, start_time_));
+    static_cast<void>(AnnounceCommit(destination_, *directory_, *manifest_, plan, start_));
     record.state = TransactionState::kCommitted;
     record.summary = plan.summary;
     RETURN_IF_ERROR(options_.retention ? FinishUpload(record) : FinishDownload(record));
@@ -667,10 +686,10 @@ class FileTransaction final : public Transaction {
   std::string id_;
   bool is_resumed_ = false;
   bool is_observed_ = false;
-  // The command started no later.
-  FileSystem::Time start_time_ = file_system_.GetTime();
+  CommandStart start_{file_system_.GetTime(), file_system_.GetUptime()};
+  const Duration clock_offset_ = ReadClockOffset(file_system_);
   // When ReportCommandAge() was first called.
-  std::optional<FileSystem::Time> first_age_time_;
+  std::optional<Duration> first_age_uptime_;
   bool is_backdated_ = false;
   PredecessorList predecessors_;
   // The digest of kObservedName in `directory_`, if it is known.

@@ -155,8 +155,8 @@ Result<Bytes> TransactionDirectory::LoadFile(const Directory& parent, const std:
   return unsaved != unsaved_files_.end() ? unsaved->second : Bytes();
 }
 
-// The available size is only a hint, because it omits reserved blocks and some FUSE file systems
-// report none.
+// The available size and inodes are only hints, because they omit reserved ones, and some FUSE file
+// systems report none.
 Result<> TransactionDirectory::CheckSpaceToRetain(uint64_t entry_size) const {
   constexpr uint64_t kBlockSize = 4096;
   // For the record, the history and the directories that grow.
@@ -169,14 +169,28 @@ Result<> TransactionDirectory::CheckSpaceToRetain(uint64_t entry_size) const {
     }
   }
   const uint64_t size = entry_size + (kBlockSize * (kFixedBlockCount + directories.size()));
-  if (directory_->GetAvailableSize().value_or(0) >= size) {
+  const auto run_probe = [&](const std::function<Result<>()>& create) -> Result<> {
+    RETURN_IF_ERROR(RemoveTree(*directory_, kProbeName));
+    const Result<> status = create();
+    const Result<> removal = RemoveTree(*directory_, kProbeName);
+    return status ? removal : status;
+  };
+  if (directory_->GetAvailableSize().value_or(0) < size) {
+    RETURN_IF_ERROR(run_probe(
+        [&] { return CreateFile(*directory_, kProbeName, Bytes(size), /*is_synced=*/true); }));
+  }
+  const uint64_t inode_count = kFixedBlockCount + directories.size();
+  if (directory_->GetAvailableInodeCount().value_or(inode_count) >= inode_count) {
     return {};
   }
-  const auto remove = [&] { return RemoveEntry(*directory_, kProbeName, /*is_directory=*/false); };
-  return remove()
-      .and_then(
-          [&] { return CreateFile(*directory_, kProbeName, Bytes(size), /*is_synced=*/true); })
-      .and_then(remove);
+  return run_probe([&]() -> Result<> {
+    ASSIGN_OR_RETURN(const DirectoryPointer probe,
+                     CreateDirectory(*directory_, kProbeName, kOwnerBits));
+    for (uint64_t index = 1; index < inode_count; ++index) {
+      RETURN_IF_ERROR(probe->OpenFile(std::to_string(index), OpenMode::kCreate));
+    }
+    return {};
+  });
 }
 
 Result<> TransactionDirectory::ReadRecord() {
@@ -212,8 +226,10 @@ Result<std::string> TransactionDirectory::GetLockScope() const {
 
 // Another machine or FUSE mount does not see the lock, so there only the progress counts.
 Result<bool> TransactionDirectory::Lock() {
-  ASSIGN_OR_RETURN(const std::string lock_scope, GetLockScope());
-  ASSIGN_OR_RETURN(const bool is_locked, directory_->TryLock());
+  ASSIGN_OR_RETURN(const std::optional<std::string> lock_scope, AllowMissing(GetLockScope()));
+  // A file server cannot inspect a directory that its owner has just removed. The caller's next
+  // listing omits it.
+  ASSIGN_OR_RETURN(const bool is_locked, lock_scope ? directory_->TryLock() : false);
   RETURN_IF_ERROR(is_locked ? ReadRecord() : Result<>());
   has_exclusive_lock_ = is_locked && (record_.lock_scope == lock_scope || !HasRecord());
   return has_exclusive_lock_ || (is_locked && IsStalled(kProgressTimeout));

@@ -41,17 +41,18 @@ size_t InferHistoryDepth(std::span<const std::string_view> location_names,
 PathMapping ComputeMapping(const TransactionDirectory& transaction, const std::string& location) {
   std::vector<std::string_view> share_names = SplitPath(location);
   std::vector<std::string_view> record_names = SplitPath(transaction.GetRecord().home_path);
+  std::optional<uint16_t> history_depth;
   if (transaction.IsInHistory()) {
-    record_names.resize(
-        std::min<size_t>(record_names.size(), transaction.GetRecord().history_depth.value_or(
-                                                  InferHistoryDepth(share_names, record_names))));
+    history_depth = transaction.GetRecord().history_depth.value_or(
+        InferHistoryDepth(share_names, record_names));
+    record_names.resize(std::min<size_t>(record_names.size(), *history_depth));
   }
   while (!share_names.empty() && !record_names.empty() &&
          share_names.back() == record_names.back()) {
     share_names.pop_back();
     record_names.pop_back();
   }
-  return {JoinNames(share_names), JoinNames(record_names)};
+  return {JoinNames(share_names), JoinNames(record_names), history_depth};
 }
 
 // Searches the share, or a displaced tree whose paths `mapping` translates.

@@ -21,6 +21,8 @@ struct PathMapping {
 
   std::string share_prefix;
   std::string record_prefix;
+  // For a transaction in a history: TransactionRecord::history_depth, or its inferred value.
+  std::optional<uint16_t> history_depth;
 };
 
 using TransactionVisitor =

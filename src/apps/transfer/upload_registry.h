@@ -13,11 +13,13 @@
 
 #include "base/units.h"
 #include "file_system/file_system.h"
+#include "transfer/clock_offsets.h"
 
 namespace vantage::transfer {
 
-// What the running uploads of one process know of each other without the disk. It only saves work:
-// the locks and records on the disk give every guarantee, and cover other processes too.
+// What the running uploads of one process know of each other without the disk. Unless the clock is
+// set, it only saves work: the locks and records on the disk give every guarantee, and cover other
+// processes too.
 class UploadRegistry {
  public:
   // Its destruction ends what the call has begun. The registry must outlive it.
@@ -38,6 +40,8 @@ class UploadRegistry {
   // Admits the uploads to `home` in order, and kMaxTurnCount at a time, so that no more of them
   // poll its lock or have a stage in it. Reports activity while it waits.
   Handle WaitForTurn(const FileStatus& home);
+
+  ClockOffsetLog& GetClockOffsets() { return clock_offsets_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -61,6 +65,7 @@ class UploadRegistry {
   void GrantTurns(TurnQueue& queue) const;
 
   const Duration turn_timeout_;
+  ClockOffsetLog clock_offsets_;
   mutable std::shared_mutex names_mutex_;
   // A retry can open an upload whose stalled thread still has it.
   std::multimap<std::string, std::string> destination_names_;

@@ -190,6 +190,8 @@ class Directory : public FileHandle {
   virtual std::string DescribeInheritance() const = 0;
   // Fails if the file system reports no size.
   virtual Result<uint64_t> GetAvailableSize() const = 0;
+  // Returns nothing if the file system reports no limit.
+  virtual std::optional<uint64_t> GetAvailableInodeCount() const { return std::nullopt; }
   // True if it is known that the mount or its file system is read-only.
   virtual bool IsReadOnly() const { return false; }
   // Fails if it is known that this process cannot open entries here or, with `includes_writing`,

@@ -492,6 +492,13 @@ class PosixDirectory final : public PosixHandle<Directory> {
     }
   }
 
+  std::optional<uint64_t> GetAvailableInodeCount() const override {
+    struct statfs status{};
+    return fstatfs(GetDescriptor(), &status) == 0 && status.f_files != 0
+               ? std::optional<uint64_t>(status.f_ffree)
+               : std::nullopt;
+  }
+
   Result<uint64_t> GetAvailableSize() const override {
     struct statfs status{};
     return CheckCall(fstatfs(GetDescriptor(), &status) == 0, "inspect", *this)
