@@ -16,10 +16,12 @@ The same test took an `any:` home from build 3 back to 2 in 4 of 4 runs, and in 
 The state now carries the time of its fetch, and an `any:` mirror refuses older files that were scanned before that. This compares two clocks: if the fetching one is ahead, the origin's next scan can be refused too. So the time counts for only 5 min.
 The exact rule, a scan time that the origin reserves for each snapshot that it sends, was not built.
 
-## Not fixed
+## Not fixed by this
 
 - **T10** remains after those 5 min, if the fetching clock is behind, and for a rollback whose files are older than those that it replaces.
 - **T11**, also in 0.3.0. `ForwardPublication` gives any content of an office's copy the scan time of its record.
 - **T12**, also in 0.3.0. The clock is synced before an announcement, but the share is not.
+
+Later changes fixed [T10](mirror_unscanned_states.md), which removed the fetch time and the added nanosecond, [T11](bug_copy_restored_in_place.md), [T12](bug_power_loss_undid_a_publication.md) and [the full Btrfs disk](bug_exit_on_a_full_copy_on_write_disk.md).
 
 **Tests.** `test_mirror_unrecorded_states.py` and `PublicationOrderTest`.

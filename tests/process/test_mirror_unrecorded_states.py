@@ -8,13 +8,16 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from cluster import wait_until
-from disks import create_ext4_disk, fill_disk, mount_image, requires_loop_devices
-from shares import add_share, update_share, write_texts
+from disks import (create_disk, create_ext4_disk, fill_disk, mount_after_power_loss,
+                   mount_directory, mount_image, mount_tmpfs, requires_loop_devices)
+from shares import add_share, read_texts, requires_root, update_share, write_texts
 from test_mirror_order import Studio
-from test_mirrors import publish_build, set_mirror, wait_for_state, wait_for_texts
+from test_mirrors import get_mirror, publish_build, set_mirror, wait_for_state, wait_for_texts
+from tracing import requires_strace
 
 
 @pytest.fixture
@@ -39,14 +42,18 @@ def rewrite_continuously(path: Path) -> Iterator[None]:
         writer.join()
 
 
+def move_state_to_disk(node: Any, disk: Path) -> None:
+    subprocess.run(["cp", "-a", node.state_directory, disk / "state"], check=True)
+    node.state_directory.rename(disk.with_name("old-state"))
+    node.state_directory.symlink_to(disk / "state")
+
+
 @requires_loop_devices
 @pytest.mark.parametrize("has_hard_link", [False, True], ids=["overwrite", "retry"])
 def test_full_state_disk_and_restart_are_no_restore(studio, tmp_path, has_hard_link):
     london = studio.london
     with create_ext4_disk(tmp_path) as disk:
-        subprocess.run(["cp", "-a", london.state_directory, disk / "state"], check=True)
-        london.state_directory.rename(tmp_path / "old-state")
-        london.state_directory.symlink_to(disk / "state")
+        move_state_to_disk(london, disk)
         source = write_texts(studio.share / "latest", {"a": "1"})
         set_mirror(studio.home, studio.copy, delete=True)
         studio.cluster.start()
@@ -66,6 +73,56 @@ def test_full_state_disk_and_restart_are_no_restore(studio, tmp_path, has_hard_l
         london.start()
         studio.wait_for_build("3")
         london.stop()
+
+
+@requires_loop_devices
+def test_exit_on_a_full_copy_on_write_disk_is_no_restore(studio, tmp_path):
+    london = studio.london
+    with create_disk(tmp_path, "btrfs", "130M") as disk:
+        move_state_to_disk(london, disk)
+        source = write_texts(studio.share / "latest", {"a": "1"})
+        set_mirror(studio.home, studio.copy, delete=True)
+        studio.cluster.start()
+        studio.wait_for_build("1")
+        # Each commit of a transaction frees a few blocks.
+        for _ in range(3):
+            fill_disk(disk / "filler")
+            subprocess.run(["sync", "-f", disk], check=True)
+        write_texts(source, {"b": "2"})
+        wait_for_texts(studio.copy, {"a": "1", "b": "2"})
+        london.stop(signal.SIGKILL)
+        (disk / "filler").unlink()
+        subprocess.run(["sync", "-f", disk], check=True)
+        (source / "b").unlink()
+        write_texts(source, {"a": "3"})
+        london.start()
+        studio.wait_for_build("3")
+        london.stop()
+
+
+@requires_root
+def test_exit_without_a_writable_state_disk_is_no_restore(studio):
+    source = write_texts(studio.share / "latest", {"a": "1"})
+    set_mirror(studio.home, studio.copy, delete=True)
+    studio.cluster.start()
+    studio.wait_for_build("1")
+    directory = studio.london.state_directory / "share-publications"
+    with mount_directory(["mount", "--bind", "--read-only", directory], directory):
+        write_texts(source, {"b": "2"})
+        wait_for_texts(studio.copy, {"a": "1", "b": "2"})
+        wait_for_state(studio.home, "current")
+        studio.london.stop()
+    (source / "b").unlink()
+    write_texts(source, {"a": "3"})
+    studio.london.start()
+    wait_until(lambda: "has been restored" in get_mirror(studio.home)["problem"]
+               or not (studio.copy / "b").exists(), "the mirror has tried london")
+    if (studio.copy / "b").exists():
+        # The bound of the known issue: the copy stays whole, and the option ends the refusal.
+        assert read_texts(studio.copy) == {"a": "1", "b": "2"}
+        set_mirror(studio.home, studio.copy, delete=True, allow_empty_source=True)
+        studio.wait_for_build("3")
+        pytest.xfail("known issue T14")
 
 
 def test_restart_after_two_unscanned_fetches_in_a_chain_is_no_restore(studio):
@@ -97,9 +154,7 @@ def test_restart_after_two_unscanned_fetches_in_a_chain_is_no_restore(studio):
     studio.wait_for_build("2")
 
 
-@pytest.mark.parametrize("write_order", [
-    "23",
-    pytest.param("32", marks=pytest.mark.xfail(raises=AssertionError, reason="known issue T10"))])
+@pytest.mark.parametrize("write_order", ["23", "32"])
 def test_unscanned_upload_with_old_times_is_not_rolled_back(studio, tmp_path, write_order):
     london, paris, tokyo = studio.london, studio.paris, studio.tokyo
     studio.mirror_at_paris("")
@@ -134,7 +189,6 @@ def test_unscanned_upload_with_old_times_is_not_rolled_back(studio, tmp_path, wr
     studio.expect_refusal("3", "tokyo lags")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known issue T11")
 def test_copy_restored_in_place_at_an_office_rolls_no_mirror_back(studio):
     studio.mirror_at_paris()
     studio.cluster.start()
@@ -152,7 +206,6 @@ def test_copy_restored_in_place_at_an_office_rolls_no_mirror_back(studio):
 
 
 @requires_loop_devices
-@pytest.mark.xfail(raises=AssertionError, reason="known issue T12")
 def test_power_loss_of_the_publisher_rolls_no_mirror_back(studio, tmp_path):
     with create_ext4_disk(tmp_path) as disk:
         (disk / "share").mkdir()
@@ -172,3 +225,69 @@ def test_power_loss_of_the_publisher_rolls_no_mirror_back(studio, tmp_path):
         time.sleep(10)
         studio.london.stop()
     assert (studio.copy / "a").read_text() == "2"
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("disk_path, source_path", [("", "latest"), ("1", "")],
+                         ids=["symlink", "inner_disk"])
+def test_each_disk_of_a_source_is_synced(studio, tmp_path, disk_path, source_path):
+    """Only the disk at `disk_path` in the share loses power."""
+    with create_ext4_disk(tmp_path) as disk, contextlib.ExitStack() as mounts:
+        (disk / "data").mkdir()
+        mounts.enter_context(mount_directory(["mount", "--bind", disk / "data"],
+                                             studio.share / disk_path))
+        if not disk_path:
+            mounts.enter_context(mount_tmpfs(studio.share / "1", "1M"))
+        set_mirror(studio.home, studio.copy, f"london:builds/{source_path}")
+        publish_build(studio.share, "1", {"a": "1"})
+        studio.cluster.start()
+        wait_for_state(studio.home, "current")
+        with mount_after_power_loss(disk) as recovered:
+            assert (recovered / "data/a").read_text() == "1" if disk_path else (
+                recovered / "data/latest").is_symlink()
+
+
+@requires_loop_devices
+def test_state_that_is_fetched_ahead_of_its_scan_is_synced(studio, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        source = write_texts(disk / "share/latest", {"a": "1"})
+        studio.london.config["share"][0]["path"] = str(disk / "share")
+        set_mirror(studio.home, studio.copy, delete=True)
+        studio.cluster.start()
+        studio.wait_for_build("1")
+        with rewrite_continuously(source / "build.tmp"):
+            time.sleep(1)
+            write_texts(source, {"a": "2"})
+            write_texts(studio.copy, {"stray": "1"})
+            wait_until(lambda: (studio.copy / "a").read_text() == "2", "the home has build 2")
+            studio.london.stop(signal.SIGKILL)
+        with mount_after_power_loss(disk) as recovered:
+            assert (recovered / "share/latest/a").read_text() == "2"
+
+
+def make_slow_sync_wrapper(delay_s: int) -> list[str]:
+    return ["strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--output=/dev/null",
+            "--trace=syncfs", f"--inject=syncfs:delay_enter={delay_s}s"]
+
+
+@requires_strace
+def test_file_that_is_rewritten_during_each_sync_fails_no_update(office, home, tmp_path):
+    source = write_texts(add_share(office, tmp_path / "share") / "latest", {"a": "1"})
+    copy = set_mirror(home, tmp_path / "copy")
+    office.start(make_slow_sync_wrapper(1))
+    home.start()
+    wait_for_state(home, "current")
+    with rewrite_continuously(source / "build.tmp"):
+        time.sleep(1)
+        write_texts(copy, {"a": "edited"})
+        wait_until((copy / "build.tmp").exists, "the copy has build.tmp")
+
+
+@requires_strace
+def test_long_sync_is_no_stall(office, home, tmp_path):
+    texts = publish_build(add_share(office, tmp_path / "share"), "1", {"a": "1"})
+    copy = set_mirror(home, tmp_path / "copy")
+    office.start(make_slow_sync_wrapper(20))
+    home.start()
+    wait_for_texts(copy, texts)
+    assert "has stalled" not in home.read_log()

@@ -201,7 +201,8 @@ class Daemon {
             spdlog::warn("downloads cannot use peers: {}", status.error().message);
           }
           share_server_ = std::make_unique<transfer::ShareServer>(config_, transfer_log_,
-                                                                  peer_service_->GetPublisher());
+                                                                  peer_service_->GetPublisher(),
+                                                                  mirrors_.GetSequencerFactory());
           mirrors_.Reconfigure(config_);
           AddTransferControlCommands(*local_api_, *node_, *transfer_log_, mirrors_);
         });

@@ -168,6 +168,13 @@ std::optional<Sha256Digest> LocalCopy::ComputeMetadataDigest() const {
   return record ? std::optional(record->metadata_digest) : std::nullopt;
 }
 
+const Publication* LocalCopy::FindPublication(const PublicationRecord& record) const {
+  const bool is_unchanged =
+      !record.update || (record.update->old_metadata_digest &&
+                         record.update->old_metadata_digest == ComputeMetadataDigest());
+  return record.publication && is_unchanged ? &*record.publication : nullptr;
+}
+
 bool LocalCopy::MayMatch(const SourceIdentity& identity) const {
   const Result<Record> stored = LoadRecord();
   return stored && InspectCopy(identity).map(&Record::metadata_digest) == stored->metadata_digest;
@@ -196,7 +203,7 @@ void LocalCopy::StoreEntries(const Version& version, const Manifest& manifest) c
                         }));
 }
 
-Result<SnapshotTable> LocalCopy::LoadEntries(const Version& version) {
+std::optional<SnapshotTable> LocalCopy::LoadCommittedEntries(const Version& version) const {
   const Bytes content =
       ReadBoundedFile(GetMirrorRecordPath(mirror_, state_directory_, kEntriesSuffix),
                       kMaxEntriesFileSize)
@@ -205,6 +212,13 @@ Result<SnapshotTable> LocalCopy::LoadEntries(const Version& version) {
   if (SnapshotTable table;
       reader.ReadArray<sizeof(Version)>() == version && table.Decode(reader.ReadRemaining())) {
     return table;
+  }
+  return std::nullopt;
+}
+
+Result<SnapshotTable> LocalCopy::LoadEntries(const Version& version) {
+  if (std::optional<SnapshotTable> table = LoadCommittedEntries(version)) {
+    return *std::move(table);
   }
   if (IsMissingPath(mirror_.path) || IsCopyEmpty(mirror_) == true) {
     return SnapshotTable();

@@ -35,13 +35,17 @@ class LocalCopy {
   Result<DirectoryPointer> PinVolume() const;
   // A digest of the types, sizes, modes and times of the entries. Each commit changes it.
   std::optional<Sha256Digest> ComputeMetadataDigest() const;
+  // Returns that of `record`, unless an unfinished update may have changed the copy.
+  const Publication* FindPublication(const PublicationRecord& record) const;
   // Reads no content, so the copy may still differ.
   bool MayMatch(const SourceIdentity& identity) const;
   bool Matches(const SourceIdentity& identity,
                EmptinessMarkers markers = EmptinessMarkers::kRefuse);
   // Keeps DescribeEntries() of what an update has committed, whatever edits the copy gets later.
   void StoreEntries(const Version& version, const Manifest& manifest) const;
-  // Returns that for `version`, or else the present entries of the copy.
+  // Returns that table, if it is the one of `version`.
+  std::optional<SnapshotTable> LoadCommittedEntries(const Version& version) const;
+  // Returns it, or else the present entries of the copy.
   Result<SnapshotTable> LoadEntries(const Version& version);
   // Returns the version and the times of a copy whose origin is unknown, or nothing if it is empty.
   std::optional<Publication> DescribeContent();

@@ -181,7 +181,8 @@ Result<Publication> Mirror::SelectPublication(const SourceWatch& watch,
   const std::string& node = watch.GetNode();
   const SourceState& state = watch.GetState();
   if (!state.problem.empty()) {
-    return MakeError(ErrorCode::kIo, "{}: {}", node, MaskUnprintable(state.problem));
+    return MakeError(state.is_stale ? ErrorCode::kConflict : ErrorCode::kIo, "{}{}: {}", node,
+                     state.is_stale ? " lags" : "", MaskUnprintable(state.problem));
   }
   ASSIGN_OR_RETURN(Publication next, tracker_.SelectSuccessor(node, *state.publication, queries));
   const SourceStorage storage = state.publication->GetStorage();
@@ -331,9 +332,13 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   TransferOptions options = CreateTransferOptions(node);
   options.deletes_extra_entries = mirror_.deletes_extra_entries;
   options.deletion_guard = deletion_guard;
-  // The order of another version would be unknown, and so would the age of its entries.
+  // Another version has not been compared with other origins, and the age of its entries is
+  // unknown.
   if (mirror_.from.IsAnycast() || tracker_.HasDivergedUpdate()) {
     options.source_version = identity.version;
+  } else {
+    options.announced_version = tracker_.GetAnnouncedVersion(next);
+    options.accept_later_version = std::bind_front(&PublicationTracker::AdvanceUpdate, &tracker_);
   }
   // With any:, a failure lets another office continue.
   options.retry_timeout = mirror_.from.IsAnycast() ? 0s : 1h;
@@ -350,8 +355,12 @@ Result<> Mirror::UpdateCopy(SourceWatch& watch, const Publication& next) {
   superseded_count_ += !result && is_superseded ? 1 : 0;
   const Result<> status = result.and_then([&](const TransferResult& transferred) -> Result<> {
     const Result<> failures = CheckFailures(transferred.summary);
-    // The source can have changed since `identity` was sent. Its next state then differs too.
-    const SourceIdentity committed{transferred.version, identity.attribute_digest};
+    // If only the modes have changed since `identity` was sent, the next state differs too.
+    ASSIGN_OR_RETURN(
+        const SourceIdentity committed,
+        transferred.version == identity.version
+            ? identity
+            : SourceIdentity::FromManifest(transferred.version, *transferred.manifest));
     copy_.StoreEntries(transferred.version, transferred.manifest.value());
     RETURN_IF_ERROR(
         tracker_.RecordCommit(committed, transferred.manifest.value(), /*has_failures=*/!failures));

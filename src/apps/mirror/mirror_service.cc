@@ -5,13 +5,16 @@
 
 #include "base/text.h"
 #include "mirror/mirror.h"
+#include "mirror/share_sequencer.h"
 #include "mirror/watch_server.h"
 
 namespace vantage::transfer {
 
 MirrorService::MirrorService(const Config& config, std::shared_ptr<TransferLog> log)
     : log_(std::move(log)),
-      watch_server_(std::make_unique<WatchServer>(config, threads_, registry_)) {}
+      watch_server_(std::make_unique<WatchServer>(config, threads_, registry_)),
+      create_sequencer_(
+          CreateSequencerFactory(watch_server_->GetHistory(), config.state_directory)) {}
 
 MirrorService::~MirrorService() { Stop(0s); }
 

@@ -8,12 +8,11 @@
 #include "config/config.h"
 #include "mirror/mirror_registry.h"
 #include "mirror/thread_group.h"
+#include "transfer/share_server.h"
 
 namespace vantage::transfer {
 
 class Mirror;
-class ServerThread;
-class TransferLog;
 class WatchServer;
 
 // A daemon's mirrors, and its side of other nodes' mirrors. No method waits for a file system.
@@ -29,6 +28,8 @@ class MirrorService {
   void Reconfigure(const Config& config);
   // The thread that serves other nodes' mirrors.
   const ServerThread& GetServerThread() const;
+  // For the daemon's ShareServer.
+  const SequencerFactory& GetSequencerFactory() const { return create_sequencer_; }
   // Fails if the latest Reconfigure() could not start the thread of a mirror. The next one retries.
   const Result<>& GetStartStatus() const { return start_status_; }
   // Returns false if a thread is still blocked after `timeout`.
@@ -45,6 +46,7 @@ class MirrorService {
   const ThreadGroup threads_;
   const std::shared_ptr<MirrorRegistry> registry_ = std::make_shared<MirrorRegistry>();
   const std::unique_ptr<WatchServer> watch_server_;
+  const SequencerFactory create_sequencer_;
   std::vector<std::shared_ptr<Mirror>> mirrors_;
   Result<> start_status_;
 };

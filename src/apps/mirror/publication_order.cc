@@ -85,20 +85,6 @@ bool HasForgotten(const Publication& current, const Publication& offered) {
          offered.discovery_time_ns < current.discovery_time_ns;
 }
 
-// True if `current` is unscanned, and `offered` has older files and was scanned before it existed.
-bool PrecedesUnscannedState(const Publication& current, const Publication& offered,
-                            const OrderContext& context) {
-  const uint64_t fetch_time_ns = current.unscanned_fetch_time_ns;
-  // An upload keeps its modification times, so only the fetch dates it. That time is not from the
-  // origin's clock, and expires so that a wrong clock cannot block the mirror.
-  const bool uses_fetch_time = !context.has_named_source &&
-                               fetch_time_ns <= context.now_ns + kMaxClockError.count() &&
-                               context.now_ns <= fetch_time_ns + kMaxClockError.count();
-  return fetch_time_ns != 0 && offered.change_time_ns < current.change_time_ns &&
-         offered.scan_time_ns <
-             std::max(current.change_time_ns, uses_fetch_time ? fetch_time_ns : 0);
-}
-
 bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
                        const OrderContext& context) {
   const size_t current_count = CountAlternations(current, offered.identity.version);
@@ -112,8 +98,7 @@ bool IsAtLeastAsRecent(const Publication& current, const Publication& offered,
   }
   if (HasSameOrigin(current, offered) && (current.epoch_id != 0 || offered.epoch_id != 0) &&
       (offered.Follows(current) || current.Follows(offered))) {
-    return offered.Follows(current) && !PrecedesUnscannedState(current, offered, context) &&
-           !HasForgotten(current, offered);
+    return offered.Follows(current) && !HasForgotten(current, offered);
   }
   if (context.has_named_source) {
     return !HasSameOrigin(current, offered) || may_be_later;
@@ -171,7 +156,10 @@ std::optional<Publication> ComputeSuccessor(const Publication& current, const Pu
   if (HasSameOrigin(current, offered)) {
     const bool is_later = !current.Follows(offered) &&
                           (offered.Follows(current) || offered.scan_time_ns > current.scan_time_ns);
-    return is_later ? InheritAncestors(offered, current) : current;
+    // A state that was fetched ahead of its scan has the discovery and the changes of an older one.
+    const bool is_described_later =
+        offered.Follows(current) && offered.discovery_time_ns > current.discovery_time_ns;
+    return is_later || is_described_later ? InheritAncestors(offered, current) : current;
   }
   // That origin may have yet to get the build that was rolled back.
   if (!context.has_named_source && IsRollback(current) && !IsRollback(offered)) {

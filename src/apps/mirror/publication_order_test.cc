@@ -114,30 +114,32 @@ TEST(PublicationOrderTest, OfficeVouchesForTheLostStatesUpToItsOwn) {
   EXPECT_FALSE(IsTaken(Publish("london", "1234"), forwarded));
 }
 
-TEST(PublicationOrderTest, UnscannedStateOutranksTheScansBeforeItsLastWrite) {
+TEST(PublicationOrderTest, StateThatWasFetchedAheadOfItsScanIsOrderedByItsScanTimeAlone) {
   Publication current = Publish("london", "12");
-  current.unscanned_fetch_time_ns = 200;
-  current.change_time_ns = 200;
+  current.scan_time_ns = 300;
   Publication offered = Publish("london", "1");
-  offered.scan_time_ns = 150;
-  EXPECT_FALSE(IsTaken(current, offered));
-  offered.scan_time_ns = 250;
-  EXPECT_TRUE(IsTaken(current, offered));
+  for (const uint64_t change_time_ns : {0, 200}) {
+    current.change_time_ns = change_time_ns;
+    for (const OrderContext& context : {OrderContext{.now_ns = 400},
+                                        {.now_ns = 1h / 1ns},
+                                        {.has_named_source = true, .now_ns = 400}}) {
+      offered.scan_time_ns = 250;
+      EXPECT_FALSE(ComputeSuccessor(current, offered, context));
+      offered.scan_time_ns = 350;
+      EXPECT_TRUE(ComputeSuccessor(current, offered, context));
+    }
+  }
 }
 
-TEST(PublicationOrderTest, UnscannedUploadOutranksTheScansBeforeItsFetchUntilThatTimeExpires) {
-  Publication current = Publish("london", "12");
-  current.change_time_ns = 200;
-  current.unscanned_fetch_time_ns = 300;
-  Publication offered = Publish("london", "1");
-  offered.scan_time_ns = 250;
-  EXPECT_FALSE(ComputeSuccessor(current, offered, {.now_ns = 400}));
-  EXPECT_TRUE(ComputeSuccessor(current, offered, {.has_named_source = true, .now_ns = 400}));
-  EXPECT_TRUE(ComputeSuccessor(current, offered, {.now_ns = 6min / 1ns}));
-  offered.scan_time_ns = 350;
-  EXPECT_TRUE(ComputeSuccessor(current, offered, {.now_ns = 400}));
-  current.unscanned_fetch_time_ns = 1h / 1ns;
-  EXPECT_TRUE(ComputeSuccessor(current, offered, {.now_ns = 400}));
+TEST(PublicationOrderTest, RenewalDescribesAStateThatWasFetchedAheadOfItsScan) {
+  Publication scanned = Publish("london", "12");
+  Publication fetched = Publish("london", "1");
+  fetched.identity = scanned.identity;
+  fetched.scan_time_ns = 300;
+  EXPECT_EQ(Follow(fetched, scanned), fetched);
+  scanned.scan_time_ns = 300;
+  EXPECT_EQ(Follow(fetched, scanned), scanned);
+  EXPECT_EQ(Follow(scanned, fetched), scanned);
 }
 
 TEST(PublicationOrderTest, CopyFromBeforeAllListedEpochsTakesOnlyALaterDiscovery) {

@@ -7,6 +7,7 @@
 #include "io/system.h"
 #include "mirror/publication_order.h"
 #include "mirror/restore_check.h"
+#include "transfer/chunk_reader.h"
 #include "transfer/field_codec.h"
 #include "transfer/result_macros.h"
 
@@ -68,13 +69,19 @@ Result<Publication> PublicationTracker::SelectSuccessor(const std::string& node,
                                                         const Queries& queries) {
   const Version& version = offered.identity.version;
   offered_versions_[node] = version;
+  is_ahead_of_offer_ = false;
   const Publication* current = record_.GetUpperBound();
   if (current == nullptr) {
     return offered;
   }
-  if (overtaken_update_ && overtaken_update_->identity == offered.identity &&
-      overtaken_update_->Follows(offered) && offered.Follows(*overtaken_update_)) {
-    return *overtaken_update_;
+  if (overtaken_update_ && offered.identity != current->identity &&
+      offered.epoch_id == current->epoch_id && offered.Follows(*overtaken_update_) &&
+      !offered.Follows(*current)) {
+    if (std::optional<Publication> successor = ComputeSuccessor(
+            *overtaken_update_, offered, {.has_named_source = true, .now_ns = ReadWallClockNs()})) {
+      is_ahead_of_offer_ = true;
+      return *std::move(successor);
+    }
   }
   const bool is_forwarded_by_origin = node == current->origin_node && node != offered.origin_node;
   // Release 0.3.0 took an office for the origin of a part of its mirror, and followed its changes.
@@ -186,7 +193,6 @@ void PublicationTracker::StoreContactTime() {
 }
 
 Result<> PublicationTracker::BeginUpdate(const Publication& next) {
-  update_start_time_ns_ = ReadWallClockNs();
   // An earlier update that has changed the copy has left it without a known publication.
   if (record_.update) {
     return StoreRecord({source_path_, record_.update->publication,
@@ -194,6 +200,24 @@ Result<> PublicationTracker::BeginUpdate(const Publication& next) {
   }
   return StoreRecord({source_path_, record_.publication,
                       PublicationRecord::Update{next, copy_.ComputeMetadataDigest()}});
+}
+
+Result<> PublicationTracker::AdvanceUpdate(const Header& header) {
+  PublicationRecord record = record_;
+  Publication& later = record.update.value().publication;
+  const std::optional<ScanPosition>& position = header.scan_position;
+  // Another epoch can be that of a restored origin.
+  if (!position || position->epoch_id != later.epoch_id ||
+      position->scan_time_ns < later.scan_time_ns) {
+    return MakeChangedFileError(mirror_.from.ToString());
+  }
+  overtaken_update_ = later;
+  later.scan_time_ns = position->scan_time_ns;
+  if (later.identity.version != header.version) {
+    later.ancestors.push_back(std::exchange(later.identity.version, header.version));
+    later.DropOldestAncestors();
+  }
+  return StoreRecord(record);
 }
 
 Result<> PublicationTracker::RecordCopy(const Publication& next) {
@@ -213,16 +237,8 @@ Result<> PublicationTracker::RecordCommit(const SourceIdentity& identity, const 
     return {};
   }
   Publication committed = record_.update->publication;
-  overtaken_update_.reset();
-  if (identity.version != committed.identity.version && committed.epoch_id != 0) {
-    overtaken_update_ = committed;
-    committed.ancestors.push_back(std::exchange(committed.identity, identity).version);
-    committed.DropOldestAncestors();
-    // An epoch ends 1 ns after its last scan, however many mirrors have fetched ahead of the next.
-    if (committed.unscanned_fetch_time_ns == 0) {
-      committed.unscanned_fetch_time_ns = update_start_time_ns_;
-      ++committed.scan_time_ns;
-    }
+  committed.identity = identity;
+  if (overtaken_update_ && !overtaken_update_->Follows(committed)) {
     RETURN_IF_ERROR(manifest.VisitEntries([&, now_ns = ReadWallClockNs()](const Entry& entry) {
       if (const uint64_t time_ns = ConvertToNs({entry.time_s, entry.time_ns});
           entry.type != EntryType::kDirectory && time_ns <= now_ns) {

@@ -51,11 +51,19 @@ class PublicationTracker {
   // Records `next` if the copy has its identity already.
   Result<> RecordRepetition(const Publication& next);
 
+  // Returns the version that the update may get without a new scan position. It is zero, which no
+  // source has, if the copy is ahead of the last offer.
+  Version GetAnnouncedVersion(const Publication& next) const {
+    return is_ahead_of_offer_ ? Version{} : next.identity.version;
+  }
+  // Makes the version of `header` that of the running update. Fails unless its position is known
+  // to follow the announced one.
+  Result<> AdvanceUpdate(const Header& header);
+
   // True if the last result of SelectSuccessor() has needed a check of its entries.
   bool HasDivergedUpdate() const { return has_diverged_update_; }
 
   // Ends an update that has committed `identity`. With `has_failures`, it may have changed nothing.
-  // The version is later than the update's if the source has changed since it announced that.
   Result<> RecordCommit(const SourceIdentity& identity, const Manifest& manifest,
                         bool has_failures);
   // Forgets an update that has not changed the copy. Otherwise an office that fails while it sends
@@ -84,12 +92,12 @@ class PublicationTracker {
   const std::string source_path_ = JoinPath(mirror_.from.share, NormalizePath(mirror_.from.path));
   PublicationRecord record_;
   bool has_diverged_update_ = false;
+  bool is_ahead_of_offer_ = false;
   // As OrderContext::origin_contact_time_ns, and as its file has it.
-  uint64_t update_start_time_ns_ = ReadWallClockNs();
   uint64_t contact_time_ns_ = 0;
   uint64_t stored_contact_time_ns_ = 0;
-  // That of an update which has got a later version. Its node announces it until the next scan,
-  // without lagging.
+  // That of an update which has got a later version. Until its next scan, the node announces it or
+  // a successor, without lagging.
   std::optional<Publication> overtaken_update_;
   // By node.
   std::map<std::string, Version> offered_versions_;

@@ -3,9 +3,7 @@
 #include "transfer/result_macros.h"
 
 namespace vantage::transfer {
-namespace {
 
-// A directory differs only by its entries.
 std::optional<Snapshot> DescribeEntry(const Entry& entry, bool has_mode) {
   if (entry.type == EntryType::kFile) {
     return Snapshot{.digest = entry.digest,
@@ -16,8 +14,6 @@ std::optional<Snapshot> DescribeEntry(const Entry& entry, bool has_mode) {
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 Result<SnapshotTable> DescribeEntries(const Manifest& manifest, bool has_modes) {
   SnapshotTable table;

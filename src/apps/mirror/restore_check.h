@@ -5,7 +5,10 @@
 
 namespace vantage::transfer {
 
-// Returns the type and digest of each file and symlink, and with `has_modes` the files' modes.
+// Returns the type and digest of a file or symlink, and with `has_mode` a file's mode. A directory
+// differs only by its entries.
+std::optional<Snapshot> DescribeEntry(const Entry& entry, bool has_mode);
+// Returns that for each entry.
 Result<SnapshotTable> DescribeEntries(const Manifest& manifest, bool has_modes);
 
 // Returns the path of an entry in which `source`, the manifest of `offered`, differs from `copy`, a

@@ -30,15 +30,49 @@ struct StoredState {
   }
 };
 
+Result<DirectoryPointer> OpenParentDirectory(const std::filesystem::path& path) {
+  const std::string parent_path = path.parent_path().string();
+  return GetNativeFileSystem()
+      .OpenRoot(parent_path, parent_path, Confinement::kNone)
+      .and_then([](const DirectoryPointer& root) { return root->OpenDirectory(""); });
+}
+
+std::string GetAttributeName(const std::filesystem::path& path) {
+  return "vantage.clock." + path.filename().string();
+}
+
+// Btrfs can store an extended attribute when it has no block for data. That of the directory has a
+// fingerprint of the file at `path`, so the next successful write of the file makes it obsolete.
+Result<> WriteStateAttribute(const std::filesystem::path& path, ByteView content) {
+  ASSIGN_OR_RETURN(const TracedFile file, ReadTracedFile(path, kMaxPublicationFileSize));
+  ASSIGN_OR_RETURN(const DirectoryPointer directory, OpenParentDirectory(path));
+  Bytes value = EncodeFields(ComputeFingerprint(file.content));
+  ByteWriter(value).WriteBytes(content);
+  if (directory->ReadAttribute(GetAttributeName(path)) == value) {
+    return {};
+  }
+  directory->WriteAttribute(GetAttributeName(path), value);
+  return directory->Sync();
+}
+
+// Returns the state that has replaced the content of `file`, or else that content.
+Bytes ReadLatestState(const std::filesystem::path& path, const TracedFile& file) {
+  const Result<DirectoryPointer> directory = OpenParentDirectory(path);
+  const Bytes value = directory ? (*directory)->ReadAttribute(GetAttributeName(path)) : Bytes();
+  ByteReader reader(value);
+  // A restore into the existing directory would leave the attribute.
+  return file.origin == FileOrigin::kOriginal && !value.empty() &&
+                 reader.ReadU64() == ComputeFingerprint(file.content)
+             ? CopyBytes(reader.ReadRemaining())
+             : file.content;
+}
+
 // Keeps the inode and the trailer of the traced file at `path`. A StoredState fits into one block,
 // so this needs no free space unless the file system copies on write.
 Result<> OverwriteState(const std::filesystem::path& path, Bytes content) {
-  const std::string directory_path = path.parent_path().string();
   ASSIGN_OR_RETURN(const TracedFile traced, ReadTracedFile(path, kMaxPublicationFileSize));
   ASSIGN_OR_RETURN(const Bytes old_content, ReadBoundedFile(path, kMaxPublicationFileSize));
-  ASSIGN_OR_RETURN(
-      const DirectoryPointer directory,
-      GetNativeFileSystem().OpenRoot(directory_path, directory_path, Confinement::kNone));
+  ASSIGN_OR_RETURN(const DirectoryPointer directory, OpenParentDirectory(path));
   ASSIGN_OR_RETURN(const FilePointer file,
                    directory->OpenFile(path.filename().string(), OpenMode::kReadWrite));
   ASSIGN_OR_RETURN(const FileStatus status, file->GetStatus());
@@ -58,17 +92,13 @@ ScanClock::ScanClock(std::filesystem::path path)
     : path_(std::move(path)), epoch_id_(DrawEpochId()) {
   const bool is_missing = IsMissingPath(path_);
   const TracedFile file = ReadTracedFile(path_, kMaxPublicationFileSize).value_or(TracedFile());
-  ByteReader reader(file.content);
+  const Bytes content = ReadLatestState(path_, file);
+  ByteReader reader(content);
   reader.ReadU8();
   const auto stored = ReadFields<StoredState>(reader);
-  const bool is_intact = file.content == stored.Encode();
+  const bool is_intact = content == stored.Encode();
   if (is_intact) {
-    // A mirror records what it has fetched ahead of a scan just after the last scan time.
-    Epoch last = stored.epoch;
-    if (last.last_scan_time_ns != 0 && file.origin == FileOrigin::kOriginal) {
-      ++last.last_scan_time_ns;
-    }
-    earlier_epochs_ = MergeEpochs(stored.earlier_epochs, {last});
+    earlier_epochs_ = MergeEpochs(stored.earlier_epochs, {stored.epoch});
     restore_time_ns_ = stored.restore_time_ns;
   }
   if (!is_intact || file.origin != FileOrigin::kOriginal) {
@@ -81,12 +111,12 @@ uint64_t ScanClock::ReserveTime(uint64_t wall_time_ns, Instant now) {
   const std::lock_guard lock(mutex_);
   const Duration lead = std::chrono::nanoseconds(wall_time_ns) - now.time_since_epoch();
   if (lead > std::exchange(wall_clock_lead_, lead).value_or(lead) + kMinClockStep) {
-    const Epoch ended{std::exchange(epoch_id_, DrawEpochId()), ++reserved_time_ns_};
+    const Epoch ended{std::exchange(epoch_id_, DrawEpochId()), reserved_time_ns_};
     earlier_epochs_ = MergeEpochs(std::move(earlier_epochs_), {ended});
     own_epochs_ = MergeEpochs(std::move(own_epochs_), {ended});
     StoreState();
   }
-  return reserved_time_ns_ = std::max(reserved_time_ns_ + 2, wall_time_ns);
+  return reserved_time_ns_ = std::max(reserved_time_ns_ + 1, wall_time_ns);
 }
 
 void ScanClock::SetScanTime(uint64_t time_ns, Publication& publication) const {
@@ -127,7 +157,10 @@ void ScanClock::StoreState() {
       StoredState{earlier_epochs_, {epoch_id_, committed_time_ns_}, restore_time_ns_}.Encode();
   const Result<> status = WriteTracedFile(path_, content);
   const bool has_failed = !status && !OverwriteState(path_, content);
-  // Mirrors still get the publications. Unless a retry succeeds, they take a restart for a restore.
+  if (has_failed) {
+    static_cast<void>(WriteStateAttribute(path_, content));
+  }
+  // Mirrors still get the publications. If no write succeeds, they take a restart for a restore.
   if (!std::exchange(has_store_failed_, has_failed) && has_failed) {
     spdlog::warn("cannot record a scan time: {}", status.error().message);
   }

@@ -5,6 +5,8 @@
 #include "file_system/native_file_system.h"
 #include "io/system.h"
 #include "mirror/local_copy.h"
+#include "mirror/offered_copy.h"
+#include "mirror/source_sync.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/field_codec.h"
 #include "transfer/interruptible_sleep.h"
@@ -24,6 +26,10 @@ constexpr Duration kMaxWalkInterval = 5min;
 constexpr Duration kMaxScanInterval = 1h;
 // A source that keeps changing for this long is scanned anyway, and a failure is then reported.
 constexpr Duration kMaxSettlingTime = 30s;
+
+Result<> CheckStop(const std::stop_token& stop) {
+  return stop.stop_requested() ? MakeError(ErrorCode::kReset, "no mirror is left") : Result<>();
+}
 
 // Returns the ID of a path on `storage_id` that overlaps the copy of `mirror`. It changes whenever
 // an origin of that copy gets new storage, and is verified only if the copy's ID is.
@@ -81,9 +87,12 @@ void SourceScanner::Run(const std::stop_token& stop,
     scanned_digest_.reset();
     change_time_ = change_time_.value_or(start_time);
     // A commit in progress, a write during the scan or a symlink that is being replaced ends soon.
-    const Duration grace = status.error().code == ErrorCode::kOverloaded ? kMaxSettlingTime : 1s;
+    // So does an edit of a copy, but mirrors wait for its repair only if they have a publication.
+    const bool is_transient =
+        status.error().code == ErrorCode::kOverloaded && (!has_reverted_copy_ || state.publication);
+    const Duration grace = is_transient ? kMaxSettlingTime : 1s;
     if (start_time >= *change_time_ + grace) {
-      state = {.problem = status.error().message};
+      state = {.problem = status.error().message, .is_stale = has_reverted_copy_};
       publish(state);
       delay = std::clamp(kWalkIntervalFactor * (ReadMonotonicClock() - start_time), kPollInterval,
                          kMaxSettlingTime);
@@ -97,7 +106,9 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   clock_->RetryFailedStore();
   // An unchanged path catches up with the other publications of its share.
   const uint64_t committed_time_ns = clock_->GetCommittedTime();
-  ASSIGN_OR_RETURN(const Source source, OpenWatchedSource());
+  has_reverted_copy_ = false;
+  ShareRoot root;
+  ASSIGN_OR_RETURN(const Source source, OpenWatchedSource(root));
   ASSIGN_OR_RETURN(const std::string root_stamp, source.GetRoot().GetStatus().map(EncodeStamp));
   const Instant start_time = ReadMonotonicClock();
   if (symlink_time_ns_ != previous_symlink_time_ns || storage_ids_ != previous_storage_ids ||
@@ -110,9 +121,7 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
       start_time < next_walk_time_) {
     return std::nullopt;
   }
-  const auto check_stop = [&]() -> Result<> {
-    return stop.stop_requested() ? MakeError(ErrorCode::kReset, "no mirror is left") : Result<>();
-  };
+  const auto check_stop = std::bind_front(CheckStop, stop);
   const Duration start_cpu_time = ReadThreadCpuTime();
   ASSIGN_OR_RETURN(const Sha256Digest digest, source.ComputeStampDigest(excludes_, check_stop));
   next_walk_time_ =
@@ -120,37 +129,20 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
                             kWalkIntervalFactor * (ReadThreadCpuTime() - start_cpu_time));
   root_stamp_ = root_stamp;
   const bool is_settled = std::exchange(walked_digest_, digest).value_or(digest) == digest;
-  const auto forward_publication = [&]() -> Result<std::optional<Publication>> {
-    const PublicationRecord record = LoadMirrorRecord();
-    ASSIGN_OR_RETURN(Publication forwarded, ForwardPublication(record, *publication_, stop));
-    // The record must not be that of a later commit.
-    if (!source.CheckLocation() || source.ComputeStampDigest(excludes_, check_stop) != digest) {
-      return std::nullopt;
-    }
-    forwarded_record_ = record;
-    return forwarded;
-  };
   if (digest == scanned_digest_) {
     change_time_.reset();
     if (!mirror_ && committed_time_ns > scan_time_ns_) {
       scan_time_ns_ = committed_time_ns;
       return GetOwnPublication();
     }
-    return has_new_record ? forward_publication() : std::nullopt;
+    return has_new_record ? ForwardRecord(source, digest, stop) : std::nullopt;
   }
   change_time_ = change_time_.value_or(start_time);
   if (!is_settled && start_time < *change_time_ + kMaxSettlingTime) {
     return std::nullopt;
   }
-  const uint64_t wall_time_ns = ReadWallClockNs();
-  ScanTimes times{wall_time_ns, clock_->ReserveTime(wall_time_ns, ReadMonotonicClock())};
-  // After a change of the stamps, another scanner may have found another state in between.
-  times.renewal_time_ns =
-      digest == publication_digest_ ? committed_time_ns : times.reserved_time_ns;
-  // After this, a symlink such as `latest` may move while the files are hashed.
-  RETURN_IF_ERROR(source.CheckLocation());
-  const Result<SourceSnapshot> snapshot =
-      source.TakeSnapshot(excludes_, context_->cache, check_stop, [&] { return digest; });
+  ScanTimes times;
+  const Result<SourceSnapshot> snapshot = TakeTimedSnapshot(source, digest, stop, times);
   if (is_settled && HasFileError(snapshot, FileError::kNotFound) &&
       source.ComputeStampDigest(excludes_, check_stop) != digest) {
     // Its writer had only paused.
@@ -159,11 +151,24 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   if (!snapshot) {
     return tl::unexpected(snapshot.error());
   }
-  RETURN_IF_ERROR(RecordScan(source, *snapshot, times, stop));
+  // After a change of the stamps, another scanner may have found another state in between.
+  times.renewal_time_ns =
+      digest == publication_digest_ ? committed_time_ns : times.reserved_time_ns;
+  // A later record needs no new comparison: its update has verified or changed each entry.
+  const Result<bool> is_reverted =
+      HasRevertedCopy(root, request_, snapshot->manifest, config_->state_directory);
+  if (is_settled && is_reverted != false && HasChanged(source, digest, stop)) {
+    return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(has_reverted_copy_, is_reverted);
+  if (has_reverted_copy_) {
+    return MakeRevertedCopyError(request_.share);
+  }
+  RETURN_IF_ERROR(RecordScan(root, source, *snapshot, times, stop));
   publication_digest_ = digest;
   forwarded_record_.reset();
   ASSIGN_OR_RETURN(std::optional<Publication> publication,
-                   mirror_ ? forward_publication() : GetOwnPublication());
+                   mirror_ ? ForwardRecord(source, digest, stop) : GetOwnPublication());
   scanned_digest_ = digest;
   const Instant end_time = ReadMonotonicClock();
   const Duration scan_interval = scan_pacer_.ComputeInterval(end_time - start_time);
@@ -172,8 +177,49 @@ Result<std::optional<Publication>> SourceScanner::Poll(const std::stop_token& st
   return publication;
 }
 
-Result<> SourceScanner::RecordScan(const Source& source, const SourceSnapshot& snapshot,
-                                   const ScanTimes& times, const std::stop_token& stop) {
+bool SourceScanner::HasChanged(const Source& source, const Sha256Digest& digest,
+                               const std::stop_token& stop) const {
+  return !source.CheckLocation() ||
+         source.ComputeStampDigest(excludes_, std::bind_front(CheckStop, stop)) != digest;
+}
+
+Result<SourceSnapshot> SourceScanner::TakeTimedSnapshot(const Source& source,
+                                                        const Sha256Digest& digest,
+                                                        const std::stop_token& stop,
+                                                        ScanTimes& times) {
+  times.wall_time_ns = ReadWallClockNs();
+  times.reserved_time_ns = clock_->ReserveTime(times.wall_time_ns, ReadMonotonicClock());
+  // After this, a symlink such as `latest` may move while the files are hashed.
+  RETURN_IF_ERROR(source.CheckLocation());
+  uint64_t snapshot_time_ns = 0;
+  Result<SourceSnapshot> snapshot =
+      source.TakeSnapshot(excludes_, context_->cache, std::bind_front(CheckStop, stop), [&] {
+        snapshot_time_ns = clock_->ReserveTime(ReadWallClockNs(), ReadMonotonicClock());
+        return digest;
+      });
+  // Entries that have changed since the walk are known to have existed only at the later time.
+  if (snapshot && snapshot->stamp_digest != digest && source.CheckLocation()) {
+    times.reserved_time_ns = snapshot_time_ns;
+  }
+  return snapshot;
+}
+
+Result<std::optional<Publication>> SourceScanner::ForwardRecord(const Source& source,
+                                                                const Sha256Digest& digest,
+                                                                const std::stop_token& stop) {
+  const PublicationRecord record = LoadMirrorRecord();
+  ASSIGN_OR_RETURN(Publication forwarded, ForwardPublication(record, publication_.value(), stop));
+  // The record must not be that of a later commit.
+  if (HasChanged(source, digest, stop)) {
+    return std::nullopt;
+  }
+  forwarded_record_ = record;
+  return forwarded;
+}
+
+Result<> SourceScanner::RecordScan(const ShareRoot& root, const Source& source,
+                                   const SourceSnapshot& snapshot, const ScanTimes& times,
+                                   const std::stop_token& stop) {
   ASSIGN_OR_RETURN(Publication scanned, DescribeSnapshot(source, snapshot, times.wall_time_ns));
   Publication position;
   clock_->SetScanTime(times.reserved_time_ns, position);
@@ -187,6 +233,13 @@ Result<> SourceScanner::RecordScan(const Source& source, const SourceSnapshot& s
   }
   const Publication appended = AppendPublication(publication_, std::move(scanned));
   const bool is_new = std::exchange(publication_, appended) != appended;
+  // If a later scan time exists, mirrors may have got another state since the last sync. The
+  // commit of a copy has synced it.
+  const bool is_reordered =
+      times.renewal_time_ns == times.reserved_time_ns && clock_->GetCommittedTime() > scan_time_ns_;
+  if (!mirror_ && (is_new || is_reordered)) {
+    SyncSource(*root.directory, request_.path, source, snapshot.manifest);
+  }
   if (is_new) {
     context_->history.StoreLatest(request_, appended, stop);
   }
@@ -250,10 +303,9 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
       GetRelativePath(NormalizePath(request_.path), mirror_->path).value_or("");
   const Publication* forwarded = record.GetUpperBound();
   if (record.update && forwarded->identity != local.identity) {
-    const std::optional<Sha256Digest>& old_digest = record.update->old_metadata_digest;
     LocalCopy copy(mirror, config_->state_directory, stop);
-    if (record.publication && old_digest && old_digest == copy.ComputeMetadataDigest()) {
-      forwarded = &*record.publication;
+    if (const Publication* unchanged = copy.FindPublication(record)) {
+      forwarded = unchanged;
     } else if (inner_path.empty() ||
                copy.DescribeContent().value_or(Publication()).identity.version !=
                    forwarded->identity.version) {
@@ -287,7 +339,6 @@ Result<Publication> SourceScanner::ForwardPublication(const PublicationRecord& r
     local.change_time_ns = std::max(local.change_time_ns, forwarded->change_time_ns);
   }
   local.earlier_epochs = forwarded->earlier_epochs;
-  local.unscanned_fetch_time_ns = forwarded->unscanned_fetch_time_ns;
   local.discovery_epoch = forwarded->discovery_epoch;
   local.changes =
       SelectChanges(forwarded->changes, inner_path,
@@ -326,19 +377,14 @@ Result<SourceScanner::StorageIds> SourceScanner::LoadStorageIds(
   return ids;
 }
 
-Result<Source> SourceScanner::OpenWatchedSource() {
+Result<Source> SourceScanner::OpenWatchedSource(ShareRoot& root) {
   const ShareConfig& share =
       *std::ranges::find(config_->shares, request_.share, &ShareConfig::name);
   const auto open_root = [&share, config = config_, context = context_] {
     return OpenShareRoot(share, *config, context->path_inspector);
   };
-  ASSIGN_OR_RETURN(const ShareRoot root, open_root());
-  mirror_.reset();
-  for (const OfferedMirror& mirror : root.layout.mirrors) {
-    if (GetRelativePath(NormalizePath(request_.path), mirror.path)) {
-      mirror_ = mirror;
-    }
-  }
+  ASSIGN_OR_RETURN(root, open_root());
+  mirror_ = FindEnclosingMirror(root.layout, request_.path);
   resolved_path_ =
       ResolveSharePath(*root.directory, request_.path).value_or(NormalizePath(request_.path));
   ASSIGN_OR_RETURN(storage_ids_, mirror_ && mirror_->config.deletes_extra_entries

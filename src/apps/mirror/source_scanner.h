@@ -35,9 +35,10 @@ class SourceScanner {
   void Run(const std::stop_token& stop, const std::function<void(const SourceState&)>& publish);
 
  private:
-  // From the start of a scan.
   struct ScanTimes {
+    // From the start of the scan.
     uint64_t wall_time_ns = 0;
+    // An instant at which the path had the scanned state.
     uint64_t reserved_time_ns = 0;
     // The scan time of an unchanged state.
     uint64_t renewal_time_ns = 0;
@@ -53,17 +54,26 @@ class SourceScanner {
 
   // Returns nothing if the source is unchanged, or is still being written.
   Result<std::optional<Publication>> Poll(const std::stop_token& stop);
-  // Also sets `symlink_time_ns_`, `storage_ids_`, `mirror_` and `resolved_path_`.
-  Result<Source> OpenWatchedSource();
+  // In the next three, `digest` is that of the last walk of `source`.
+  bool HasChanged(const Source& source, const Sha256Digest& digest,
+                  const std::stop_token& stop) const;
+  // Sets `times`, except for ScanTimes::renewal_time_ns.
+  Result<SourceSnapshot> TakeTimedSnapshot(const Source& source, const Sha256Digest& digest,
+                                           const std::stop_token& stop, ScanTimes& times);
+  // Calls ForwardPublication() with the present record. Returns nothing if the copy has changed.
+  Result<std::optional<Publication>> ForwardRecord(const Source& source, const Sha256Digest& digest,
+                                                   const std::stop_token& stop);
+  // Also sets `root`, `symlink_time_ns_`, `storage_ids_`, `mirror_` and `resolved_path_`.
+  Result<Source> OpenWatchedSource(ShareRoot& root);
   // The IDs cover the copies of those `mirrors` that overlap the path.
   Result<StorageIds> LoadStorageIds(const ShareConfig& share,
                                     const std::vector<OfferedMirror>& mirrors) const;
   // Leaves the ancestors and the scan time empty.
   Result<Publication> DescribeSnapshot(const Source& source, const SourceSnapshot& snapshot,
                                        uint64_t wall_time_ns);
-  // Updates `publication_`, the history and the clock.
-  Result<> RecordScan(const Source& source, const SourceSnapshot& snapshot, const ScanTimes& times,
-                      const std::stop_token& stop);
+  // Makes the snapshot durable, and updates `publication_`, the history and the clock.
+  Result<> RecordScan(const ShareRoot& root, const Source& source, const SourceSnapshot& snapshot,
+                      const ScanTimes& times, const std::stop_token& stop);
   // Returns `publication_` as its origin announces it.
   Publication GetOwnPublication() const;
   // That of `mirror_`. It is empty if it cannot be read.
@@ -92,6 +102,8 @@ class SourceScanner {
   // Set if the path is at or below the copy of a mirror.
   std::optional<OfferedMirror> mirror_;
   std::optional<PublicationRecord> forwarded_record_;
+  // The last poll has failed because of HasRevertedCopy().
+  bool has_reverted_copy_ = false;
   // As this node has seen the path, even if that is mirrored. It has no scan time.
   std::optional<Publication> publication_;
   // The stamps at which this scanner last found `publication_`.

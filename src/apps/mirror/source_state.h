@@ -66,9 +66,6 @@ struct Publication {
   std::vector<Epoch> earlier_epochs;
   // Ends with the scan that first found this publication. Zero if that is unknown.
   Epoch discovery_epoch;
-  // Zero, unless a mirror has fetched this state before its origin scanned it, so that the scan
-  // time is too early. Then it is the start of that update, by that mirror's wall clock.
-  uint64_t unscanned_fetch_time_ns = 0;
   ChangeList changes;
   // A restore may have set the modification times up to this.
   uint64_t reset_time_ns = 0;
@@ -114,7 +111,8 @@ struct SourceState {
   std::optional<Publication> publication;
   // Why the source cannot be read.
   std::string problem;
-  // The publication is that of this node's mirror, which is failing.
+  // The publication is that of this node's mirror, which is failing. With a problem, the copy of
+  // such a mirror lacks a part of its last update.
   bool is_stale = false;
 
   static Result<SourceState> Decode(ByteView payload);

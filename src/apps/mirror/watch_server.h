@@ -26,6 +26,7 @@ class WatchServer {
   void Reconfigure(const Config& config);
   // Makes all streams and scanners end. Does not wait.
   void Stop() { thread_.RequestStop(); }
+  std::shared_ptr<PublicationHistory> GetHistory() const { return {context_, &context_->history}; }
   const ServerThread& GetThread() const { return thread_; }
 
  private:

@@ -1,5 +1,6 @@
 #include "transfer/download_server.h"
 
+#include <algorithm>
 #include <atomic>
 
 #include "file_system/activity.h"
@@ -81,22 +82,12 @@ void DownloadServer::AddDownloads(std::vector<AcceptedDownload> downloads) {
     Readers readers = std::exchange(state.waiting_readers, {});
     lock.unlock();
     const Instant start_time = ReadMonotonicClock();
-    std::shared_ptr<const SharedSnapshot> snapshot;
-    const Result<> status = CatchThreadFailure([&] {
-      return RefreshSnapshot(state, readers).map([&](auto value) { snapshot = std::move(value); });
-    });
+    const size_t reader_count = readers.size();
+    const bool has_snapshot = ServeReaders(state, std::move(readers));
     const Duration walk_time = ReadMonotonicClock() - start_time;
-    if (status) {
-      StartReaders(readers, snapshot);
-    } else {
-      for (const std::shared_ptr<Reader>& reader : readers) {
-        reader->Fail(status.error());
-        Schedule(reader);
-      }
-    }
-    const size_t reader_count = std::exchange(readers, {}).size();
     lock.lock();
-    if (status && state.scan_time < start_time && reader_count + state.waiting_readers.size() > 1) {
+    if (has_snapshot && state.scan_time < start_time &&
+        reader_count + state.waiting_readers.size() > 1) {
       lock.unlock();
       std::this_thread::sleep_for(std::min(kWalkPauseFactor * walk_time, kMaxWalkPause));
       lock.lock();
@@ -105,9 +96,45 @@ void DownloadServer::AddDownloads(std::vector<AcceptedDownload> downloads) {
   state.is_scanning = false;
 }
 
+bool DownloadServer::ServeReaders(SourceState& state, Readers readers) {
+  std::shared_ptr<SnapshotSequencer> sequencer;
+  for (const std::shared_ptr<Reader>& reader : readers) {
+    sequencer = sequencer ? sequencer : reader->download->sequencer;
+  }
+  const Result<> status = CatchThreadFailure([&]() -> Result<> {
+    ASSIGN_OR_RETURN(const auto snapshot, RefreshSnapshot(state, readers, sequencer.get()));
+    const Version& version = snapshot->snapshot.header.version;
+    // Only the readers that need a position wait for it.
+    const auto others = std::ranges::stable_partition(readers, [&](const auto& reader) {
+      return reader->download->announced_version.value_or(version) != version;
+    });
+    const Readers ready_readers(others.begin(), others.end());
+    readers.erase(others.begin(), others.end());
+    StartReaders(ready_readers, snapshot);
+    if (readers.empty()) {
+      return {};
+    }
+    const Source source = readers.back()->download->source;
+    std::optional<ActivityObserver> observer(CreateWorkReporter(state, readers));
+    const Manifest& manifest = snapshot->snapshot.manifest;
+    const auto recent_files = std::make_shared<RecentFiles>(ReadRecentFiles(source, manifest));
+    ASSIGN_OR_RETURN(const ScanPosition position, sequencer->CommitPosition(source, manifest));
+    observer.reset();
+    StartReaders(std::exchange(readers, {}), snapshot, position, recent_files);
+    return {};
+  });
+  for (const std::shared_ptr<Reader>& reader : readers) {
+    reader->Fail(status.error());
+    Schedule(reader);
+  }
+  return status.has_value();
+}
+
 // All readers share one wait for the event loop.
 void DownloadServer::StartReaders(const Readers& readers,
-                                  const std::shared_ptr<const SharedSnapshot>& snapshot) {
+                                  const std::shared_ptr<const SharedSnapshot>& snapshot,
+                                  const std::optional<ScanPosition>& position,
+                                  const std::shared_ptr<const RecentFiles>& recent_files) {
   for (const std::shared_ptr<Reader>& reader : readers) {
     reader->early_sender = {};
     reader->snapshot = snapshot;
@@ -119,8 +146,10 @@ void DownloadServer::StartReaders(const Readers& readers,
     if (reader->complete_header) {
       reader->complete_header(header);
     }
+    header.scan_position = position;
     download.messages.QueueMessage(MessageType::kHeader, header.Encode());
     reader->sender.emplace(download.messages, download.source, *snapshot, download.progress);
+    reader->sender->SetRecentFiles(recent_files);
     if (!header.manifest_chunks.empty()) {
       reader->sender->WithholdManifest();
     }
@@ -128,13 +157,8 @@ void DownloadServer::StartReaders(const Readers& readers,
   }
 }
 
-Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(SourceState& state,
-                                                                              Readers& readers) {
-  const Source source = readers.back()->download->source;
-  const ExcludeList excludes = readers.back()->download->excludes;
-  const Instant start_time = ReadMonotonicClock();
-  Instant report_time = start_time;
-  const auto report_work = [&] {
+std::function<void()> DownloadServer::CreateWorkReporter(SourceState& state, Readers& readers) {
+  return [this, &state, &readers, report_time = ReadMonotonicClock()]() mutable {
     if (const Instant now = ReadMonotonicClock(); now >= report_time + kWorkReportInterval) {
       report_time = now;
       std::unique_lock lock(mutex_);
@@ -146,7 +170,20 @@ Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(So
       std::ranges::move(waiting_readers, std::back_inserter(state.waiting_readers));
     }
   };
-  const ActivityObserver observer(report_work);
+}
+
+Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(
+    SourceState& state, Readers& readers, SnapshotSequencer* sequencer) {
+  const Source source = readers.back()->download->source;
+  const ExcludeList excludes = readers.back()->download->excludes;
+  const Instant start_time = ReadMonotonicClock();
+  const std::function<void()> report_work = CreateWorkReporter(state, readers);
+  const ActivityObserver observer(std::ref(report_work));
+  const auto reserve_position = [&] {
+    if (sequencer != nullptr) {
+      sequencer->ReservePosition();
+    }
+  };
   const auto check_readers = [&]() -> Result<> {
     report_work();
     return readers.empty() ? MakeError(ErrorCode::kReset, "every reader has left") : Result<>();
@@ -164,6 +201,8 @@ Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(So
       old != nullptr && old->stamp_digest && start_time < state.scan_time + kMaxSnapshotAge;
   if (!may_reuse_snapshot) {
     send_early_data();
+  } else {
+    reserve_position();
   }
   ASSIGN_OR_RETURN(const Sha256Digest digest, source.ComputeStampDigest(excludes, check_readers));
   if (may_reuse_snapshot && digest == old->stamp_digest) {
@@ -173,7 +212,10 @@ Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(So
   RETURN_IF_ERROR(source.CheckLocation());
   send_early_data();
   ASSIGN_OR_RETURN(SourceSnapshot snapshot,
-                   source.TakeSnapshot(excludes, cache_, check_readers, [&] { return digest; }));
+                   source.TakeSnapshot(excludes, cache_, check_readers, [&] {
+                     reserve_position();
+                     return digest;
+                   }));
   if (old == nullptr || !old->stamp_digest || old->stamp_digest != snapshot.stamp_digest ||
       old->header != snapshot.header) {
     ASSIGN_OR_RETURN(state.snapshot, SharedSnapshot::Create(std::move(snapshot)));

@@ -29,6 +29,17 @@ struct DownloadSource {
   Accept accept;
 };
 
+// Gives a snapshot a position among the publications of its share. One thread at a time uses it.
+class SnapshotSequencer {
+ public:
+  virtual ~SnapshotSequencer() = default;
+
+  // The last call must be at an instant at which the source has the entries of the snapshot.
+  virtual void ReservePosition() = 0;
+  // Returns that position, once neither a restart nor a power loss can undo it.
+  virtual Result<ScanPosition> CommitPosition(const Source& source, const Manifest& manifest) = 0;
+};
+
 // An accepted `get`. Its references must stay valid until `on_end` runs.
 struct AcceptedDownload : DownloadSource {
   MessageStream& messages;
@@ -37,6 +48,9 @@ struct AcceptedDownload : DownloadSource {
   std::function<HeaderCompleter(const std::shared_ptr<const SharedSnapshot>& snapshot)> on_snapshot;
   // Runs once, and closes the stream. An error has been sent.
   std::function<void(const Result<Summary>& result)> on_end;
+  // As in Request. It requires `sequencer`.
+  std::optional<Version> announced_version;
+  std::shared_ptr<SnapshotSequencer> sequencer;
 };
 
 // Serves any number of downloads with one scan at a time for each source, one snapshot for each
@@ -67,9 +81,17 @@ class DownloadServer {
   };
 
   // Returns a snapshot that was current at some instant of this call. Updates `state`.
+  // `sequencer` may be null.
   Result<std::shared_ptr<const SharedSnapshot>> RefreshSnapshot(SourceState& state,
-                                                                Readers& readers);
-  void StartReaders(const Readers& readers, const std::shared_ptr<const SharedSnapshot>& snapshot);
+                                                                Readers& readers,
+                                                                SnapshotSequencer* sequencer);
+  // Starts or fails each of `readers`. Returns true if they have got a snapshot.
+  bool ServeReaders(SourceState& state, Readers readers);
+  void StartReaders(const Readers& readers, const std::shared_ptr<const SharedSnapshot>& snapshot,
+                    const std::optional<ScanPosition>& position = std::nullopt,
+                    const std::shared_ptr<const RecentFiles>& recent_files = nullptr);
+  // Returns a function that calls ReportWork() for `readers` and those of `state`, if that is due.
+  std::function<void()> CreateWorkReporter(SourceState& state, Readers& readers);
   // Tells `readers` that the scan advances, and ends those that have left.
   void ReportWork(Readers& readers);
   // The caller must own `reader`: it is waiting, or its wake count is not zero.

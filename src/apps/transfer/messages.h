@@ -3,6 +3,7 @@
 // The messages of the file transfer protocol. docs/internals/transfer-protocol.md specifies it.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -70,7 +71,7 @@ struct Request {
   // kGet: the commit whose displaced data is the source. kPut: the transaction that it resumes.
   std::string transaction_id;
 
-  // The remaining fields are for kPut.
+  // These fields are for kPut.
   std::string source_name;
   bool is_tree = false;
   bool deletes_extra_entries = false;
@@ -83,6 +84,9 @@ struct Request {
   bool source_has_modes = true;
   // As in Header.
   uint64_t command_age_us = 0;
+
+  // For the kGet of a mirror. The server sends another version only with Header::scan_position.
+  std::optional<Version> announced_version;
 
   static Result<Request> Decode(ByteView payload);
   Bytes Encode() const;
@@ -109,6 +113,14 @@ struct Accept {
   bool operator==(const Accept&) const = default;
 };
 
+// Orders a state among those of its origin, as Publication::epoch_id and scan_time_ns do.
+struct ScanPosition {
+  uint64_t epoch_id = 0;
+  uint64_t scan_time_ns = 0;
+
+  bool operator==(const ScanPosition&) const = default;
+};
+
 // Precedes a manifest.
 struct Header {
   Version version{};
@@ -123,6 +135,8 @@ struct Header {
   uint64_t holder_count = 0;
   // Unless it is empty, the manifest does not follow. A swarm has its messages, in these parts.
   std::vector<Chunk> manifest_chunks;
+  // Set if the version is not the Request::announced_version.
+  std::optional<ScanPosition> scan_position;
 
   static Result<Header> Decode(ByteView payload);
   Bytes Encode() const;

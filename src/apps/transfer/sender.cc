@@ -1,5 +1,7 @@
 #include "transfer/sender.h"
 
+#include <algorithm>
+
 #include "swarm/messages.h"
 #include "transfer/chunk_reader.h"
 #include "transfer/piece_layout.h"
@@ -162,13 +164,25 @@ void Sender::BeginChunks(LocatedSegment located, const Need& need) {
                    std::move(file));
 }
 
+Result<> Sender::ReadPendingFile(uint64_t offset, MutableByteView content) const {
+  if (const std::string& path = pending_->located.path;
+      recent_files_ && recent_files_->contains(path)) {
+    const Bytes& file = recent_files_->at(path);
+    if (offset + content.size() <= file.size()) {
+      std::ranges::copy(ByteView(file).subspan(offset, content.size()), content.begin());
+      return {};
+    }
+  }
+  return pending_->file.and_then(
+      [&](const FilePointer& file) { return ReadExactly(*file, offset, content); });
+}
+
 // The receiver verifies each chunk, so a change of the source since the snapshot is harmless unless
 // it affects a needed one.
 Result<> Sender::QueueChunk(uint64_t offset, const Chunk& chunk) {
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(chunk.size);
   const MutableByteView content(buffer.get(), chunk.size);
-  const Result<> status = pending_->file.and_then(
-      [&](const FilePointer& file) { return ReadExactly(*file, offset, content); });
+  const Result<> status = ReadPendingFile(offset, content);
   if (HasFileError(status, FileError::kNotFound)) {
     return MakeChangedFileError(source_.GetRoot().GetDisplayPath(pending_->located.path));
   }

@@ -5,6 +5,7 @@
 #include "transfer/delta.h"
 #include "transfer/message_stream.h"
 #include "transfer/progress.h"
+#include "transfer/recent_files.h"
 #include "transfer/source.h"
 
 namespace vantage::transfer {
@@ -36,6 +37,10 @@ class Sender {
 
   // Makes the manifest wait for a kManifestRequest. Call it before Advance().
   void WithholdManifest();
+  // Takes the chunks of those files from `files`, which may be null, instead of the source.
+  void SetRecentFiles(std::shared_ptr<const RecentFiles> files) {
+    recent_files_ = std::move(files);
+  }
   // Sends a bounded amount, and never waits for the stream.
   Result<State> Advance();
   // Calls Advance() until the result is kDone.
@@ -58,12 +63,14 @@ class Sender {
   void QueueManifestBatch();
   Result<> HandleNeed(const Message& message);
   void BeginChunks(LocatedSegment located, const Need& need);
+  Result<> ReadPendingFile(uint64_t offset, MutableByteView content) const;
   Result<> QueueChunk(uint64_t offset, const Chunk& chunk);
 
   MessageStream& messages_;
   const Source& source_;
   const SharedSnapshot& shared_;
   Progress& progress_;
+  std::shared_ptr<const RecentFiles> recent_files_;
   size_t batch_index_ = 0;
   bool is_manifest_withheld_ = false;
   std::optional<PendingChunks> pending_;

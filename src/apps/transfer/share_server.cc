@@ -96,9 +96,10 @@ void RefuseStream(client::Stream& stream, const Error& error) {
 }  // namespace
 
 ShareServer::ShareServer(const Config& config, std::shared_ptr<TransferLog> log,
-                         SnapshotPublisher publisher)
+                         SnapshotPublisher publisher, SequencerFactory create_sequencer)
     : log_(std::move(log)),
       publisher_(std::move(publisher)),
+      create_sequencer_(std::move(create_sequencer)),
       max_upload_count_(std::max<size_t>(RaiseDescriptorLimit() / kUploadDescriptorCount, 1)),
       cache_(config.state_directory),
       accept_thread_(config.socket_path, kServiceName, "shares") {
@@ -453,10 +454,13 @@ void ShareServer::ServeDownloads(std::shared_ptr<DownloadBatcher::Batch> batch) 
     const ActivityObserver observer([&] {
       std::ranges::for_each(workers, [](Worker* worker) { worker->messages.ReportWork(); });
     });
-    ASSIGN_OR_RETURN(const DownloadSource source,
-                     OpenDownloadSource(workers.front()->request->request, share));
+    const Request& request = workers.front()->request->request;
+    ASSIGN_OR_RETURN(const DownloadSource source, OpenDownloadSource(request, share));
+    const std::shared_ptr<SnapshotSequencer> sequencer =
+        request.announced_version ? create_sequencer_(request, {share.root, share.layout})
+                                  : nullptr;
     for (Worker* worker : workers) {
-      downloads.push_back(AcceptDownload(*worker, source));
+      downloads.push_back(AcceptDownload(*worker, source, sequencer));
       if (workers.size() < kMinCrowdSize) {
         worker->messages.TryFlush(/*is_complete=*/true);
       }
@@ -476,7 +480,8 @@ void ShareServer::ServeDownloads(std::shared_ptr<DownloadBatcher::Batch> batch) 
   EndThread(*workers.front());
 }
 
-AcceptedDownload ShareServer::AcceptDownload(Worker& worker, const DownloadSource& source) {
+AcceptedDownload ShareServer::AcceptDownload(Worker& worker, const DownloadSource& source,
+                                             std::shared_ptr<SnapshotSequencer> sequencer) {
   worker.messages.QueueMessage(MessageType::kAccept, source.accept.Encode());
   ++worker.user_count;
   const auto publish_snapshot = [this, &worker, source = source.source](const auto& snapshot) {
@@ -486,7 +491,13 @@ AcceptedDownload ShareServer::AcceptDownload(Worker& worker, const DownloadSourc
     worker.Finish(result.and_then(CheckFailures));
     ReleaseWorker(worker);
   };
-  return {source, worker.messages, worker.progress, publish_snapshot, end_download};
+  return {source,
+          worker.messages,
+          worker.progress,
+          publish_snapshot,
+          end_download,
+          worker.request->request.announced_version,
+          std::move(sequencer)};
 }
 
 Result<AuthorizedRequest> AuthorizeRequest(const Config& config, const Request& request,

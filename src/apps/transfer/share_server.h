@@ -37,6 +37,10 @@ struct PublishedSnapshot {
 using SnapshotPublisher =
     std::function<HeaderCompleter(PublishedSnapshot published, const std::string& reader)>;
 
+// Returns the sequencer for the source of `request`. It must not wait.
+using SequencerFactory = std::function<std::shared_ptr<SnapshotSequencer>(const Request& request,
+                                                                          const ShareRoot& root)>;
+
 // Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
 // daemon's local API, so disk I/O and hashing never run on the event loop. One thread reads all
 // requests. Equal downloads then share a thread until the DownloadServer takes them, and any other
@@ -44,7 +48,8 @@ using SnapshotPublisher =
 class ShareServer {
  public:
   // The LocalApiServer must already listen.
-  ShareServer(const Config& config, std::shared_ptr<TransferLog> log, SnapshotPublisher publisher);
+  ShareServer(const Config& config, std::shared_ptr<TransferLog> log, SnapshotPublisher publisher,
+              SequencerFactory create_sequencer);
   // Resets the running transfers and waits for their threads. Destroy the LocalApiServer first.
   ~ShareServer();
 
@@ -127,10 +132,12 @@ class ShareServer {
   // Serves a request other than `get`, logs its result and closes the stream.
   void ServeRequest(Worker& worker);
   void ServeDownloads(std::shared_ptr<DownloadBatcher::Batch> batch);
-  AcceptedDownload AcceptDownload(Worker& worker, const DownloadSource& source);
+  AcceptedDownload AcceptDownload(Worker& worker, const DownloadSource& source,
+                                  std::shared_ptr<SnapshotSequencer> sequencer);
 
   const std::shared_ptr<TransferLog> log_;
   const SnapshotPublisher publisher_;
+  const SequencerFactory create_sequencer_;
   // Of each share.
   const size_t max_upload_count_;
   TransferCache cache_;

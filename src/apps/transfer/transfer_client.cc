@@ -260,7 +260,9 @@ class RetryLoop {
 
 class Download {
  public:
-  explicit Download(Command& command) : command_(command) {}
+  explicit Download(Command& command) : command_(command) {
+    command.request.announced_version = command.options.announced_version;
+  }
 
   Result<> Run() {
     Result<> status = RetryLoop(command_, [this](MessageStream& messages) {
@@ -300,6 +302,10 @@ class Download {
     if (command_.rotation ? !command_.rotation->AcceptVersion(header.version, accept.resolved_path)
                           : header.version != version_.value_or(header.version)) {
       return MakeChangedFileError(DescribeSourcePath(command_.options));
+    }
+    if (const auto announced = std::exchange(command_.request.announced_version, std::nullopt);
+        announced && announced != header.version) {
+      RETURN_IF_ERROR(command_.options.accept_later_version(header));
     }
     // A retry continues this version even if a symlink such as `latest` has moved. Without the
     // version, it would take whatever the old target has by then.

@@ -6,7 +6,7 @@
 #include <stop_token>
 #include <string>
 
-#include "transfer/manifest.h"
+#include "transfer/messages.h"
 #include "transfer/progress.h"
 #include "transfer/remote_path.h"
 #include "transfer/transaction.h"
@@ -35,6 +35,10 @@ struct TransferOptions {
   std::string commit_id;
   // kGet from a named node: the transfer fails if the source has another version.
   std::optional<Version> source_version;
+  // kGet from a named node, without `source_version`: if the source has another version than this,
+  // `accept_later_version` runs before the transfer continues, and may refuse it.
+  std::optional<Version> announced_version;
+  std::function<Result<>(const Header& header)> accept_later_version;
   // The transfer fails after this long without progress.
   Duration retry_timeout = 1h;
   // Limits the bytes that cross the network, from the source and from peers together.

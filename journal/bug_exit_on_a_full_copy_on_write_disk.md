@@ -1,0 +1,19 @@
+# A publisher that exited on a full Btrfs disk blocked its mirrors
+
+**Found by** reading the fix of [a similar bug](bug_unrecorded_scan_times.md), and then reproduced on real processes.
+
+**Symptom.** The publisher's `state_dir` was on a full disk during a publication and until its exit. After the restart, mirrors reported "has been restored", and refused each deletion.
+
+**Cause.** The scan clock's fallback overwrites its file, which needs a free block on Btrfs.
+
+**Fix.** If that fails too, the clock's state goes into an extended attribute of its directory. Btrfs stored it even when no further file of 1,500 bytes could be written.
+The attribute counts only beside the original file whose fingerprint it has, so it hides no restore.
+
+## If the disk accepts no write at all (T14)
+
+The publisher announces build 2 without storing anything, and exits. In one history, its owner then deletes the build. In the other, a snapshot from before build 2 is restored. Both leave the same `state_dir` and the same files.
+A mirror with build 2 must follow in the first and must not in the second. So an implementation has three choices: announce nothing that it cannot store, follow in both, or refuse in both.
+The first stops all publications while the state disk is full, and the second gives a wrong answer. The mirror refuses, says why, and follows a new symlink or `allow_empty_source`.
+The histories differ in the change times of the share's directories, but so does a restore that is followed by any write there.
+
+**Tests.** `test_exit_on_a_full_copy_on_write_disk_is_no_restore`, and for T14 `test_exit_without_a_writable_state_disk_is_no_restore`.
