@@ -36,3 +36,18 @@ path before any train measured it would then never return.
 **Limit.** Trains measure only the first hop, towards the opener. A narrow hop elsewhere still has to earn a penalty.
 
 **Test.** `test_session_stays_on_a_home_relay_that_carries_its_load`.
+
+## The fix kept light requests off their best path for minutes
+
+**Found by** an independent, model-run test on real daemons. A regression since 0.3.0.
+
+**Symptom.** A session had once used a home relay. Later, 10 s of heavy requests moved it from its narrow direct path to an office relay. Four lookups a second then stayed there for over 200 s, at 124 ms instead of 53. Release 0.3.0 returns after 20 to 50 s.
+
+**Cause.** The charge used the peak rate, which decays over minutes, for the rest of the session's life, also against an office.
+
+**Fix.** The peak applies only while the requests take the home. Otherwise the present rate does, so a session that has reached a narrow path under load still returns to the home.
+The table's cases gave identical figures before and after, with four seeds each and also with a direct path of 12 Mbit/s.
+
+**Limit.** If no office is a better choice, a session on a home still stays there until the peak has decayed.
+
+**Test.** `SaturatedRouteTest.EarlierUseOfAHomeRelayDoesNotDelayTheReturn` fails under eight of eight placebos without the fix, and under none with it.

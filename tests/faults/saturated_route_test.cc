@@ -63,6 +63,26 @@ TEST(SaturatedRouteTest, RequestsReturnAfterTheirDemandHasFallen) {
   EXPECT_EQ(harness.FindInteractiveRoute(kClient, kServer), Route());
 }
 
+TEST(SaturatedRouteTest, EarlierUseOfAHomeRelayDoesNotDelayTheReturn) {
+  constexpr NodeIndex kHomeRelay = 2;
+  constexpr NodeIndex kOfficeRelay = 3;
+  FaultHarness harness(std::string(kHeader) + FormatNode("home", 20, 100) +
+                       FormatNode("server", 200, 200) + FormatNode("home-relay", 20, 100) +
+                       FormatNode("relay", 200, 200) + FormatPath("*", "*", 60) +
+                       FormatPath("home-relay", "*", 35) +
+                       FormatPath("home", "server", 40, "rate_mbit = 8\nbuffer_ms = 100"));
+  const auto find_route = [&] { return harness.FindInteractiveRoute(kClient, kServer); };
+  CountFailures(harness, kLookup, 250ms, 10s);
+  harness.CutPath(kClient, kServer, 6s);
+  CountFailures(harness, kLookup, 250ms, 6s);
+  ASSERT_EQ(find_route(), Route{harness.GetSimulator().GetId(kHomeRelay)});
+  CountFailures(harness, kLookup, 250ms, 15s);
+  CountFailures(harness, kLookup, 3300us, 10s);
+  ASSERT_EQ(find_route(), Route{harness.GetSimulator().GetId(kOfficeRelay)});
+  CountFailures(harness, kLookup, 250ms, 90s);
+  EXPECT_EQ(find_route(), Route());
+}
+
 // A penalty of 200 ms against a detour of 6 ms.
 TEST(SaturatedRouteTest, SmallGainDoesNotRiskARelapseAtOnce) {
   FaultHarness harness(std::string(kHeader) + FormatNode("home", 50, 50) +

@@ -148,8 +148,8 @@ void CircuitTable::Update(TrackedCircuit& circuit, const CircuitMetrics& metrics
       get_increase(circuit.interactive_bytes_delivered, metrics.interactive_bytes_delivered);
   const uint64_t interactive_received =
       get_increase(circuit.interactive_bytes_received, metrics.interactive_bytes_received);
-  if (circuit.number == roles_.interactive && circuit.has_home_relay) {
-    ranker_.SetHomeRoute(circuit.route);
+  if (circuit.number == roles_.interactive) {
+    ranker_.SetInteractiveRoute(circuit.route, circuit.has_home_relay);
   }
   if (circuit.number != roles_.mirror) {
     ranker_.RecordInteractiveBytes(interactive_sent + interactive_received);

@@ -159,7 +159,11 @@ Duration RouteCostModel::ComputeSerializationCost(NodeId remote, Bandwidth rate)
 // The load must not move a session from a home to a path that carries even less. Trains are too
 // inexact to move it anywhere else, so the home's cost bounds this one.
 Duration RouteCostModel::ComputeOverloadCost(Bandwidth rate) const {
-  const double utilization = peak_interactive_rate_.GetRate(context_.GetNow()) / rate;
+  // The peak, which lasts for minutes, only offsets its own effect on the home that is in use.
+  const Instant now = context_.GetNow();
+  const double utilization =
+      (is_on_home_route_ ? peak_interactive_rate_.GetRate(now) : interactive_rate_.GetRate(now)) /
+      rate;
   if (!home_route_ || utilization <= kMinQueueingUtilization) {
     return {};
   }
@@ -189,6 +193,13 @@ Duration RouteCostModel::ComputeQueueCost(const Route& route) const {
   }
   return Scale(kQueueWeight * std::max(link->inbound_queue_delay - kNormalQueueDelay, Duration()),
                ComputeNarrowness(link->inbound_bottleneck_bandwidth, kMinAccessRate));
+}
+
+void RouteCostModel::SetInteractiveRoute(const Route& route, bool has_home_relay) {
+  is_on_home_route_ = has_home_relay;
+  if (has_home_relay) {
+    home_route_ = route;
+  }
 }
 
 bool RouteCostModel::RecordInteractiveBytes(uint64_t byte_count) {

@@ -40,8 +40,8 @@ class RouteCostModel {
   void SetAvoidsRelays(bool avoids_relays) { avoids_relays_ = avoids_relays; }
   // Returns true if a cost has risen.
   bool RecordInteractiveBytes(uint64_t byte_count);
-  // The session's requests take `route`, which has a home as relay.
-  void SetHomeRoute(const Route& route) { home_route_ = route; }
+  // The session's requests take `route`.
+  void SetInteractiveRoute(const Route& route, bool has_home_relay);
 
  private:
   std::optional<Duration> FindDirectRtt() const;
@@ -57,8 +57,9 @@ class RouteCostModel {
   NodeId peer_;
   RateMeter interactive_rate_;
   PeakRate peak_interactive_rate_;
-  // The latest such route.
+  // The latest such route that had a home as relay, and whether the requests still take it.
   std::optional<Route> home_route_;
+  bool is_on_home_route_ = false;
   bool avoids_relays_ = false;
 };
 

@@ -74,7 +74,9 @@ class RouteRanker {
   const RouteCostModel& GetCostModel() const { return costs_; }
   // See RouteCostModel.
   void RecordInteractiveBytes(uint64_t byte_count);
-  void SetHomeRoute(const Route& route) { costs_.SetHomeRoute(route); }
+  void SetInteractiveRoute(const Route& route, bool has_home_relay) {
+    costs_.SetInteractiveRoute(route, has_home_relay);
+  }
   void RecordMeasurement(const Route& route, Duration rtt, double loss);
   // A route has failed or got a penalty, so that it leaves its part of a quota to another.
   void HandleFault();
