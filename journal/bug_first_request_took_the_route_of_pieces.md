@@ -21,4 +21,6 @@ later requests were late too, so it does not show that the regression is gone en
   a circuit that its plan does not know yet, because the request overtook that plan by 1 ms in the simulator.
 - **Result:** One run each on real daemons: 0 of 110 late, 0 with symmetric NATs only (19 before), and 1 with four of them (9 before).
 - **Cost:** One more circuit, and one round trip of copies, once per session. The pieces do not take the mirror.
-- **Test:** `ReleaseTest.FirstRequestToASourceTakesTheBestRoute`. Its relay is measured, so it does not cover the unmeasured case.
+- **Test:** `ReleaseTest.FirstRequestToASourceTakesTheBestRoute` passes without the mirror, because its relay is measured. So did 36 variants with other NATs, round trips and numbers of offices.
+  The unmeasured case needs a mesh that has just started. `FirstRequestBetweenReadersIsCopiedToAnUnmeasuredRelay` has that: without the mirror, 5 to 8 of its 8 runs have a late request, under each of eight placebos, and at most 3 with it.
+- **Removed:** A callback for a session's second service, through five classes. The update that the next stream causes already sees that change.

@@ -307,6 +307,27 @@ TEST(ReleaseTest, FirstRequestBetweenReadersTakesTheBestRouteDuringARelease) {
   EXPECT_LT(metrics.labels.at(0).time_ms.p99, 220);
 }
 
+// The mesh has just started, so no report has the origin's link to home-b, and that route ranks
+// behind the measured direct path of 240 ms.
+TEST(ReleaseTest, FirstRequestBetweenReadersIsCopiedToAnUnmeasuredRelay) {
+  const std::string keys = "buffer_ms = 300\nnat = 'port-restricted'\n";
+  int late_run_count = 0;
+  for (int seed = 1; seed <= 8; ++seed) {
+    const Scenario scenario = MakeTestScenario(
+        FormatNode("office", 20, 100, "buffer_ms = 300") +
+            FormatNode("office-far", 20, 100, "buffer_ms = 300\ncount = 8") +
+            FormatNode("home-a", 10, 50, keys + "count = 7") + FormatNode("home-b", 10, 50, keys) +
+            FormatRelease(10) +
+            FormatTraffic("interactive", "home-a*", "home-b",
+                          "rate_per_s = 3\nresponse_bytes = 1000\nstart_s = 2\nstop_s = 3") +
+            FormatPath("*", "*", 240) + FormatPath("*", "office", 50) +
+            FormatPath("home-b", "office-far*", 10),
+        fmt::format("seed = {}\nsettle_s = 0.5\nduration_s = 4", seed));
+    late_run_count += WorkloadRunner(scenario).Run().labels.at(0).time_ms.max > 220 ? 1 : 0;
+  }
+  EXPECT_LE(late_run_count, 3);
+}
+
 // home-holder has the build by 12 s. The office is then too slow to matter.
 class HolderTest : public testing::Test {
  protected:

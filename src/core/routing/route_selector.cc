@@ -34,12 +34,6 @@ void RouteSelector::HandleCircuitUpdate(RoutedSession& session, CircuitNumber /*
   }
 }
 
-void RouteSelector::HandleSecondService(RoutedSession& session) {
-  if (const auto found = Find(session); found != sessions_.end() && found->second.router) {
-    found->second.router->HandleSecondService();
-  }
-}
-
 void RouteSelector::HandleSessionClosed(RoutedSession& session) {
   if (const auto found = Find(session); found != sessions_.end()) {
     sessions_.erase(found);

@@ -17,7 +17,6 @@ class RouteSelector final : public RoutePolicy {
 
   void HandleSessionOpened(RoutedSession& session) override;
   void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) override;
-  void HandleSecondService(RoutedSession& session) override;
   void HandleSessionClosed(RoutedSession& session) override;
   void HandleResponderStall(NodeId opener) override { stall_notifier_.NotifyOpener(opener); }
   void HandleResponderStop(NodeId responder) override { stop_callback_(responder); }

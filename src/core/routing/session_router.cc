@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <utility>
 
 #include "routing/bulk_planner.h"
 #include "routing/comparison/naive_bulk_planner.h"
@@ -56,13 +55,6 @@ SessionRouter::SessionRouter(const RoutingContext& context, RoutedSession& sessi
 }
 
 void SessionRouter::ScheduleUpdate() { timer_.ArmNoLaterThan(context_.GetNow()); }
-
-void SessionRouter::HandleSecondService() {
-  if (ranker_.IsReplaceable()) {
-    has_new_service_ = true;
-    ScheduleUpdate();
-  }
-}
 
 void SessionRouter::ProbeDirectPath() {
   if (const TrackedCircuit* circuit = circuits_.Find({});
@@ -195,12 +187,10 @@ void SessionRouter::TrackReplaceableStreams() {
   // The route was chosen without the origin, which may be the best relay for other streams.
   const bool was_replaceable = ranker_.IsReplaceable();
   ranker_.SetOrigins(std::move(origins));
-  if (std::exchange(has_new_service_, false)) {
-    interactive_.MirrorToBestRelay();
-  }
   if (ranker_.IsReplaceable()) {
     session_.ReportNextStream();
   } else if (was_replaceable) {
+    interactive_.MirrorToBestRelay();
     interactive_.StartConvergence();
     if (!context_.rpc.IsCalling(session_.GetPeer())) {
       interactive_.SelectFirstRoute();

@@ -18,8 +18,6 @@ class SessionRouter {
   // Reconsiders the circuits after the current event.
   void ScheduleUpdate();
   void HandleLinkUp() { interactive_.HandleLinkUp(); }
-  // See RoutePolicy.
-  void HandleSecondService();
   void ProbeDirectPath();
   // The peer has no working circuit, and reached this node through `office`.
   void HandleStallNotice(NodeId office);
@@ -52,8 +50,6 @@ class SessionRouter {
   Instant last_use_time_ = kDistantPast;
   // The last entries for the peer. They stay while their streams may be closing, or be reopened.
   std::vector<ReplaceableStreams::Entry> replaceable_streams_;
-  // Until the next update, if the session was replaceable.
-  bool has_new_service_ = false;
   Instant inspection_end_ = kDistantPast;
   Instant next_probe_time_ = kDistantPast;
   Instant next_dormant_update_time_ = kDistantPast;

@@ -107,11 +107,7 @@ void StreamMultiplexer::AttachUnanswered(Stream& stream, Instant open_time) {
   stream.multiplexer = this;
   ++stream_count_;
   if (!IsInternalService(stream.service) && common_service_ != stream.service) {
-    if (!common_service_) {
-      common_service_ = stream.service;
-    } else if (!std::exchange(*common_service_, {}).empty()) {
-      delegate_.HandleSecondService();
-    }
+    common_service_ = common_service_ ? std::string() : stream.service;
   }
   stream.attempt = std::make_unique<OpenAttempt>();
   stream.attempt->stream = &stream;

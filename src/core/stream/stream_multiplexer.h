@@ -59,9 +59,6 @@ class StreamMultiplexer {
     virtual Result<> AdmitStream() { return {}; }
     // An idle stream has begun to wait. Has the constraints of HandlePriorityReady().
     virtual void HandleIdleEnd() {}
-    // An application has opened a stream to another service than all earlier ones. Has the
-    // constraints of HandlePriorityReady().
-    virtual void HandleSecondService() {}
     // No stream frame may leave before the peer has accepted the session.
     virtual void HoldEarlyData() {}
     // A request is leaving. Called from WriteFrames().

@@ -311,8 +311,6 @@ void OpenerSession::HandleIdleEnd() {
   Session::HandleIdleEnd();
 }
 
-void OpenerSession::HandleSecondService() { context_.policy->HandleSecondService(*this); }
-
 void OpenerSession::QueuePolicyUpdate(const Circuit& circuit) {
   if (std::ranges::find(updated_circuits_, circuit.GetNumber()) == updated_circuits_.end()) {
     updated_circuits_.push_back(circuit.GetNumber());

@@ -53,7 +53,6 @@ class OpenerSession final : public Session, public RoutedSession {
   void HandleFrames(Circuit& circuit, Priority priority, const PacketFrames& frames) override;
   void HandleHealthChange(Circuit& circuit) override;
   void HandleIdleEnd() override;
-  void HandleSecondService() override;
   void HandleSelectionChange() override;
   Instant ProcessTimeouts() override;
   Duration UpdateNewStreams() override;

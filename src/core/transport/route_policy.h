@@ -133,9 +133,6 @@ class RoutePolicy {
   virtual void HandleSessionOpened(RoutedSession& session) = 0;
   // A circuit changed its state, or a probe of it returned.
   virtual void HandleCircuitUpdate(RoutedSession& session, CircuitNumber number) = 0;
-  // RoutedSession::HasOnlyStreamsTo() has become false for every service. The stream that caused
-  // that has sent nothing yet. Runs inside its opening, so it must only schedule work.
-  virtual void HandleSecondService(RoutedSession& session) = 0;
   // `session` is destroyed after this call. A new session to its peer may already have opened.
   virtual void HandleSessionClosed(RoutedSession& session) = 0;
   // `responder` has said in a session that its process is about to exit.
