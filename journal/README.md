@@ -17,7 +17,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Reordering, and loss of whole batches](reordering.md)
 - [Kernel shapers, varying links and Wi-Fi](shapers_and_wireless.md)
 - [Starting behind a shaper](startup_behind_shapers.md)
-- [Stalls of the host](host_stalls.md), and [an office's uplink during them](stall_buffer.md)
+- [Stalls of the host](host_stalls.md), and [a test that counted the standby's turns](bug_batching_test_counted_standby_turns.md), and [an office's uplink during them](stall_buffer.md)
 - [Pulling through the nearest office](nearest_last_hop.md)
 - [Which congestion controller](controller_choice.md)
 - [The comparison controllers](comparison_controllers.md)

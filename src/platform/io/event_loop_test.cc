@@ -4,8 +4,10 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
+#include <map>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -33,14 +35,19 @@ class EventLoopTest : public testing::Test {
     });
   }
 
-  // Returns the number of turns.
+  // Returns the greatest number of turns of one thread. The standby adds its own to those of a loop
+  // that wakes late.
   int RunFor(Duration duration) {
     Timer timer(loop.GetRuntime(), [] {});
     loop.UpdateTime();
     timer.ArmAfter(duration);
-    int turn_count = 0;
-    EXPECT_TRUE(RunLoopUntil(loop, [&] { return ++turn_count > 0 && !timer.IsArmed(); }));
-    return turn_count;
+    std::map<std::thread::id, int> turn_counts;
+    int max_turn_count = 0;
+    EXPECT_TRUE(RunLoopUntil(loop, [&] {
+      max_turn_count = std::max(max_turn_count, ++turn_counts[std::this_thread::get_id()]);
+      return !timer.IsArmed();
+    }));
+    return max_turn_count;
   }
 
   EventLoop loop;
