@@ -201,11 +201,13 @@ def test_equal_question_on_tcp_gets_a_reply_of_a_local_cache(start_office, udp_r
                 time.sleep(0.1)
             if udp_reply in ("truncated", "missing"):
                 upstream.sendall(first_frame)
-            reply = receive_exactly(second, len(second_frame))
-    if udp_reply == "truncated_in_a_loop":
-        assert reply[5] & 0xF == REFUSED
-    else:
-        assert reply == second_frame
+            if udp_reply == "truncated_in_a_loop":
+                # Like dnsmasq, the cache asks its next server only if this connection ends.
+                assert second.recv(1) == b""
+                upstream.sendall(first_frame)
+                assert receive_exactly(first, len(first_frame)) == first_frame
+            else:
+                assert receive_exactly(second, len(second_frame)) == second_frame
 
 
 @pytest.mark.parametrize("host_sources", ["files dns", "dns files"])

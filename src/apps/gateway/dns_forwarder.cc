@@ -59,10 +59,7 @@ struct DnsForwarder::Exchange final : GatewayConnection {
       : GatewayConnection(forwarder.context_),
         query(std::move(initial_query)),
         timer(forwarder.context_.loop.GetRuntime(),
-              [this, &forwarder] {
-                forwarder.FinishExchange(*this,
-                                         protocol != query.protocol ? query.refusal : ByteView());
-              }),
+              [this, &forwarder] { forwarder.HandleTimeout(*this); }),
         retransmission_timer(forwarder.context_.loop.GetRuntime(),
                              [this, &forwarder] { forwarder.SendQuery(*this); }) {}
 
@@ -193,6 +190,18 @@ void DnsForwarder::ShareReply(const Exchange& exchange, ByteView reply) {
       FinishExchange(*other, *copy);
     }
   }
+}
+
+void DnsForwarder::HandleTimeout(Exchange& exchange) {
+  const bool has_changed_protocol = exchange.protocol != exchange.query.protocol;
+  const bool is_truncated = has_changed_protocol && !exchange.socket;
+  // The client may be the cache itself, which has the answer at another server. It passes a refusal
+  // on, but asks that server if the connection ends.
+  if (is_truncated) {
+    exchange.query.reply_callback({});
+  }
+  FinishExchange(exchange,
+                 has_changed_protocol && !is_truncated ? exchange.query.refusal : ByteView());
 }
 
 void DnsForwarder::FinishExchange(Exchange& exchange, ByteView reply) {

@@ -35,7 +35,8 @@ class DnsForwarder {
     Bytes message;
     // The reply if no server can be asked.
     Bytes refusal;
-    // Runs at most once, and not at all if the server is silent.
+    // Runs at most once, and not at all if the server is silent. On TCP, an empty `reply` must end
+    // the connection.
     std::function<void(ByteView reply)> reply_callback;
   };
 
@@ -53,6 +54,7 @@ class DnsForwarder {
   void ReceiveReply(Exchange& exchange);
   // Answers the equal queries on TCP that have continued on UDP because of `exchange`.
   void ShareReply(const Exchange& exchange, ByteView reply);
+  void HandleTimeout(Exchange& exchange);
   // Destroys `exchange`. Sends nothing for an empty `reply`.
   void FinishExchange(Exchange& exchange, ByteView reply);
 

@@ -44,11 +44,13 @@ class DnsServer::Connection final : public GatewayConnection {
       }
     }
 
-    // The stream ends after a reply that does not fit, because the client has stopped reading.
+    // The stream ends for an empty `reply`, and after one that does not fit, because the client has
+    // stopped reading.
     void SendReply(ByteView reply) const {
       const Bytes frame = FrameDnsMessage(reply);
       if (const auto socket = weak_socket.lock();
-          socket && SendBytes(socket->Get(), frame.data(), frame.size()) != std::ssize(frame)) {
+          socket && (reply.empty() ||
+                     SendBytes(socket->Get(), frame.data(), frame.size()) != std::ssize(frame))) {
         ShutdownSend(socket->Get());
       }
     }
