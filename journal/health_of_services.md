@@ -41,4 +41,7 @@ The check commits nothing: an office has confirmed its log, and has links to mos
 ## The test
 
 `test_share_that_fails_requests_is_named_until_its_repair` applies seven faults in turn. For each, a request must fail, the three reports must name the cause, and after the repair the health
-must return and the request succeed. All seven fail on 0.3.0. It is a table of known faults, and no random campaign.
+must return and the request succeed. All seven fail on 0.3.0.
+
+The campaigns' faults ended before the health had to name them. `fault_injection.commands` now ends with a full and a read-only share, and `fault_injection.membership_log` holds full state disks and an office's isolation until the health names them,
+if a request has failed. Seven rounds with three offices made three such checks, and all held.

@@ -69,6 +69,7 @@ CORRECT_HISTORY = {
     "access in an outage": Operation(Kind.GROUP_ACCESS, 2, 3, False, member="farm"),
     "failed removal": Operation(Kind.REMOVE_FROM_GROUP, 4, 5, False, member="farm"),
     "access despite it": Operation(Kind.GROUP_ACCESS, 6, 7, member="farm"),
+    "health": Operation(Kind.READ_HEALTH, 20, 21),
     "recover": Operation(Kind.RECOVER, 20, 21),
 }
 
@@ -119,6 +120,7 @@ def test_full_disk_excuses_no_loss_of_retained_data():
     ("failed policy", {"start_time": 0, "end_time": 1}, "late_policy"),
     ("access in an outage", {"message": "denied"}, "lost_group"),
     ("failed removal", {"succeeded": True}, "removed_access"),
+    ("health", {"succeeded": False}, "health"),
     ("recover", {"succeeded": False}, "recovery")])
 def test_planted_fault_is_found(name, changes, expected_property):
     history = CORRECT_HISTORY | {name: dataclasses.replace(CORRECT_HISTORY[name], **changes)}

@@ -46,6 +46,7 @@ def test_transfers_and_membership_are_correct_under_faults(tmp_path: Path) -> No
                for kind in (Kind.GET, Kind.PUT, Kind.GET_TREE, Kind.GET_BEFORE)) > 20
     assert any(operation.error == "conflict" for operation in operations)
     assert min(success_counts[kind] for kind in (Kind.JOIN, Kind.REVOKE, Kind.ACCESS)) > 3
+    assert success_counts[Kind.READ_HEALTH] == 4
 
 
 @requires_emulator

@@ -9,6 +9,16 @@ from bench.programs import run_checked
 from fault_injection.node_faults import copy_state_directory
 
 
+@contextlib.contextmanager
+def fill_disk(directory: Path) -> Iterator[None]:
+    filler = directory / "filler"
+    with contextlib.suppress(OSError), filler.open("wb", buffering=0) as file:
+        while True:
+            file.write(bytes(1024))
+    yield
+    filler.unlink()
+
+
 class StateDisk:
     """A rollback keeps the files' birth times, so the daemon cannot tell it from a restart."""
 
@@ -37,14 +47,8 @@ class StateDisk:
         shutil.copy(self._snapshot, self._image)
         self._mount_image()
 
-    @contextlib.contextmanager
-    def fill_disk(self) -> Iterator[None]:
-        filler = self._directory / "filler"
-        with contextlib.suppress(OSError), filler.open("wb", buffering=0) as file:
-            while True:
-                file.write(bytes(1024))
-        yield
-        filler.unlink()
+    def fill_disk(self) -> contextlib.AbstractContextManager[None]:
+        return fill_disk(self._directory)
 
     def close(self) -> None:
         self._remove_image()

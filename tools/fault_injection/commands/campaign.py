@@ -12,6 +12,7 @@ from bench.network import EmulatedNetwork
 from bench.scenario import Scenario
 from fault_injection.commands.edited_tree_workload import EditedTreeWorkload
 from fault_injection.commands.fault_rounds import FaultRounds
+from fault_injection.commands.health import ShareHealth
 from fault_injection.commands.history import Kind, Operation
 from fault_injection.commands.membership_workload import MembershipWorkload
 from fault_injection.commands.studio import Studio
@@ -73,6 +74,7 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
         studio = Studio(network, binary)
         transfers, membership = TransferWorkload(studio), MembershipWorkload(studio)
         edited_tree, transactions = EditedTreeWorkload(studio), TransactionWorkload(studio, stack)
+        share_health = ShareHealth(studio, stack)
         studio.mesh.start()
         rounds = FaultRounds(studio, transactions, membership, seed)
         steps: list[Step] = [
@@ -84,4 +86,5 @@ def run_campaign(directory: Path, round_count: int, seed: int, binary: Path) -> 
         with run_users(studio, seed, steps):
             rounds.run_rounds(round_count)
         record_recovery(studio, transfers, edited_tree, transactions, membership)
+        share_health.check_faults()
     return studio.history.operations

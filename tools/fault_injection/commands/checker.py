@@ -12,6 +12,9 @@ from collections.abc import Iterable, Iterator
 from fault_injection.commands.history import Kind, Operation, Violation
 from fault_injection.commands.transaction_checker import check_tree
 
+# The property that a failed operation of each kind violates.
+REQUIRED_SUCCESSES = {Kind.RECOVER: "recovery", Kind.READ_HEALTH: "health"}
+
 
 def check_history(operations: list[Operation]) -> list[Violation]:
     violations = [*check_revocations(operations), *check_tokens(operations),
@@ -21,8 +24,9 @@ def check_history(operations: list[Operation]) -> list[Violation]:
     for group in group_operations(operations, "target").values():
         violations += (check_tree(group) if group[0].kind in (Kind.PUT, Kind.GET_TREE)
                        else check_target(group))
-    return violations + [Violation("recovery", [operation]) for operation in operations
-                         if operation.kind == Kind.RECOVER and not operation.succeeded]
+    return violations + [Violation(REQUIRED_SUCCESSES[operation.kind], [operation])
+                         for operation in operations
+                         if operation.kind in REQUIRED_SUCCESSES and not operation.succeeded]
 
 
 def group_operations(operations: Iterable[Operation], field: str) -> dict[str, list[Operation]]:

@@ -36,6 +36,8 @@ class Kind(enum.StrEnum):
     ACCESS = enum.auto()
     # After faults are repaired, nodes become ready and commands succeed.
     RECOVER = enum.auto()
+    # A node's health names the cause of a failed request, or is "ok" after the repair.
+    READ_HEALTH = enum.auto()
     # A program reads the index of the build that a mirror has.
     READ_MIRROR = enum.auto()
     # A node is down, paused or cut off.

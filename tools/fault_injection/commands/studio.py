@@ -51,6 +51,14 @@ class Studio:
         self.history = History(network.directory / "history.jsonl")
         self.stop_event = threading.Event()
 
+    def mount_share(self, path: Path, size: str, exit_stack: contextlib.ExitStack) -> None:
+        """Give FILE_OFFICE a writable share on a tmpfs, with the name of `path`."""
+        path.mkdir(parents=True)
+        run_checked(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path])
+        exit_stack.callback(run_checked, ["umount", "--lazy", path])
+        self.mesh.add_table(FILE_OFFICE, "[[share]]", name=path.name, path=str(path), allow=["*"],
+                            allow_write=["*"])
+
     def run_command(self, operation: Operation, *arguments: str | Path,
                     config_file: Path | None = None, timeout_s: float = COMMAND_TIMEOUT_S,
                     suspension: tuple[float, float] | None = None) -> str:

@@ -17,7 +17,6 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from bench.programs import run_checked
 from fault_injection.commands.edited_tree_workload import read_files
 from fault_injection.commands.history import Kind, Operation
 from fault_injection.commands.studio import COMMAND_TIMEOUT_S, FILE_OFFICE, Studio
@@ -57,11 +56,7 @@ class TransactionWorkload:
         self._running_puts: dict[Path, Operation] = {}  # By source.
         # By target and path, the latest command that has reported a version.
         self._versions: dict[tuple[str, str], Operation] = {}
-        self._share.mkdir(parents=True)
-        run_checked(["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", self._share])
-        exit_stack.callback(run_checked, ["umount", "--lazy", self._share])
-        studio.mesh.add_table(FILE_OFFICE, "[[share]]", name="uploads", path=str(self._share),
-                              allow=["*"], allow_write=["*"])
+        studio.mount_share(self._share, DISK_SIZE, exit_stack)
 
     def run_random_transfer(self, node: str, user: int, generator: random.Random) -> None:
         """Each `user` of `node` has its own destinations, which keep what earlier gets left."""

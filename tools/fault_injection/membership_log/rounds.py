@@ -9,6 +9,7 @@ import time
 
 from bench.programs import locate_volatile_record
 from fault_injection.commands.fault_rounds import OUTAGES
+from fault_injection.commands.health import require_health
 from fault_injection.commands.membership_workload import MembershipWorkload
 from fault_injection.commands.studio import Studio
 from fault_injection.membership_log.workload import LogWorkload
@@ -24,6 +25,7 @@ LONG_OUTAGE_S = 150
 class LogRounds:
     def __init__(self, studio: Studio, membership: MembershipWorkload, workload: LogWorkload,
                  disks: dict[str, StateDisk], seed: int) -> None:
+        self._studio = studio
         self._membership = membership
         self._workload = workload
         self._disks = disks
@@ -35,7 +37,7 @@ class LogRounds:
         self._repairs = contextlib.ExitStack()
 
     def run_rounds(self, round_count: int) -> None:
-        """The first five rounds are one of each short kind. The sixth may start a long outage."""
+        """The first five rounds are one of each short kind. The next two may be long outages."""
         rounds = [self._hide_entry, self._restart_offices, self._fail_minority, self._fail_offices,
                   self._fill_disks]
         self._require_joins()
@@ -45,6 +47,8 @@ class LogRounds:
             with self._repairs:
                 if index % 20 == 5 and len(self._offices) >= MAX_VOTER_COUNT:
                     self._drop_voter()
+                elif index % 20 == 6:
+                    self._isolate_office()
                 else:
                     (rounds[index] if index < len(rounds) else self._random.choice(rounds))()
             if not self._require_joins():
@@ -101,11 +105,24 @@ class LogRounds:
 
     def _fill_disks(self) -> None:
         """The outage outlasts the interval at which a failed save is replaced."""
-        for office in self._random.sample(self._offices,
-                                          self._random.randint(1, len(self._offices))):
+        offices = self._random.sample(self._offices, self._random.randint(1, len(self._offices)))
+        for office in offices:
             self._faults.count_fault(office, "full_disk")
             self._repairs.enter_context(self._disks[office].fill_disk())
         time.sleep(15)
+        # An office that does not vote may have nothing to write.
+        for office in offices if len(self._offices) <= MAX_VOTER_COUNT else []:
+            self._require_cause(office, "cannot save its state")
+
+    def _require_cause(self, office: str, pattern: str) -> None:
+        """If `office` cannot commit a token, its health must match `pattern`."""
+        if self._membership.create_token(office, use_count=1) is None:
+            require_health(self._studio, office, pattern)
+
+    def _isolate_office(self) -> None:
+        office = self._random.choice(self._offices)
+        self._apply_fault(office, "cut", self._repairs)
+        self._require_cause(office, "cut off|no quorum")
 
     def _restart_offices(self) -> None:
         """Joins must resume. Of four offices one stays down, and one is rolled back."""
