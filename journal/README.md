@@ -136,6 +136,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Telling a missing source from an empty one](absence_is_not_deletion.md)
 - [A record holds only for the storage that it was written for](storage_identity.md), and [a scan judges the handles that it reads](bug_scan_read_a_remounted_disk_as_empty.md)
 - Records of a share: [a forgotten disk](bug_share_forgot_a_disk_without_its_record.md), and [a damaged storage ID](bug_damaged_storage_record_was_replaced.md)
+- A `get` after [a full temporary directory](bug_failed_snapshot_was_reused.md), and [an office that shares only after a stall](bug_get_missed_an_office_that_shared_later.md)
 - Commits [without free inodes](bug_put_without_inodes_changed_the_tree.md), and [beside one that ends on FUSE](bug_waiting_get_inspected_a_removed_directory.md)
 - [What may delete retained data](retention_rules.md)
 - [A version is the root of a Merkle manifest](transfer_manifest.md)

@@ -35,10 +35,9 @@ By reading, the plan that follows the move to peers looks for equal content only
 
 ## Leads that nobody has followed
 
-- **Transfers:** a moved root or retargeted symlink before a delayed `put --delete`; clock steps; inode exhaustion; NFS, Btrfs and Windows. About 550 overlapping transfers
-  with kills had 11 unexplained conflicts, 10 of them on tmpfs, against 4 in 0.3.0. Records of 0.3.0 can map to a wrong path after a share's root has moved.
+- **Transfers:** NFS, Btrfs and Windows. The others were [followed later](#the-leads-on-transfers).
 - **Mirrors:** a home stayed with an office that was outside its `hours`. The periodic queries raised the offices'
-  idle load from 33% to 53% of a core with 256 mirrors, in one noisy run, and are unmeasured beyond that. A lone `get any:` did not move within 25 s to an office that began to share after the stall.
+  idle load from 33% to 53% of a core with 256 mirrors, in one noisy run, and are unmeasured beyond that.
 - **Membership:** clock steps during a restart; concurrent and timed-out joins; an office behind a home that does not relay may never become ready if it has missed a revoked signer's policy.
 - **Streams:** sparse lookups between homes seemed to slow a relayed swarm. Delayed acknowledgments may suppress the restarts of BBR on short paths.
 - **Host names:** a stale hosts file between the daemon's start and its first rewrite; a power loss on XFS. Equal concurrent questions over TCP to a local cache are refused.
@@ -97,8 +96,32 @@ In the second, a separate process waits at most 57 ms while the script reports 1
 Leads:
 
 - 131,000 simultaneous opens to `SERVICE.any` blocked the opener's event loop for 1.5 s. Once in 15 rounds, streams kept failing for 17 s after the offices' starvation had ended.
-- Concurrent `group add` commands reached 73 groups, above the limit of 64. A damaged `share-storage` record is replaced while `doctor` succeeds.
+- Concurrent `group add` commands reached 73 groups, above the limit of 64.
 - A repaired office's adoption has a Unix time as its version, so a command that races it may still report a conflict.
 - A member at 85% of its fair share had 69% of its lookups refused, against 80% before.
-- A conditional `put` once resumed with `outcome_unknown` although no other writer was visible.
 - Not run: the limits of sessions and relay circuits, an office's expiry, and over 48 readers of a stalled origin.
+
+## The leads on transfers
+
+A test of 767d8eb3 followed them, and had seven finds, one of them a regression: [clock steps](bug_clock_step_reordered_transfers.md) (two), [FUSE](bug_waiting_get_inspected_a_removed_directory.md),
+[a moved symlink](bug_delayed_put_followed_a_moved_symlink.md), [inodes](bug_put_without_inodes_changed_the_tree.md), [forgotten disks](bug_share_forgot_a_disk_without_its_record.md)
+and [a full temporary directory](bug_failed_snapshot_was_reused.md). They are fixed, as are the leads on [`share-storage`](bug_damaged_storage_record_was_replaced.md),
+[`any:`](bug_get_missed_an_office_that_shared_later.md) and [records of 0.3.0](bug_history_served_at_wrong_paths.md). Two leads were reproduced, and led to no change:
+
+- **Conflicts on tmpfs** are neither inode reuse nor coarse timestamps. Four writers with a path each had no conflict in 3,302 transfers, of which 776 were killed. On one path, 1,610 puts and 554 gets to ext4
+  had none, and gets to tmpfs had 18 in 532 even without kills. In each, an earlier `get` ended 13 to 34 ms after this one's start. It had left no directory by the time of this one's acceptance, so its commit
+  looked like an edit. On ext4, its syncs outlast that interval. 0.3.0 had none in 1,151, because it overwrote any change of that interval. Looking for earlier gets before the request would narrow the interval, and was not built.
+- **`outcome_unknown` of a lone conditional `put`** showed once in 486 puts under kills of the office. By reading, the kill fell between its last rename and the record of that. Equal content can then be
+  [another put's](transfer_transactions.md), so the answer is true, and the simulation expects it.
+
+Still not followed: on NFS, removing a get's directory may fail with `EBUSY`; on FUSE, replacing an open file leaves an idle marker; without an inode for its record, a commit reports `outcome_unknown` although nothing changed.
+
+A second reader judged these changes of tests since 0.3.0. None is weaker:
+
+| Change | Verdict |
+|---|---|
+| a97721b4, the audit's `--allow-empty-source` | Only the final audit passes it. A planted history with a confirmed put and an empty audit violates both linearizability and retention |
+| `recovery_test.cc` | The moved steps have the same workload, outage and limit. One test is added |
+| `file_state_store_test.cc`, `tracing.py` | A helper is extracted unchanged |
+| `transactions/simulation.cc` | The options follow their new types with equal values. The reports of an age run only for a client with a start time, which no earlier test has |
+| `test_stored_state.py` | A helper takes the release as a parameter. Two tests are added |

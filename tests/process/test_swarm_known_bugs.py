@@ -28,13 +28,9 @@ def file_server(office, tmp_path):
         yield process
 
 
-def test_several_readers_leave_an_office_whose_share_stalls(cluster, office, file_server, tmp_path):
-    paris = cluster.add_node("paris", "office")
-    subprocess.run(["cp", "-a", tmp_path / "export", tmp_path / "paris"], check=True)
-    # The gets begin at london, because paris denies them until the stall.
-    add_share(paris, tmp_path / "paris", allow=["node:london"], allow_write=[])
-    copies = {cluster.add_node(f"reader-{index}"): tmp_path / f"copy-{index}" for index in range(3)}
-    cluster.start()
+@contextlib.contextmanager
+def stall_readers(copies, file_server):
+    """Stalls a `get any:` of each node. Yields a function that waits for their success."""
     wait_until(lambda: all(reader.run("ls", "any:builds", expected_code=None).returncode == 0
                            for reader in copies), "the readers know the share")
     with contextlib.ExitStack() as stack:
@@ -47,11 +43,25 @@ def test_several_readers_leave_an_office_whose_share_stalls(cluster, office, fil
         if any(process.returncode is not None for process in processes):
             pytest.skip("a get has ended before the stall, as on a busy host")
         file_server.send_signal(signal.SIGSTOP)
+
+        def wait_for_readers(timeout_s: float) -> None:
+            deadline = time.monotonic() + timeout_s
+            for process in processes:
+                assert wait_for_success(process, deadline - time.monotonic()), (
+                    f"a get has not succeeded {timeout_s} s after another office allowed it")
+        yield wait_for_readers
+
+
+def test_several_readers_leave_an_office_whose_share_stalls(cluster, office, file_server, tmp_path):
+    paris = cluster.add_node("paris", "office")
+    subprocess.run(["cp", "-a", tmp_path / "export", tmp_path / "paris"], check=True)
+    # The gets begin at london, because paris denies them until the stall.
+    add_share(paris, tmp_path / "paris", allow=["node:london"], allow_write=[])
+    copies = {cluster.add_node(f"reader-{index}"): tmp_path / f"copy-{index}" for index in range(3)}
+    cluster.start()
+    with stall_readers(copies, file_server) as wait_for_readers:
         update_share(paris, allow=["*"])
-        deadline = time.monotonic() + 25
-        for process in processes:
-            assert wait_for_success(process, deadline - time.monotonic()), (
-                "a get has not succeeded 25 s after the stall")
+        wait_for_readers(25)
 
 
 @requires_strace
@@ -71,3 +81,20 @@ def test_reader_uses_peers_after_its_origin_was_late(cluster, office, home, file
             time.sleep(4)
         summary = json.loads(process.communicate(timeout=TIMEOUT)[0])
     assert summary["peer_bytes"] > 0, summary
+
+
+@pytest.mark.parametrize("reader_count", [1, 3])
+def test_readers_leave_for_an_office_that_shares_only_after_the_stall(cluster, file_server,
+                                                                      tmp_path, reader_count):
+    paris = cluster.add_node("paris", "office")
+    subprocess.run(["cp", "-a", tmp_path / "export", tmp_path / "paris"], check=True)
+    copies = {cluster.add_node(f"reader-{index}"): tmp_path / f"copy-{index}"
+              for index in range(reader_count)}
+    cluster.start()
+    with stall_readers(copies, file_server) as wait_for_readers:
+        # By then the readers know of the stall.
+        time.sleep(11)
+        add_share(paris, tmp_path / "paris", allow=["*"], allow_write=[])
+        paris.reload()
+        # Without another office, a stream waits for 30 s, and a swarm for 2 minutes.
+        wait_for_readers(22 if reader_count == 1 else 60)

@@ -8,9 +8,9 @@ import subprocess
 import time
 
 from cluster import TIMEOUT, wait_until
-from disks import mount_directory, requires_loop_devices
-from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, read_texts, update_share,
-                    write_random_file, write_texts)
+from disks import fill_disk, mount_directory, mount_tmpfs, requires_loop_devices
+from shares import (CACHEABLE_AGE_S, LARGE_SIZE, Transfer, add_share, read_texts, requires_root,
+                    update_share, write_random_file, write_texts)
 from sources import move_symlink, start_accepted_get, write_sparse_file
 
 
@@ -120,3 +120,26 @@ def test_hashes_are_not_trusted_after_a_disk_has_lost_a_write(home, share, tmp_p
             assert (share / "art/asset").read_bytes() == paths[1].read_bytes()
     finally:
         subprocess.run(["/sbin/losetup", "--detach", device], check=True)
+
+
+@requires_root
+def test_get_succeeds_once_the_temporary_directory_of_its_origin_has_space(office, home, tmp_path):
+    share = add_share(office, tmp_path / "share")
+    # With these paths, the table of segments exceeds the 8 MB that stay in memory.
+    directory = share.joinpath("game", *["d" * 250] * 7)
+    directory.mkdir(parents=True)
+    for index in range(1500):
+        with (directory / str(index)).open("w") as file:
+            file.write(str(index))
+            file.truncate(200_000)
+    time.sleep(CACHEABLE_AGE_S)
+    with mount_tmpfs(tmp_path / "temporary", "64M") as temporary, \
+            mount_tmpfs(tmp_path / "copy", "400M") as copy:
+        office.start(["env", f"TMPDIR={temporary}"])
+        home.start()
+        arguments = ["get", "london:builds/game", copy / "game"]
+        home.run(*arguments, "--dry-run")
+        fill_disk(temporary / "filler")
+        assert "temporary file" in home.run(*arguments, expected_code=1).stderr
+        (temporary / "filler").unlink()
+        home.run(*arguments)

@@ -188,6 +188,11 @@ Result<std::shared_ptr<const SharedSnapshot>> DownloadServer::RefreshSnapshot(
     report_work();
     return readers.empty() ? MakeError(ErrorCode::kReset, "every reader has left") : Result<>();
   };
+  // The error of a temporary file is permanent, even if its disk has space again.
+  if (state.snapshot && (!state.snapshot->snapshot.manifest.GetStatus() ||
+                         !state.snapshot->snapshot.segments.GetStatus())) {
+    state.snapshot.reset();
+  }
   const SourceSnapshot* old = state.snapshot ? &state.snapshot->snapshot : nullptr;
   const auto send_early_data = [&] {
     // Several readers would each get the same data from this node, instead of from each other.

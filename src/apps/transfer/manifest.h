@@ -87,6 +87,9 @@ class Manifest {
   // Returns the path of the first kUnavailable entry.
   const std::optional<std::string>& GetUnavailablePath() const { return unavailable_path_; }
 
+  // Fails once any call has failed to use its temporary file.
+  Result<> GetStatus() const { return database_.GetStatus(); }
+
   // Requires a root that is transferred.
   Result<Version> ComputeVersion() const;
 

@@ -213,6 +213,9 @@ void MessageStream::ReadAhead() {
 
 Result<> MessageStream::AddStalledTime(client::Timeout interval) {
   stalled_time_ += interval;
+  if (may_leave_ && !HasStalled() && stalled_time_ >= min_stall_timeout_ && may_leave_()) {
+    stall_timeout_ = stalled_time_;
+  }
   if (HasStalled()) {
     return MakeError(ErrorCode::kTimeout,
                      "no progress for {} s: the peer, its disk or the local daemon has stalled",

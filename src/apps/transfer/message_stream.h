@@ -60,6 +60,13 @@ class MessageStream {
   // `callback` runs whenever bytes have arrived, also those of kWorking.
   void SetInputCallback(std::function<void()> callback) { input_callback_ = std::move(callback); }
 
+  // After `min_timeout` without progress, each further wait calls `may_leave`. If that returns
+  // true, the stall timeout has expired.
+  void SetEarlyStallTimeout(Duration min_timeout, std::function<bool()> may_leave) {
+    min_stall_timeout_ = min_timeout;
+    may_leave_ = std::move(may_leave);
+  }
+
   // Every later read and write then sleeps for its bytes, also in the methods that "never block".
   void SetMaxRate(Bandwidth rate) { rate_limiter_.emplace(rate); }
   const std::optional<RateLimiter>& GetRateLimiter() const { return rate_limiter_; }
@@ -88,7 +95,9 @@ class MessageStream {
   Error FindPeerError(const Error& write_error);
 
   client::Stream& stream_;
-  const client::Timeout stall_timeout_;
+  client::Timeout stall_timeout_;
+  Duration min_stall_timeout_{};
+  std::function<bool()> may_leave_;
   client::Timeout stalled_time_{};
   std::function<void()> input_callback_;
   std::function<Bytes()> encode_need_;

@@ -19,6 +19,7 @@ namespace json = boost::json;
 // The record of an office that has just begun to offer a share may be on its way.
 constexpr Duration kRecordTimeout = 3s;
 constexpr Duration kRecordPollInterval = 100ms;
+constexpr Duration kMinQueryInterval = 500ms;
 constexpr Duration kCallTimeout = 30s;
 // Offices that each fail with their own version would otherwise take turns for ever.
 constexpr int kMaxReleaseCount = 3;
@@ -98,7 +99,8 @@ Result<RemotePath> OfficeRotation::SelectSource(client::Client& client) {
       !office.empty() && std::ranges::count(offices, office) == 0) {
     offices.push_back(office);
   }
-  office_count_ = offices.size();
+  has_other_office_ = offices.size() > 1;
+  query_time_ = std::chrono::steady_clock::now();
   for (const std::string& office : offices) {
     for (const std::string& path : paths) {
       if (!failed_sources_.contains({office, path})) {
@@ -108,6 +110,20 @@ Result<RemotePath> OfficeRotation::SelectSource(client::Client& client) {
   }
   failed_sources_.clear();
   return tl::unexpected(error_);
+}
+
+bool OfficeRotation::HasOtherOffice(const std::filesystem::path& socket_path) {
+  if (has_other_office_ || std::chrono::steady_clock::now() < query_time_ + kMinQueryInterval) {
+    return has_other_office_;
+  }
+  const auto offices = client::Client::Open(socket_path).and_then([this](client::Client client) {
+    return ListShareOffices(client, remote_.share);
+  });
+  query_time_ = std::chrono::steady_clock::now();
+  has_other_office_ = offices && std::ranges::any_of(*offices, [this](const std::string& office) {
+                        return office != selected_.node;
+                      });
+  return has_other_office_;
 }
 
 bool OfficeRotation::AcceptVersion(const Version& version, const std::string& resolved_path) {

@@ -2,6 +2,8 @@
 
 // Resolves any:SHARE/PATH to the offices that offer the share.
 
+#include <chrono>
+#include <filesystem>
 #include <optional>
 #include <set>
 #include <string>
@@ -41,7 +43,8 @@ class OfficeRotation {
 
   // Ends the round, and returns its most relevant error, if every source has failed.
   Result<RemotePath> SelectSource(client::Client& client);
-  bool HasOtherOffice() const { return office_count_ > 1; }
+  // An office can begin to offer the share during an attempt, so this may ask the daemon again.
+  bool HasOtherOffice(const std::filesystem::path& socket_path);
 
   // These three concern the selected source. Once an office has accepted the request, a transient
   // failure permits a retry.
@@ -65,7 +68,8 @@ class OfficeRotation {
 
   const RemotePath remote_;
   RemotePath selected_;
-  size_t office_count_ = 0;
+  bool has_other_office_ = false;
+  std::chrono::steady_clock::time_point query_time_;
   int release_count_ = 0;
   // The last one, or empty.
   std::string accepting_office_;

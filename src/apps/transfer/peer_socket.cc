@@ -8,6 +8,7 @@
 namespace vantage::transfer {
 namespace {
 
+constexpr Duration kOriginPollInterval = 1s;
 constexpr Duration kSendTimeout = 10s;
 constexpr Duration kJoinTimeout = 5s;
 constexpr size_t kChunksPerFrame = 2048;
@@ -91,7 +92,17 @@ Result<PeerSocket::Frame> PeerSocket::ReceivePiece() {
   const auto deadline = std::chrono::steady_clock::now() + options_.stall_timeout;
   while (true) {
     const Duration remaining_time = deadline - std::chrono::steady_clock::now();
-    ASSIGN_OR_RETURN(std::optional<Frame> frame, Receive(std::max(remaining_time, Duration())));
+    ASSIGN_OR_RETURN(std::optional<Frame> frame,
+                     Receive(std::clamp(remaining_time, Duration(), kOriginPollInterval)));
+    is_origin_stalled_ |= frame && frame->type == PeerFrame::kOriginStall;
+    if (is_origin_stalled_ && (!frame || frame->type == PeerFrame::kOriginStall) &&
+        options_.has_other_origin()) {
+      return MakeError(ErrorCode::kUnreachable, "the disk of the share at {} does not answer",
+                       options_.origin);
+    }
+    if (!frame && remaining_time > kOriginPollInterval) {
+      continue;
+    }
     if (!frame) {
       return MakeError(ErrorCode::kTimeout, "no piece has arrived for {:.0f} s",
                        ToSeconds(options_.stall_timeout));
@@ -104,10 +115,7 @@ Result<PeerSocket::Frame> PeerSocket::ReceivePiece() {
       }
       return MakeError(ErrorCode::kTimeout, "{}", error.message);
     }
-    if (frame->type == PeerFrame::kOriginStall && options_.has_other_origin) {
-      return MakeError(ErrorCode::kUnreachable, "the disk of the share at {} does not answer",
-                       options_.origin);
-    }
+    is_origin_stalled_ &= frame->type != PeerFrame::kOriginPiece;
     if (frame->type == PeerFrame::kOriginPiece || frame->type == PeerFrame::kPeerPiece) {
       return std::move(*frame);
     }

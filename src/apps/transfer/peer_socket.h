@@ -18,8 +18,9 @@ struct PeerOptions {
   bool is_volume_permanent = false;
   // A download fails if its daemon sends no piece for this long.
   Duration stall_timeout{};
-  // With `any:`. A download then fails with kUnreachable if the origin's disk has stalled.
-  bool has_other_origin = false;
+  // With `any:`. While the origin's disk is stalled, a download fails with kUnreachable as soon as
+  // this returns true.
+  std::function<bool()> has_other_origin = [] { return false; };
   std::chrono::steady_clock::time_point resumption_time;
 
   // Call it when a swarm has failed in a way that only the origin's stream can cure or explain.
@@ -69,6 +70,8 @@ class PeerSocket {
   PeerOptions& options_;
   Descriptor socket_;
   uint64_t max_file_count_ = 0;
+  // From kOriginStall until the origin's next piece.
+  bool is_origin_stalled_ = false;
   std::stop_callback<std::function<void()>> stop_callback_;
   swarm::FrameParser parser_{kMaxPeerFrameSize};
   std::deque<Frame> frames_;

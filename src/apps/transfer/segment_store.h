@@ -34,6 +34,8 @@ class SegmentStore {
   Result<LocatedSegment> FindSegment(const Sha256Digest& digest) const;
   // Visits the segments of `file` in order. A small file need not have been added.
   Result<> VisitSegments(const Entry& file, const Visitor& visit) const;
+  // Fails once any call has failed to use its temporary file.
+  Result<> GetStatus() const { return database_.GetStatus(); }
 
  private:
   Result<LocatedSegment> ReadSegment(Database::Cursor row) const;

@@ -87,6 +87,8 @@ struct Command {
   Duration GetAge() const { return ReadMonotonicClock() - start_time; }
   Duration GetIdleTime() const { return std::chrono::steady_clock::now() - progress_time; }
 
+  bool HasOtherOffice() { return rotation && rotation->HasOtherOffice(options.socket_path); }
+
   // Any mount could concern a path that cannot be resolved.
   std::string ResolveLocalPath(const std::string& path) const {
     return ResolvePath(*working_directory, path).value_or("/");
@@ -185,7 +187,7 @@ class RetryLoop {
     command_.request.path = source->path;
     command_.options.office_callback(source->node);
     Result<> status =
-        RunAtNode(client, rotation.HasOtherOffice() ? kFailoverTimeout : kMinStallTimeout);
+        RunAtNode(client, command_.HasOtherOffice() ? kFailoverTimeout : kMinStallTimeout);
     if (!status && IsSourceError(status.error()) && !command_.options.stop_token.stop_requested()) {
       rotation.RecordFailure(status.error(), IsTransient(client, status.error()));
       may_retry_ = has_next_office_ = true;
@@ -200,6 +202,7 @@ class RetryLoop {
       const ActivityObserver observer([&] { messages.ReportWork(); });
       const std::stop_callback reset_stream(
           options.stop_token, [&] { messages.GetStream().Reset("the transfer was cancelled"); });
+      messages.SetEarlyStallTimeout(kFailoverTimeout, [this] { return command_.HasOtherOffice(); });
       if (options.max_rate) {
         messages.SetMaxRate(*options.max_rate);
       }
@@ -312,7 +315,7 @@ class Download {
     command_.request.path = accept.resolved_path;
     version_ = command_.result.version = header.version;
     peers_.origin = command_.node;
-    peers_.has_other_origin = command_.rotation && command_.rotation->HasOtherOffice();
+    peers_.has_other_origin = [this] { return command_.HasOtherOffice(); };
     ASSIGN_OR_RETURN(command_.result.summary, receiver.Receive(messages, header));
     command_.result.manifest = receiver.TakeManifest();
     // The server only logs the result, so it gets no local path and need not receive it.
