@@ -137,6 +137,18 @@ def test_downloads_that_are_not_starved_start_no_cap(simulate, size, rate_per_s)
     assert decode_number(metrics["seconds"][18]["floor_ratio"]["p50"]) < 1.5
 
 
+def test_dip_of_a_relay_starts_no_cap(simulate):
+    metrics = simulate(
+        *make_relayed_mesh(200), make_limited_node("slow", "home", 5, 5),
+        make_lossy_path("relay", "slow", RTT_MS / 2), make_traffic("bulk", **{"from": "slow"}),
+        *(("event", {"at_s": time_s, "action": "set_rate", "node": "relay", "up_mbit": mbit,
+                     "down_mbit": mbit}) for time_s, mbit in [(5, 60), (10, 200)]),
+        make_lookups(rate_per_s=750, arrivals="periodic", connection="persistent", pool_size=128),
+        duration_s=28)
+
+    assert decode_number(metrics["seconds"][26]["floor_ratio"]["p50"]) < 1.5
+
+
 @mark_known_bug("requests that exceed a relay's link starve its pulls", is_deterministic=False)
 def test_overload_by_open_connections_leaves_pulls_a_tenth_of_their_relay(simulate):
     metrics = simulate(
@@ -187,3 +199,38 @@ def test_overload_by_open_connections_delays_no_other_home(simulate):
                      request_bytes=10_000, response_bytes=200, **{"from": "other-*"}),
         make_lookups(connection="persistent", pool_size=64), duration_s=12)
     check_accepted_time(metrics, "p95", max_ratio=5)
+
+
+def make_uploads_through_relay():
+    """From the fifth second, eight homes keep four connections each busy with uploads."""
+    return [*make_relayed_mesh(30), make_limited_node("uploader", "home", 20, 50, count=8),
+            make_lossy_path("relay", "uploader", RTT_MS / 2),
+            make_lookups("upload", connection="persistent", pool_size=4, rate_per_s=40, start_s=5,
+                         request_bytes=20_000, response_bytes=100, **{"from": "uploader-*"})]
+
+
+@mark_known_bug("uploads on open connections delay a relay's other homes", is_deterministic=False)
+def test_overload_of_a_relay_by_open_connections_delays_no_other_home(simulate):
+    metrics = simulate(*make_uploads_through_relay(), make_lookups(start_s=5), duration_s=12)
+    lookups = get_lookups(metrics)
+
+    assert lookups["failed_count"] == lookups["refused_count"] <= lookups["time_ms"]["count"] / 2
+    assert decode_number(lookups["accepted_floor_ratio"]["p95"]) <= 10
+    check_few_refusals(metrics)
+    check_accepted_time(metrics, "p95", max_ratio=1.5)
+
+
+@mark_known_bug("open uploads get a home above its share refused", is_deterministic=False)
+def test_open_uploads_cause_no_refusal_at_a_home_with_a_display(simulate):
+    metrics = simulate(
+        *make_uploads_through_relay(),
+        make_lookups("display", rate_per_s=150, arrivals="periodic", connection="persistent",
+                     pool_size=32),
+        make_lookups(rate_per_s=6, start_s=10),
+        make_lookups("other", rate_per_s=6, start_s=10, **{"from": "other"}), duration_s=15)
+    lookups = get_lookups(metrics)
+    other = next(label for label in metrics["labels"] if label["label"] == "other")
+
+    assert lookups["failed_count"] == lookups["refused_count"]
+    assert other["refused_count"] <= other["time_ms"]["count"] / 2
+    check_few_refusals(metrics)

@@ -35,6 +35,9 @@ constexpr double kMinCapFraction = 0.5;
 constexpr Duration kLongCapDuration = 60s;
 // Between consecutive caps.
 constexpr Duration kMaxCapPause = 10s;
+// A cap would keep an estimate of the capacity from recovering after a dip. So there is none while
+// the estimate is below a rate that the relay has carried within this time.
+constexpr Duration kPeakLifetime = 30s;
 // Starved bulk still sends a packet in this time. Bulk that is more recent has not reached its
 // rate.
 constexpr Duration kBulkLifetime = 1s;
@@ -179,6 +182,11 @@ void RelayTable::UpdateMaxRate() {
   rate_update_time_ = now;
   const AccessMetrics access = links_.GetAccessMetrics();
   capacity_ = EstimateCapacity(access);
+  const Bandwidth carried_rate = interactive_rate_.GetRate(now) + bulk_rate_.GetRate(now);
+  if (carried_rate > peak_rate_ || now > peak_time_ + kPeakLifetime) {
+    peak_rate_ = carried_rate;
+    peak_time_ = now;
+  }
   max_circuit_rate_ = std::max(kMinInteractiveLimit, capacity_ * kMaxInteractiveFraction);
   const SpareRates spare =
       is_office_ ? SpareRates()
@@ -289,11 +297,12 @@ void RelayTable::EnqueuePacket(Neighbor& from, Leg& leg, const IncomingPayload& 
   } else {
     interactive_rate_.Add(now, static_cast<double>(payload.bytes.size()));
     const Instant bulk_time = header.circuit_id == bulk_circuit_id_ ? other_bulk_time_ : bulk_time_;
-    if (now > bulk_time + kBulkLifetime) {
+    const bool allows_cap = now <= bulk_time + kBulkLifetime && peak_rate_ <= capacity_;
+    if (!allows_cap) {
       leg.cap_end = std::min(leg.cap_end, now);
     }
-    const bool is_capped = leg.UpdateCap(now, capacity_, bulk_rate_.GetRate(now),
-                                         is_bulk_starved_ && now <= bulk_time + kBulkLifetime);
+    const bool is_capped =
+        leg.UpdateCap(now, capacity_, bulk_rate_.GetRate(now), is_bulk_starved_ && allows_cap);
     queue = &leg.SelectInteractiveQueue(
         now, header.priority, payload.bytes.size(), is_data, is_office_,
         interactive_rate_.GetRate(now) > resources_.GetMaxPacedRate() * kGreedyLoad,

@@ -71,6 +71,9 @@ class RelayTable {
   // For the interactive priorities of one direction of a circuit.
   Bandwidth max_circuit_rate_ = Bandwidth::Unlimited();
   Bandwidth capacity_ = Bandwidth::Unlimited();
+  // The highest recent rate of all relayed packets, and when it was measured.
+  Bandwidth peak_rate_;
+  Instant peak_time_ = kDistantPast;
   RateMeter bulk_rate_{300ms};
   // Paced data has arrived without a pause since then.
   Instant bulk_start_time_ = kDistantPast;
