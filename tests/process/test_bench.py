@@ -26,6 +26,7 @@ from bench.torrent import RELEASE_BASELINES
 from cluster import wait_until
 from emulation import (make_lookups, make_node, make_path, make_scenario, make_traffic,
                        requires_emulator, write_scenario)
+from known_bugs import check_promise, mark_known_bug
 
 BENCH = ["env", f"PYTHONPATH={REPOSITORY / 'tools'}", sys.executable, "-m", "bench"]
 # The relayed route has a round trip of 60 ms.
@@ -134,6 +135,22 @@ def test_baseline_carries_the_workload_on_its_route(tmp_path, system):
     assert 0 < metrics["bulk"]["goodput_mbit"] < 10
     expected_relays = ["relay"] if system in ("haproxy", "kcptun") else []
     assert [relay["name"] for relay in metrics["relays"]] == expected_relays
+
+
+@requires_emulator
+@mark_known_bug("BBR keeps the old round trip of a TCP link for 10 s", is_deterministic=False)
+def test_longer_path_of_a_tcp_link_causes_no_refusal(tmp_path):
+    file = write_scenario(
+        tmp_path, make_node("home", up_mbit=20, down_mbit=20, buffer_ms=200, udp_limit_mbit=0),
+        make_node("office", "office"), make_path("home", "office", 20),
+        ("event", {"at_s": 6, "action": "set_path", "between": ["home", "office"], "rtt_ms": 240}),
+        make_lookups("soon", rate_per_s=100, stop_s=32),
+        make_lookups("later", rate_per_s=100, start_s=32), settle_s=6, duration_s=38)
+    labels = {label["label"]: label for label in run_bench(tmp_path, file)["metrics"]["labels"]}
+
+    assert labels["later"]["failed_count"] <= labels["later"]["time_ms"]["count"] / 2
+    refused_count = labels["soon"]["refused_count"]
+    check_promise(refused_count == 0, f"{refused_count=}")
 
 
 def write_release(directory):
