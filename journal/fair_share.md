@@ -58,7 +58,26 @@ controller's limit was so low that the heavy member used no more than they did. 
 On real daemons, the two reported cases refused no lookup: in 11 runs of the downloads through a relay, 4 of the uploads, and 3 of the downloads on new connections. The heavy member kept its rate.
 
 **Cost.** In an even overload, the served load is unchanged within 0.025, and p99 / floor from 4 s on within 0.04. At 1.2 times the capacity, the first queue drains more slowly: p99 / floor from 1 to 4 s is 1.77 instead
-of 1.16 for `downlink_shared`, and 1.21 instead of 1.15 for `uplink`. These are the medians of five seeds.
+of 1.16 for `downlink_shared`, and 1.21 instead of 1.15 for `uplink`. These are the medians of five seeds. That was mostly chance: over seeds 901-940, the medians are 1.22 against 1.17 in 0.3.0, and 1.19 against 1.16, and the worst seeds 6.2 against 7.6, and 4.0 against 7.0.
+
+## A downlink's shares beside bulk (not kept)
+
+Of seeds 910001-910500, 22 refused a light member, and in 17 of them the light members upload too. Beside pushes, the controller admitted only 35-45% of the downlink, so the shares were below the light members' demand.
+These are the 55 seeds of that range in which they upload over 0.22 of an equal share:
+
+| Each by itself | Seeds with a refusal | Refused after the onset, mean | Median; p99 of the accepted, over the floor |
+|---|---|---|---|
+| **Unchanged** | 17 | 2.4% | 1.74; 4.15 |
+| The shares add up to at least 60% of all that the downlink receives | 13 | 0.74% | 1.74; 4.13 |
+| A member whose mean usage over 4 s is within its share may use twice the share | 15 | 2.1% | 1.74; 4.12 |
+| Both | 10 | 0.60% | 1.74; 4.12 |
+
+The allowance for bursts was my first guess, and was not worth its state. On the fresh seeds 920001-920500, the second row has 6 meshes with a refusal instead of 9, and 0.09% refused instead of 0.15%.
+In 18 even overloads beside bulk, eight seeds each, the served load and the goodput changed by at most 0.02, and p99 / floor from 4 s on by at most 0.07. With replies from four offices at 1.2 times the link, p99 / floor
+from 1 to 4 s rose from 4.0 to 4.7, as the median of 40 seeds. `simulator.check_recovery` missed 43 of 500 seeds instead of 47.
+
+All of that looked safe, but `test_deep_drop_of_a_relay_rate_fails_no_upload[435]` failed, and not by chance. Over 16 placebos, its accepted uploads took 3.7 to 15 times their floor at the median, instead of 2.4 to 7.1.
+Streams within a share ignore the pauses, so larger shares probably keep the queue of a drop from draining. Three meshes in 500 were not worth that. A further attempt should apply the minimum only while no queue stands.
 
 ## What the share does not give
 
