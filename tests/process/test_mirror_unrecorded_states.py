@@ -238,6 +238,8 @@ def test_each_disk_of_a_source_is_synced(studio, tmp_path, disk_path, source_pat
                                              studio.share / disk_path))
         if not disk_path:
             mounts.enter_context(mount_tmpfs(studio.share / "1", "1M"))
+        # The health check of a writable share syncs its disk.
+        studio.london.config["share"][0]["allow_write"] = []
         set_mirror(studio.home, studio.copy, f"london:builds/{source_path}")
         publish_build(studio.share, "1", {"a": "1"})
         studio.cluster.start()
@@ -291,3 +293,18 @@ def test_long_sync_is_no_stall(office, home, tmp_path):
     home.start()
     wait_for_texts(copy, texts)
     assert "has stalled" not in home.read_log()
+
+
+def test_damaged_history_and_clock_are_named_and_kept(studio):
+    studio.cluster.start()
+    studio.deliver("1")
+    studio.london.stop()
+    directory = studio.london.state_directory / "share-publications"
+    paths = [directory / "clocks/builds", *directory.glob(64 * "?")]
+    for path in paths:
+        path.write_text("damaged")
+    studio.london.start()
+    studio.deliver("2")
+    for path in paths:
+        assert f'{path}" is damaged' in studio.london.read_log()
+        assert path.with_name(f".{path.name}.damaged").read_text() == "damaged"

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/durable_file.h"
+#include "mirror/damaged_file.h"
 #include "transfer/field_codec.h"
 
 namespace vantage::transfer {
@@ -26,14 +27,19 @@ uint64_t PublicationHistory::GetId(const Request& request) {
 
 std::optional<Publication> PublicationHistory::LoadLatest(const Request& request) {
   const std::lock_guard lock(mutex_);
-  const Bytes content =
-      ReadBoundedFile(GetFilePath(request), kMaxPublicationFileSize).value_or(Bytes());
-  ByteReader reader(content);
+  const std::filesystem::path path = GetFilePath(request);
+  const Result<Bytes> content = ReadBoundedFile(path, kMaxPublicationFileSize);
+  if (!content) {
+    return std::nullopt;
+  }
+  ByteReader reader(*content);
   const uint8_t format_version = reader.ReadU8();
   auto publication = ReadFields<Publication>(reader);
-  return reader.IsValid() && format_version == kFormatVersion && publication.IsValid()
-             ? std::optional(std::move(publication))
-             : std::nullopt;
+  if (!reader.IsValid() || format_version != kFormatVersion || !publication.IsValid()) {
+    SetAsideDamagedFile(path);
+    return std::nullopt;
+  }
+  return publication;
 }
 
 ScanClock& PublicationHistory::OpenClock(const std::string& share) {

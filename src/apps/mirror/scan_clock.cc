@@ -7,6 +7,7 @@
 
 #include "file_system/native_file_system.h"
 #include "io/copy_detection.h"
+#include "mirror/damaged_file.h"
 #include "transfer/field_codec.h"
 #include "transfer/result_macros.h"
 
@@ -100,6 +101,8 @@ ScanClock::ScanClock(std::filesystem::path path)
   if (is_intact) {
     earlier_epochs_ = MergeEpochs(stored.earlier_epochs, {stored.epoch});
     restore_time_ns_ = stored.restore_time_ns;
+  } else if (!is_missing) {
+    SetAsideDamagedFile(path_);
   }
   if (!is_intact || file.origin != FileOrigin::kOriginal) {
     restore_time_ns_ = is_missing ? 0 : start_time_ns_;

@@ -83,26 +83,28 @@ void DownloadServer::AddDownloads(std::vector<AcceptedDownload> downloads) {
     lock.unlock();
     const Instant start_time = ReadMonotonicClock();
     const size_t reader_count = readers.size();
-    const bool has_snapshot = ServeReaders(state, std::move(readers));
-    const Duration walk_time = ReadMonotonicClock() - start_time;
+    const std::optional<Duration> walk_time = ServeReaders(state, std::move(readers));
     lock.lock();
-    if (has_snapshot && state.scan_time < start_time &&
+    if (walk_time && state.scan_time < start_time &&
         reader_count + state.waiting_readers.size() > 1) {
       lock.unlock();
-      std::this_thread::sleep_for(std::min(kWalkPauseFactor * walk_time, kMaxWalkPause));
+      std::this_thread::sleep_for(std::min(kWalkPauseFactor * *walk_time, kMaxWalkPause));
       lock.lock();
     }
   }
   state.is_scanning = false;
 }
 
-bool DownloadServer::ServeReaders(SourceState& state, Readers readers) {
+std::optional<Duration> DownloadServer::ServeReaders(SourceState& state, Readers readers) {
   std::shared_ptr<SnapshotSequencer> sequencer;
   for (const std::shared_ptr<Reader>& reader : readers) {
     sequencer = sequencer ? sequencer : reader->download->sequencer;
   }
+  const Instant start_time = ReadMonotonicClock();
+  std::optional<Duration> walk_time;
   const Result<> status = CatchThreadFailure([&]() -> Result<> {
     ASSIGN_OR_RETURN(const auto snapshot, RefreshSnapshot(state, readers, sequencer.get()));
+    walk_time = ReadMonotonicClock() - start_time;
     const Version& version = snapshot->snapshot.header.version;
     // Only the readers that need a position wait for it.
     const auto others = std::ranges::stable_partition(readers, [&](const auto& reader) {
@@ -127,7 +129,7 @@ bool DownloadServer::ServeReaders(SourceState& state, Readers readers) {
     reader->Fail(status.error());
     Schedule(reader);
   }
-  return status.has_value();
+  return walk_time;
 }
 
 // All readers share one wait for the event loop.

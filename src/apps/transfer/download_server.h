@@ -85,8 +85,9 @@ class DownloadServer {
   Result<std::shared_ptr<const SharedSnapshot>> RefreshSnapshot(SourceState& state,
                                                                 Readers& readers,
                                                                 SnapshotSequencer* sequencer);
-  // Starts or fails each of `readers`. Returns true if they have got a snapshot.
-  bool ServeReaders(SourceState& state, Readers readers);
+  // Starts or fails each of `readers`. Returns the duration of RefreshSnapshot(), if that has
+  // succeeded.
+  std::optional<Duration> ServeReaders(SourceState& state, Readers readers);
   void StartReaders(const Readers& readers, const std::shared_ptr<const SharedSnapshot>& snapshot,
                     const std::optional<ScanPosition>& position = std::nullopt,
                     const std::shared_ptr<const RecentFiles>& recent_files = nullptr);
