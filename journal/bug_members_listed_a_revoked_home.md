@@ -20,7 +20,7 @@ kept the name taken after any restart. A record now counts only if its certifica
 **Cost.** One more fact in the log when a home changes its signer.
 
 **What remains.** A home that is restored from a backup with an earlier certificate is in `members` only while it runs, and not in `group list`, until its next renewal, which is usually due at once. Release 0.3.0 recorded all answers as used, so a home that ignored
-the stolen office's answer then is listed, and keeps its name, only while an office has its record.
+the stolen office's answer then is listed, and keeps its name, only while an office has its record. For that reason a retired office's answer never counts beside another answer to the same request.
 A home that stored that office's answer, and has not reached another office since, stays listed until its name is revoked.
 
 **Tests.** `EnrolmentTest.ListsOmitExactlyTheHomesThatRanWithACertificateOfAStolenOffice`, `EnrolmentTest.SavedRecordDoesNotKeepTheNameOfARevokedHome`. The finder's script now lists none of the four homes.

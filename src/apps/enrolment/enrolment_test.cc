@@ -616,6 +616,18 @@ TEST_F(EnrolmentTest, HomeOfARetiredOfficeReturnsUntilThatIsDeclaredStolen) {
   EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("revoked"));
 }
 
+TEST_F(EnrolmentTest, AnswerOfAnOfficeThatAnEarlierReleaseRemovedHidesNoHome) {
+  CertificateClaims claims = CreateHome("home").certificate;
+  for (const std::string signer : {"rome", "paris"}) {
+    claims.expires_at += 1s;
+    ASSERT_TRUE(GetDirectory().GetLog().Record(
+        CertificateFact{IssueCertificate(authority.CreateIntermediate(signer), claims).value()}));
+  }
+  Publish({.name = "paris", .is_retirement = true});
+  Revoke("paris");
+  EXPECT_THAT(ListMemberNames(), testing::ElementsAre("home", "london"));
+}
+
 TEST_F(EnrolmentTest, SavedRecordDoesNotKeepTheNameOfARevokedHome) {
   const Identity first = CreateHome("home");
   PublishRecord(RenewAt("paris", first));

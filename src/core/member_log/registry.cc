@@ -337,9 +337,11 @@ bool Registry::IsRevokedWithOffice(const Certificate& certificate,
       GetRenewalRank(record->GetCertificate()) > revoked->expires_at - kMaxAnswerSpread) {
     return false;
   }
-  return valid_expiry < revoked->expires_at + (revocations.HasRetiredSigner(*revoked)
-                                                   ? std::chrono::days::zero()
-                                                   : kMaxAnswerSpread);
+  // Release 0.3.0 recorded all answers as used, and revoked retired offices without
+  // `keeps_changes`.
+  return valid_expiry <
+         revoked->expires_at +
+             (revocations.HasRetiredSigner(*revoked) ? -kMaxAnswerSpread : kMaxAnswerSpread);
 }
 
 std::vector<std::vector<Certificate>> Registry::ListContestedCertificates() const {
