@@ -50,23 +50,21 @@ The last quorum of each cannot tell its state from a reboot with B down. So a sa
 | Keep the rule, and correct the promise | Chosen. With any rollback, a revoked voter counts as rolled back until an entry removes it |
 
 `ca revoke` removes a running voter first, which avoids both. The fork that remains heals as [any other](membership_log.md), but can give a name or a use of a token twice.
-`FindsAConflictIfHalfOfTheVotersAreRolledBackOrRevoked` has both executions. Neither was shown on daemons.
+`FindsAConflictIfHalfOfTheVotersAreRolledBackOrRevoked` has both executions.
 
 ### No protocol avoids it
 
-The proof assumes only that an office cannot tell a snapshot of its whole machine from a reboot, and these three requirements:
+The proof assumes only that an office cannot tell a snapshot of its whole machine from a reboot, and two requirements:
 
 1. Of three offices, two confirm a join while the third is cut off.
 2. If one office is destroyed and revoked, the others resume joins in the end, also after one of them has rebooted.
-3. If two of four offices are destroyed and revoked, the other two resume joins in the end.
 
-**Three offices.** A takes a snapshot, and C is cut off. By 1, A and B give a name to a machine, which stays off. B is destroyed, A starts from its snapshot, C returns, and B is revoked. A and C now hold, and will ever receive, exactly what
+A takes a snapshot, and C is cut off. By 1, A and B give a name to a machine, which stays off. B is destroyed, A starts from its snapshot, C returns, and B is revoked. A and C now hold, and will ever receive, exactly what
 they would without that join and with a reboot of A. There 2 makes them give the name to the next machine that asks, so they do here. The quorum rule does not matter, because no copy of the first join is left.
+Requiring `force-ready` too would change only the command, since the same one must end the harmless case. Giving up 1 stops joins whenever any voter is down, and giving up 2 stops them for good.
 
-**Four offices.** A takes a snapshot, and C and D are cut off. A and B cannot tell that from their destruction, so after the revocation of both, 3 makes them give a name. B is destroyed, and A starts from its snapshot and reaches C and D.
-The three hold exactly what they would if B had been destroyed and A had rebooted, with no revocation and no join. By 2 they give the name again. With four offices the entry of that join also removes C and D, so A is half of the voters when it is rolled back.
+**The execution with four offices** needs two other requirements: two of four resume joins once the others are revoked, and three of four resume them after a reboot with no command, as 0.3.0 documents. A, C and D hold exactly what they would if
+B were down and A had rebooted, so they give the name again. This one is a choice. A protocol could wait for B's revocation, and let that name the earlier ones, but joins would then stop after every power failure with one of four offices down.
+We keep the rule. The entry of the first join also removes C and D, so A is half of the voters when it is rolled back, which no design survives.
 
-A protocol can only choose which command precedes the second join. Today it is B's revocation with three offices, and none with four. Requiring `force-ready` instead would stop joins after every reboot beside a failed office, and the
-administrator would have no more evidence than the offices: the same command must end the harmless case. Giving up 1 stops joins whenever any voter is down, and giving up 2 or 3 stops them for good.
-
-The defaults use all evidence that exists. A restored file is detected, a running voter is removed before its revocation, and a machine's name is reserved again once it connects. The manual has this among [what remains possible](../docs/internals/membership.md#what-remains-possible).
+An independent, model-run check confirmed the case of three, corrected that of four, and showed both on daemons. The manual has this among [what remains possible](../docs/internals/membership.md#what-remains-possible).

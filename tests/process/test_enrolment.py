@@ -240,6 +240,19 @@ def test_join_keeps_the_configuration_that_a_concurrent_one_has_used(office, tmp
     assert first.returncode != 0 and (tmp_path / "twice.toml").exists()
 
 
+def test_join_restores_the_configuration_that_a_failed_one_has_removed(office, tmp_path):
+    office.start()
+    path = tmp_path / "twice.toml"
+    path.write_text('state_dir = "twice-state"\n')
+    token = invite(office)
+    office.send_signal(signal.SIGSTOP)
+    with subprocess.Popen([VANTAGE, "join", token, "--name", "twice", "--config", path]) as command:
+        wait_until((tmp_path / "twice-state/join.key").exists, "the command has a key")
+        path.unlink()
+        office.send_signal(signal.SIGCONT)
+    assert command.returncode == 0 and "twice-state" in path.read_text()
+
+
 def test_joins_continue_while_two_of_seven_offices_are_down(cluster, office):
     others = [cluster.add_node(f"office-{index}", "office", ["--intermediate"])
               for index in range(6)]

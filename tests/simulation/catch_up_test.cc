@@ -482,6 +482,30 @@ TEST(OfficeLeaseTest, DowntimeCountsIfTheClockIsSetAfterTheStart) {
   EXPECT_GE(mesh.GetLeaseAge("office-0"), kMaxIsolation);
 }
 
+TEST(OfficeLeaseTest, MinorityDoesNotShareRestoredLeasesBeforeItsClocksAreSet) {
+  CatchUpMesh mesh(4, 5, kMaxIsolation);
+  mesh.simulator.RunFor(30s);
+  for (int index = 0; index < 5; ++index) {
+    mesh.Kill(fmt::format("office-{}", index));
+  }
+  mesh.simulator.RunFor(10min);
+  const std::map<std::string_view, std::chrono::seconds> lags = {{"office-0", 10min},
+                                                                 {"office-1", 9min}};
+  for (const auto& [office, lag] : lags) {
+    mesh.simulator.StepWallClock(GetIndex(mesh.simulator, office), -lag);
+    mesh.Restart(office);
+  }
+  ASSERT_TRUE(mesh.WaitUntilAccepting("office-1", "home-0", 1min));
+  mesh.simulator.RunFor(30s);
+  for (const auto& [office, lag] : lags) {
+    mesh.simulator.StepWallClock(GetIndex(mesh.simulator, office), lag);
+  }
+  mesh.simulator.RunFor(20s);
+  for (const auto& [office, lag] : lags) {
+    EXPECT_FALSE(mesh.AcceptsStreams(office, "home-0")) << office;
+  }
+}
+
 TEST(OfficeLeaseTest, ClockByWhichTheOthersHaveExpiredLeavesNoLease) {
   // The certificate of office-0 expires in 2200.
   for (const int year_count : {100, 200}) {

@@ -161,11 +161,10 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
     return tl::unexpected(name.error());
   }
   const bool has_config = IsExistingPath(config_path);
+  const Bytes kept_config = ReadBoundedFile(config_path, kMaxWrittenConfigSize).value_or(Bytes());
   // An interrupted `join` has left the tables of the same options.
   const auto lacks_table = [&](const std::string& table) {
-    return has_config &&
-           AsText(ReadBoundedFile(config_path, kMaxWrittenConfigSize).value_or(Bytes()))
-                   .find(table) == std::string_view::npos;
+    return has_config && AsText(kept_config).find(table) == std::string_view::npos;
   };
   if (lacks_table(FormatPolicyTable(options))) {
     return MakeError(ErrorCode::kInvalidArgument,
@@ -205,6 +204,12 @@ Result<> RunJoin(const JoinOptions& options, const std::string& config_path) {
               return SaveJoinAddress(state_store, enrolment.office_address).and_then([&] {
                 return SaveNewIdentity(config.state_directory, enrolment.identity);
               });
+            })
+            .and_then([&] {
+              // A concurrent command that has failed removes the file that it has written.
+              return !kept_config.empty() && IsMissingPath(config_path)
+                         ? CreatePublicFile(config_path, kept_config)
+                         : Result<>();
             })
             .or_else([&](const Error&) {
               has_concurrent_success = absent && !CheckIdentityAbsent(config.state_directory);

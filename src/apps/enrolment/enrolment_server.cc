@@ -87,24 +87,21 @@ void EnrolmentServer::HandleRequest(const RenewalRequest& request, const ReplyCa
   // office cannot become ready, and its own renewal outlasts no revocation.
   if ((directory_.IsReady() || request.certificate == identity_.certificate) && !IsRetired() &&
       renewal_budget_.TryConsume(runtime_.GetNow())) {
-    const auto finish = [this, key = request.certificate.key,
+    const auto finish = [this, previous = request.certificate,
                          reply](const Result<Certificate>& renewed) {
       if (renewed) {
-        // The home may store another office's answer instead.
-        const bool is_unused = renewed->role == Role::kHome && !log_.GetRegistry().IsUsed(*renewed);
-        std::ignore = log_.Record(CertificateFact{*renewed, is_unused});
+        std::ignore = log_.Record(CertificateFact{*renewed});
+        std::ignore = log_.Record(log_.GetRegistry().CreateStoredFact(previous));
       }
-      reply({key, renewed});
+      reply({previous.key, renewed});
     };
     const Result<Certificate> renewed = signer_.SignRenewal(request);
-    if (renewed) {
-      std::ignore = log_.Record(CertificateFact{request.certificate});
-    }
     if (!renewed || !IsUncommittedHome(request.certificate, log_.GetState().registry)) {
       finish(renewed);
       return;
     }
     // If this office is lost with its renewal, the others need the root's certificate to repeat it.
+    std::ignore = log_.Record(CertificateFact{request.certificate});
     log_.Submit(std::nullopt, [finish, renewed](const Result<>& committed) {
       finish(committed ? renewed : tl::unexpected(committed.error()));
     });

@@ -616,16 +616,40 @@ TEST_F(EnrolmentTest, HomeOfARetiredOfficeReturnsUntilThatIsDeclaredStolen) {
   EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("revoked"));
 }
 
-TEST_F(EnrolmentTest, AnswerOfAnOfficeThatAnEarlierReleaseRemovedHidesNoHome) {
+TEST_F(EnrolmentTest, AnswersThatAnEarlierReleaseRecordedHideNoHome) {
   CertificateClaims claims = CreateHome("home").certificate;
-  for (const std::string signer : {"rome", "paris"}) {
+  for (const std::string signer : {"rome", "paris", "oslo"}) {
     claims.expires_at += 1s;
     ASSERT_TRUE(GetDirectory().GetLog().Record(
         CertificateFact{IssueCertificate(authority.CreateIntermediate(signer), claims).value()}));
   }
   Publish({.name = "paris", .is_retirement = true});
   Revoke("paris");
+  Revoke("oslo");
   EXPECT_THAT(ListMemberNames(), testing::ElementsAre("home", "london"));
+}
+
+TEST_F(EnrolmentTest, IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed) {
+  Identity first = CreateHome("home");
+  first.certificate = Renew(first).value();
+  PublishRecord(RenewAt("paris", first));
+  AdvanceTime(1s);
+  ASSERT_TRUE(Renew(first));
+  Publish({.name = "paris", .is_retirement = true});
+  Revoke("paris");
+  EXPECT_THAT(ListMemberNames(), testing::ElementsAre("london"));
+}
+
+TEST_F(EnrolmentTest, RestoredHomeOfAStolenOfficeIsInItsGroupsWhileItRuns) {
+  const Identity first = CreateHome("home");
+  PublishRecord(RenewAt("paris", first));
+  Revoke("paris");
+  AdvanceTime(2s);
+  const auto start_seconds = static_cast<uint64_t>(runtime.GetWallTime().time_since_epoch() / 1s);
+  PublishRecord(first, {.version = start_seconds * RecordContent::kVersionsPerSecond});
+  EXPECT_THAT(
+      ListGroups(GetDirectory().GetLog().GetRegistry(), node->GetMembers(), runtime.GetWallTime()),
+      testing::ElementsAre(testing::Key("artists")));
 }
 
 TEST_F(EnrolmentTest, SavedRecordDoesNotKeepTheNameOfARevokedHome) {
@@ -646,8 +670,9 @@ TEST_F(EnrolmentTest, TakeoverOutlastsItsOfficeUnlessThatIsStolen) {
     ASSERT_TRUE(GetDirectory().GetLog().Record(CertificateFact{first.certificate}));
     CertificateClaims renewal = replaced[signer] = first.certificate;
     renewal.expires_at += days(300);
-    ASSERT_TRUE(GetDirectory().GetLog().Record(
-        CertificateFact{IssueCertificate(authority.CreateIntermediate("paris"), renewal).value()}));
+    ASSERT_TRUE(
+        GetDirectory().GetLog().Record(GetDirectory().GetLog().GetRegistry().CreateStoredFact(
+            IssueCertificate(authority.CreateIntermediate("paris"), renewal).value())));
   }
   Revoke("paris");
   for (const auto& [signer, certificate] : replaced) {

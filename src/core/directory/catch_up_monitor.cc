@@ -16,6 +16,7 @@ constexpr Duration kUpdateInterval = 5s;
 constexpr Duration kSaveCheckInterval = 50ms;
 // Exceeds the transit time of a report, so that offices cannot extend each other's leases.
 constexpr Duration kLeaseAgeMargin = 2s;
+constexpr std::chrono::years kMaxLeaseAge{1};
 // A restart can shorten a lease by its duration divided by this.
 constexpr int kSavesPerLease = 64;
 
@@ -89,7 +90,7 @@ void CatchUpMonitor::RestoreLease() {
   UpdateOffices();
   const std::chrono::seconds age = context_.runtime.GetWallTime() - office_state_.lease_start_time;
   lease_.Clear();
-  if (office_state_.lease_start_time != WallTime() && age >= 0s && age < std::chrono::years(1)) {
+  if (office_state_.lease_start_time != WallTime() && age >= 0s && age < kMaxLeaseAge) {
     lease_.Renew(context_.GetNow() - age);
     restored_lease_start_.emplace(context_.GetNow() - age, office_state_.lease_start_time);
   }
@@ -104,7 +105,7 @@ void CatchUpMonitor::AgeRestoredLease() {
   }
   auto& [start_instant, start_time] = *restored_lease_start_;
   const std::chrono::seconds age = std::clamp<std::chrono::seconds>(
-      context_.runtime.GetWallTime() - start_time, 0s, std::chrono::years(1));
+      context_.runtime.GetWallTime() - start_time, 0s, kMaxLeaseAge);
   if (context_.GetNow() - age + kLeaseAgeMargin < start_instant) {
     start_instant = context_.GetNow() - age;
     lease_.Clear();
@@ -153,7 +154,11 @@ ReplicaHealth CatchUpMonitor::GetHealth() const {
   ReplicaHealth health{.is_ready = is_ready_};
   if (context_.is_office) {
     // A new office has had no lease, and reports how long it has waited for one.
-    const Duration age = IsNew() ? context_.GetNow() - start_instant_ : lease_.GetAge();
+    Duration age = IsNew() ? context_.GetNow() - start_instant_ : lease_.GetAge();
+    // The clock may yet be set, and a peer's copy of this lease would not age with it.
+    if (restored_lease_start_ && lease_.GetRenewalTime() == restored_lease_start_->first) {
+      age = kMaxLeaseAge;
+    }
     health = {.is_ready = is_ready_ && lease_.IsValid(),
               .is_intact = is_ready_ || IsIntact(),
               .is_new = IsNew(),

@@ -8,9 +8,6 @@ namespace {
 
 // A full setup table moves the rotation deadline without notice.
 constexpr Duration kRotationCheckInterval = 10s;
-// Versions start from the wall clock, so that a restarted node usually exceeds its old version
-// without asking the mesh.
-constexpr uint64_t kVersionsPerSecond = 16;
 // A process that has ended can outrank this one once or twice, but only a running one keeps doing
 // so.
 constexpr size_t kMinCloneConflictCount = 3;
@@ -38,7 +35,8 @@ OwnRecord::OwnRecord(const ControlContext& context, SetupKeyRing& setup_keys,
 
 void OwnRecord::Start() {
   const int64_t seconds = context_.runtime.GetWallTime().time_since_epoch().count();
-  content_.version = static_cast<uint64_t>(std::max<int64_t>(seconds, 0)) * kVersionsPerSecond;
+  content_.version =
+      static_cast<uint64_t>(std::max<int64_t>(seconds, 0)) * RecordContent::kVersionsPerSecond;
   content_.incarnation = context_.runtime.GetRandom()();
   Sign();
   // The mesh holds a record of an earlier process with a higher version.

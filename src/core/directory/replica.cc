@@ -88,7 +88,7 @@ void Replica::RecordCertificate(const Certificate& certificate) {
       std::ignore = log_.Record(InvitationFact{*invitation, use->index + 1U});
     }
   }
-  std::ignore = log_.Record(CertificateFact{certificate});
+  std::ignore = log_.Record(registry.CreateStoredFact(certificate));
 }
 
 void Replica::MarkRevocationsComplete() {

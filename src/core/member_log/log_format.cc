@@ -69,7 +69,7 @@ template <>
 struct FieldList<CertificateFact> {
   static void Visit(auto& codec, auto& fact) {
     VisitEncoded(codec, fact.certificate);
-    codec(fact.is_unused);
+    codec(fact.is_unused, fact.stored_expiry);
   }
 };
 

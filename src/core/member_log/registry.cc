@@ -7,10 +7,6 @@
 namespace vantage {
 namespace {
 
-// The expiries of the answers to one renewal request differ by less, and those of two renewals by
-// more.
-constexpr std::chrono::days kMaxAnswerSpread{1};
-
 // Of two versions of a fact, the one with the higher rank is kept.
 auto GetRank(const CertificateFact& fact) {
   return std::tuple(!fact.is_unused, fact.certificate.expires_at, fact.certificate.signature);
@@ -41,15 +37,12 @@ bool IsShortened(const Certificate& certificate) {
   return certificate.intermediate && certificate.expires_at == certificate.intermediate->expires_at;
 }
 
-// Orders the certificates of one enrolment. One that ends with its intermediate may be the latest.
-WallTime GetRenewalRank(const Certificate& certificate) {
-  return IsShortened(certificate) ? WallTime::max() : certificate.expires_at;
-}
-
 // Several offices may answer one request and a reply may be lost, so only a home's record shows
 // which certificate it holds. A saved record may predate `certificate`, if that renews the
 // record's.
 bool MayBeInUse(const Certificate& certificate, const MemberStore& members) {
+  // The expiries of the answers to one request differ by less, and those of a renewal by more.
+  constexpr std::chrono::days kMaxAnswerSpread{1};
   const MemberRecordPtr record = members.FindRecord(certificate.name);
   if (!record || record->GetCertificate().key != certificate.key) {
     return true;
@@ -99,8 +92,9 @@ bool Registry::IsNew(const Fact& fact) const {
 
 bool Registry::IsNewFact(const CertificateFact& fact) const {
   const CertificateFact* held = FindVersion(fact.certificate);
-  return held != nullptr ? GetRank(fact) > GetRank(*held)
-                         : certificate_count_ < kMaxCertificateCount;
+  return held != nullptr
+             ? GetRank(fact) > GetRank(*held) || fact.stored_expiry > held->stored_expiry
+             : certificate_count_ < kMaxCertificateCount;
 }
 
 bool Registry::IsNewFact(const InvitationFact& fact) const {
@@ -179,10 +173,15 @@ void Registry::InsertFact(const CertificateFact& fact) {
   const Certificate& certificate = fact.certificate;
   const NodeId member = certificate.GetId();
   const CertificateFact* previous = FindVersion(certificate);
+  CertificateFact merged =
+      previous != nullptr && GetRank(*previous) > GetRank(fact) ? *previous : fact;
+  if (previous != nullptr) {
+    merged.stored_expiry = std::max(previous->stored_expiry, fact.stored_expiry);
+  }
   CertificateList& list = certificates_[member];
   certificate_count_ -=
       std::erase_if(list, [&](const auto& held) { return held.get() == previous; });
-  list.push_back(std::make_shared<const CertificateFact>(fact));
+  list.push_back(std::make_shared<const CertificateFact>(std::move(merged)));
   ++certificate_count_;
   if (certificate.role == Role::kOffice) {
     offices_.insert(member);
@@ -303,45 +302,47 @@ bool Registry::IsUnused(const Certificate& certificate) const {
   return held != nullptr && held->is_unused;
 }
 
-bool Registry::IsUsed(const Certificate& certificate) const {
-  const CertificateFact* held = FindVersion(certificate);
-  return held != nullptr && !held->is_unused;
+CertificateFact Registry::CreateStoredFact(const Certificate& certificate) const {
+  const bool has_alternative =
+      certificate.role == Role::kHome &&
+      std::ranges::any_of(GetCertificates(certificate.GetId()), [&](const auto& fact) {
+        return fact->certificate.IsSameEnrolment(certificate) &&
+               fact->certificate.intermediate != certificate.intermediate;
+      });
+  return {.certificate = certificate,
+          .stored_expiry = has_alternative ? certificate.expires_at : WallTime()};
 }
 
-// Each renewal depends on the unretired signers of its predecessor. A home that has run with a
-// revoked certificate therefore holds one, unless it has since left that office after a retirement,
-// or was restored from an earlier backup. Either gives it a later certificate.
+// A home holds the last certificate that it has stored, unless it was restored from a backup.
 bool Registry::IsRevokedWithOffice(const Certificate& certificate,
                                    const MemberStore& members) const {
   const RevocationSet& revocations = members.GetRevocations();
-  const Certificate* revoked = nullptr;
+  const CertificateFact* revoked = nullptr;
   WallTime valid_expiry;
   for (const auto& fact : GetCertificates(certificate.GetId())) {
     const Certificate& other = fact->certificate;
-    if (fact->is_unused || !other.IsSameEnrolment(certificate)) {
+    if (fact->stored_expiry == WallTime() || !other.IsSameEnrolment(certificate)) {
       continue;
     }
     if (!revocations.IsRevoked(other)) {
-      valid_expiry = std::max(valid_expiry, GetRenewalRank(other));
+      // One that ends with its intermediate may be the last, whatever its expiry.
+      valid_expiry =
+          std::max(valid_expiry, IsShortened(other) ? WallTime::max() : fact->stored_expiry);
     } else if (revocations.HasStolenSigner(other) &&
-               (revoked == nullptr || revoked->expires_at < other.expires_at)) {
-      revoked = &other;
+               (revoked == nullptr || revoked->stored_expiry < fact->stored_expiry)) {
+      revoked = fact.get();
     }
   }
-  if (revoked == nullptr) {
+  if (revoked == nullptr || revoked->stored_expiry <= valid_expiry) {
     return false;
   }
-  // A saved record may predate `revoked`. Any other shows which answer the home has stored.
-  if (const MemberRecordPtr record = members.FindRecord(certificate.name);
-      record && record->GetCertificate().IsSameEnrolment(certificate) &&
-      GetRenewalRank(record->GetCertificate()) > revoked->expires_at - kMaxAnswerSpread) {
-    return false;
-  }
-  // Release 0.3.0 recorded all answers as used, and revoked retired offices without
-  // `keeps_changes`.
-  return valid_expiry <
-         revoked->expires_at +
-             (revocations.HasRetiredSigner(*revoked) ? -kMaxAnswerSpread : kMaxAnswerSpread);
+  // A saved record may predate the renewal. That of a later process shows a restored home.
+  const WallTime renewal_time =
+      std::min(revoked->stored_expiry - kDefaultCertificateLifetime,
+               revocations.FindRevocation(revoked->certificate)->issued_until);
+  const MemberRecordPtr record = members.FindRecord(certificate.name);
+  return !record || !record->GetCertificate().IsSameEnrolment(certificate) ||
+         record->EstimateStartTime() <= renewal_time + 1s;
 }
 
 std::vector<std::vector<Certificate>> Registry::ListContestedCertificates() const {

@@ -20,9 +20,11 @@ namespace vantage {
 // A certificate exists. It reserves its name, and counts as a use of its token.
 struct CertificateFact {
   Certificate certificate;
-  // True if no node is known to have run with it, and it is the root's or an office's first answer
-  // to the renewals of a home.
+  // True if the root issued it, and no node is known to have run with it.
   bool is_unused = false;
+  // Of the latest certificate of this enrolment and signer that its home is known to have stored,
+  // or the epoch. Several offices answer a renewal, and the home stores one answer.
+  WallTime stored_expiry;
 
   bool operator==(const CertificateFact&) const = default;
 };
@@ -94,8 +96,9 @@ class Registry {
   // Includes the revoked and the expired ones.
   std::vector<Certificate> ListOffices(bool includes_unused = false) const;
   bool IsUnused(const Certificate& certificate) const;
-  // True if a node has run with a certificate of the same enrolment and signer.
-  bool IsUsed(const Certificate& certificate) const;
+  // The fact that a node runs with `certificate`. It has a `stored_expiry` only if this registry
+  // has another signer's certificate of that home, so most homes cost no further fact.
+  CertificateFact CreateStoredFact(const Certificate& certificate) const;
   // True if the holder of `certificate` is revoked with a stolen office, even if
   // `certificate` is one that it has replaced or never stored, and is therefore valid.
   bool IsRevokedWithOffice(const Certificate& certificate, const MemberStore& members) const;

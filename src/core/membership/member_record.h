@@ -37,6 +37,10 @@ constexpr uint64_t GetFeatureMask(Feature feature) {
 
 // The part of a record that the member chooses.
 struct RecordContent {
+  // Versions start from the wall clock, so that a restarted node usually exceeds its old version
+  // without asking the mesh.
+  static constexpr uint64_t kVersionsPerSecond = 16;
+
   // Below 2^63. Increases with every change.
   uint64_t version = 0;
   // Random for each process.
@@ -86,6 +90,11 @@ class MemberRecord : public RecordContent {
   ByteView GetEncoded() const { return encoded_; }
   // The first 8 bytes of the SHA-256 of GetEncoded(), for anti-entropy.
   uint64_t GetFingerprint() const { return fingerprint_; }
+
+  // Of the process that signed it, by that machine's clock. Late by 1 s for each 16 changes.
+  WallTime EstimateStartTime() const {
+    return WallTime(std::chrono::seconds(version / kVersionsPerSecond));
+  }
 
   // A total order on one member's records: enrolment time, then version, then fingerprint.
   bool IsNewerThan(const MemberRecord& other) const;
