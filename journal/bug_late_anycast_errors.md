@@ -30,6 +30,24 @@ On real daemons, none of seven homes then lost a stream to an outage of 0.7 or 1
 
 **What failed.** Without the minimum age, seed 77303 had 19 errors after 3.2 to 3.4 s. The streams had waited 0.6 s for a failover, and a large packet passed just before their office failed.
 
-**What remains.** A younger stream counts from its opening, so it can fail after 1.8 s without a route. After an outage of 2 s on 1 Mbit/s, the dispatcher's 2.5 s end before the office is known to answer again, and the unsent streams fail as before (2 of 2 homes). They are safe to retry.
+**What remains.** A younger stream counts from its opening, so it can fail after 1.8 s without a route.
 
 **Tests.** `AnycastRecoveryTest.QueuedUploadsSurviveShortOutage` fails with either cause, and `BriefRecoveryDoesNotExtendTheTimeoutOfYoungRequests` without the minimum age.
+
+## An outage of 2 s still failed the unsent streams
+
+**Found by** the same test. **Cause.** On 1 Mbit/s, the dispatcher's 2.5 s ended before the office was known to answer again. Streams to a named office survived the same outage, because they are no longer new once a large packet has passed.
+
+**Fix.** An unsent stream that has queued for 1 s on a working route is no longer new either. It waits for an office until `stall_timeout_s` after that route's failure, and each office that it tries gives it the full 2.8 s.
+
+| Real daemons, 400 uploads on 1 Mbit/s | Unsent streams that fail, before | After |
+|---|---|---|
+| Outage of 2 s, two homes | 203, 180 | 0, 0 |
+| Outage of 5 s | 185 | 1 |
+
+**What remains.** After 5 s, the 17 or 18 streams whose first data was under way fail, as documented. With several offices, the streams that leave for another during the outage do too. The backlog is admitted anew when it moves,
+so 80 of 400 simulated uploads got `overloaded` with three offices, and none with one.
+
+**Cost.** If no office returns, such a stream fails after 10 s instead of 2.5.
+
+**Test.** `AnycastBacklogTest`.

@@ -427,6 +427,66 @@ TEST(AnycastRecoveryTest, QueuedUploadsSurviveShortOutage) {
   }
 }
 
+// A home whose uplink needs 7 s for its uploads. Parameter: the number of offices.
+class AnycastBacklogTest : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(RunLookup(harness_, home_).error, "");
+    for (uint64_t& stream : streams_) {
+      stream = harness_.OpenStream(home_, kAnyNode, {.request_size = 2000});
+    }
+    harness_.GetSimulator().RunFor(3500ms);
+  }
+
+  static std::string MakeSlowScenario() {
+    constexpr std::string_view kUplinkKey = "up_mbit = 20";
+    std::string scenario = MakeScenario({.rtts = std::vector<Duration>(GetParam(), 40ms)});
+    return scenario.replace(scenario.rfind(kUplinkKey), kUplinkKey.size(), "up_mbit = 1");
+  }
+
+  // Returns the durations of the streams that have failed although they are safe to retry.
+  std::vector<Duration> ListUnsentFailures() {
+    std::vector<Duration> durations;
+    for (const uint64_t stream : streams_) {
+      const StreamOutcome outcome = GetOutcome(harness_, stream);
+      EXPECT_NE(outcome.duration, kNever);
+      if (!outcome.error.empty() && outcome.error != "overloaded" && outcome.is_retry_safe) {
+        durations.push_back(outcome.duration);
+      }
+    }
+    return durations;
+  }
+
+  FaultHarness harness_{MakeSlowScenario()};
+  NodeIndex home_ = static_cast<NodeIndex>(GetParam());
+  std::vector<uint64_t> streams_ = std::vector<uint64_t>(400);
+};
+
+TEST_P(AnycastBacklogTest, UnsentUploadsSurviveAnOutageOfTwoSeconds) {
+  harness_.InjectFault(home_, Fault::kCut, 2s);
+  harness_.GetSimulator().RunFor(30s);
+  EXPECT_EQ(ListUnsentFailures().size(), 0);
+}
+
+TEST_P(AnycastBacklogTest, UnsentUploadsSurviveAnOutageOfSixSeconds) {
+  harness_.InjectFault(home_, Fault::kCut, 6s);
+  harness_.GetSimulator().RunFor(30s);
+  EXPECT_EQ(ListUnsentFailures().size(), 0);
+}
+
+TEST_P(AnycastBacklogTest, UnsentUploadsFailAtTheStallTimeout) {
+  harness_.InjectFault(home_, Fault::kCut, 1min);
+  harness_.GetSimulator().RunFor(30s);
+  const std::vector<Duration> durations = ListUnsentFailures();
+  // With several offices, each upload may have left as early data for another.
+  EXPECT_TRUE(GetParam() > 1 || !durations.empty());
+  for (const Duration duration : durations) {
+    EXPECT_LT(ToSeconds(duration), 3.5 + 10.1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(OfficeCounts, AnycastBacklogTest, testing::Values(1, 3));
+
 // The listener of kNear accepts no stream.
 class UnacceptedAnycastTest : public testing::Test, public StreamListener {
  protected:

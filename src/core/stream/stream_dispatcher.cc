@@ -32,6 +32,9 @@ constexpr Duration kLastAttemptTime = 550ms;
 // For a stream to a queued service, which also outlasts a refusal without a retry time.
 constexpr Duration kMaxQueuedDeferralTime = 60s;
 constexpr size_t kMaxWaitingCount = 16'384;
+// A selection visits every office. While the oldest streams to a service wait, the others would
+// too.
+constexpr int kMaxPolledCount = 64;
 // A move costs a round trip. A refusal by this end of the session costs none.
 constexpr int kMaxMoveCount = 3;
 constexpr int kMaxLocalRefusalCount = 8;
@@ -75,6 +78,7 @@ bool StreamDispatcher::DispatchState::IsWrongGuess(NodeId peer, const Error& err
 
 void StreamDispatcher::DispatchState::RecordRefusal(NodeId peer, const Error& error, Instant time) {
   request.refusals.push_back({peer, error.code, time});
+  stall_deadline = kDistantPast;
   if (!first_refusal && !IsWrongGuess(peer, error)) {
     first_refusal = error;
   }
@@ -337,7 +341,7 @@ void StreamDispatcher::RefuseExpiredStreams() {
   deferral_timer_.ArmAt(refusal_times_.empty() ? kDistantFuture : refusal_times_.begin()->first);
 }
 
-void StreamDispatcher::ReselectPeer(Stream& stream) {
+void StreamDispatcher::ReselectPeer(Stream& stream, Duration stall_timeout) {
   const auto entry = states_.find(stream.handle);
   if (entry == states_.end() || !CheckWaitingCount()) {
     return;
@@ -345,7 +349,11 @@ void StreamDispatcher::ReselectPeer(Stream& stream) {
   const auto selection = policy_.SelectPeer(entry->second.request, stream.service);
   if (selection && *selection != stream.peer.id) {
     const Instant valid_time = std::min(stream.multiplexer->valid_route_time_, waiting_.GetNow());
-    RequeueStream(stream, GetTimeoutStart(stream.attempt->open_time, valid_time));
+    const Instant start_time = GetTimeoutStart(stream.attempt->open_time, valid_time);
+    if (start_time > stream.attempt->open_time) {
+      entry->second.stall_deadline = start_time + stall_timeout;
+    }
+    RequeueStream(stream, start_time);
   }
 }
 
@@ -361,6 +369,14 @@ void StreamDispatcher::RequeueStream(Stream& stream, Instant open_time) {
   ScheduleDispatch();
 }
 
+bool StreamDispatcher::HasTimedOut(const Stream& stream, const DispatchState& state) const {
+  const Instant start_time = state.was_deferred ? state.retry_time : stream.attempt->open_time;
+  return waiting_.GetNow() >=
+         std::max(
+             {start_time + kWaitTimeout, state.stall_deadline,
+              state.request.open_time + GetMinWaitTime(state.restart_phase, stream.is_released)});
+}
+
 void StreamDispatcher::DispatchWaitingStreams() {
   std::vector<Stream*> streams;
   for (const OpenAttempt& open : waiting_.attempts_) {
@@ -368,14 +384,25 @@ void StreamDispatcher::DispatchWaitingStreams() {
   }
   // Each attempt counts as demand, so the first refusal ends those of its destination. The offices
   // behind SERVICE.any depend on the service.
-  std::set<std::pair<NodeId, std::string>> refusing_destinations;
+  struct Outcomes {
+    bool has_refusal = false;
+    int plain_wait_count = 0;
+  };
+  std::map<std::pair<NodeId, std::string>, Outcomes> destinations;
   for (Stream* stream : streams) {
-    const DispatchState& state = states_.at(stream->handle);
-    const std::pair destination(state.request.destination, stream->service);
-    const bool is_due = waiting_.GetNow() >= state.retry_time &&
-                        !(stream->is_released && refusing_destinations.contains(destination));
-    if (is_due && !DispatchStream(*stream)) {
-      refusing_destinations.insert(destination);
+    const StreamHandle handle = stream->handle;
+    const DispatchState& state = states_.at(handle);
+    Outcomes& outcomes = destinations[{state.request.destination, stream->service}];
+    if (waiting_.GetNow() < state.retry_time || (stream->is_released && outcomes.has_refusal) ||
+        (outcomes.plain_wait_count >= kMaxPolledCount && state.IsPlain() &&
+         !HasTimedOut(*stream, state))) {
+      continue;
+    }
+    if (!DispatchStream(*stream)) {
+      outcomes.has_refusal = true;
+    } else if (const Stream* current = table_.FindStream(handle);
+               current != nullptr && current->multiplexer == &waiting_ && state.IsPlain()) {
+      ++outcomes.plain_wait_count;
     }
   }
   if (waiting_.GetStreamCount() > 0) {
@@ -410,9 +437,7 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
   if (opened && *opened == nullptr) {
     state.restart_phase =
         std::max(state.restart_phase, policy_.GetRestartPhase(state.request, stream.service));
-    const Instant start_time = state.was_deferred ? state.retry_time : open_time;
-    has_timed_out = waiting_.GetNow() >= start_time + kWaitTimeout &&
-                    wait_time >= GetMinWaitTime(state.restart_phase, stream.is_released);
+    has_timed_out = HasTimedOut(stream, state);
   }
   if (has_timed_out) {
     opened = tl::unexpected(state.first_refusal.value_or(
@@ -429,8 +454,9 @@ bool StreamDispatcher::DispatchStream(Stream& stream) {
     }
     CopyOutput(stream, *target, table_);
     target->send.SetRetention(true);
-    // Either wait can leave less than the round trips that the new session needs.
-    if (state.restart_phase == RestartPhase::kNone && !state.was_deferred) {
+    // These waits can leave less than the round trips that the new session needs.
+    if (state.restart_phase == RestartPhase::kNone && !state.was_deferred &&
+        waiting_.GetNow() >= state.stall_deadline) {
       target->multiplexer->SetOpenTime(*target, open_time);
     }
     target->multiplexer->HandleWritten(*target, target->send.GetWrittenOffset());

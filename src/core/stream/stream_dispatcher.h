@@ -40,8 +40,9 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   void HandleDestruction(StreamHandle handle) { states_.erase(handle); }
   // Returns true if the stream now waits for another peer, and so must not fail with `error`.
   bool TryRecover(Stream& stream, const Error& error, bool is_refusal);
-  // Moves `stream`, which has sent no frame, if the policy no longer selects its peer.
-  void ReselectPeer(Stream& stream);
+  // Moves `stream`, which has sent no frame, if the policy no longer selects its peer. One that has
+  // queued behind a backlog then waits for `stall_timeout`, as it would for a named peer.
+  void ReselectPeer(Stream& stream, Duration stall_timeout);
 
  private:
   // Of a stream whose peer the policy selects.
@@ -49,6 +50,8 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
     DispatchRequest request;
     int move_count = 0;
     Instant retry_time = kDistantPast;
+    // Set if the stream has left the backlog of a working route: the end of its stall timeout.
+    Instant stall_deadline = kDistantPast;
     // The highest while the stream has waited.
     RestartPhase restart_phase = RestartPhase::kNone;
     bool was_deferred = false;
@@ -60,6 +63,10 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
     // True if `error` shows only that the policy selected a peer that lacks the service.
     bool IsWrongGuess(NodeId peer, const Error& error) const;
     void RecordRefusal(NodeId peer, const Error& error, Instant time);
+    // True if the policy can tell the stream from others to its service only by its age.
+    bool IsPlain() const {
+      return request.refusals.empty() && restart_phase == RestartPhase::kNone;
+    }
   };
 
   void HandlePriorityReady(Priority /*priority*/) override {}
@@ -78,6 +85,7 @@ class StreamDispatcher final : private StreamMultiplexer::Delegate {
   void ScheduleRefusal(const Stream& stream, const DispatchState& state);
   void RefuseExpiredStreams();
   void RequeueStream(Stream& stream, Instant open_time);
+  bool HasTimedOut(const Stream& stream, const DispatchState& state) const;
   void DispatchWaitingStreams();
   // Returns false if the stream was refused and waits for a retry.
   bool DispatchStream(Stream& stream);

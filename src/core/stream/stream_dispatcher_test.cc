@@ -10,6 +10,7 @@ struct RestartPolicy final : DestinationPolicy {
   bool NeedsSelection(NodeId /*destination*/) const override { return needs_selection; }
   Result<std::optional<NodeId>> SelectPeer(const DispatchRequest& request,
                                            const std::string& service) override {
+    ++selection_count;
     if (!needs_selection && !request.refusals.empty()) {
       return MakeError(ErrorCode::kConnectionRefused, "the only peer has refused the stream");
     }
@@ -24,7 +25,7 @@ struct RestartPolicy final : DestinationPolicy {
   }
   RestartPhase GetRestartPhase(const DispatchRequest& /*request*/,
                                const std::string& /*service*/) override {
-    return RestartPhase::kStopped;
+    return restart_phase;
   }
   bool HasReplacement(NodeId /*destination*/, const std::string& /*service*/, NodeId /*peer*/,
                       bool /*has_failed*/) override {
@@ -42,7 +43,30 @@ struct RestartPolicy final : DestinationPolicy {
 
   bool needs_selection = true;
   bool is_restarting = true;
+  RestartPhase restart_phase = RestartPhase::kStopped;
+  int selection_count = 0;
 };
+
+TEST(StreamDispatcherTest, PollsOnlyTheOldestOfManyWaitingStreams) {
+  constexpr int kStreamCount = 4000;
+  for (const bool has_peer : {false, true}) {
+    TestStreamPair pair;
+    RestartPolicy policy;
+    policy.restart_phase = RestartPhase::kNone;
+    StreamDispatcher dispatcher(pair.client.host, policy);
+    std::vector<StreamHandle> handles(kStreamCount);
+    for (StreamHandle& handle : handles) {
+      handle = pair.Open("test").handle;
+    }
+    pair.RunFor(2s);
+    policy.is_restarting = !has_peer;
+    pair.RunFor(600ms);
+    EXPECT_LT(policy.selection_count, 3 * kStreamCount);
+    EXPECT_EQ(std::ranges::count_if(
+                  handles, [&](StreamHandle handle) { return !pair.client.host.GetError(handle); }),
+              has_peer ? kStreamCount : 0);
+  }
+}
 
 TEST(StreamDispatcherTest, RefusedMessagesDoNotHoldThoseOfAnotherService) {
   TestStreamPair pair;

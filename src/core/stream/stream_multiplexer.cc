@@ -224,11 +224,11 @@ void StreamMultiplexer::FailAll(const Error& error) {
   FailStreams(error, StreamTable::Notification::kAbort);
 }
 
-void StreamMultiplexer::RedispatchUnsent() {
+void StreamMultiplexer::RedispatchUnsent(Duration stall_timeout) {
   StreamDispatcher* dispatcher = table_.GetDispatcher();
   for (auto entry = attempts_.begin(); dispatcher != nullptr && entry != attempts_.end();) {
     if (Stream& stream = *(entry++)->stream; stream.id == 0) {
-      dispatcher->ReselectPeer(stream);
+      dispatcher->ReselectPeer(stream, stall_timeout);
     }
   }
 }

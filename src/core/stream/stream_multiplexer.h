@@ -154,7 +154,7 @@ class StreamMultiplexer {
   Expiry FailExpiredStreams(const RouteProgress& progress, const StreamTimeouts& timeouts,
                             const std::function<Error(StreamWait, Duration)>& make_error);
   // Lets the streams that have sent no frame move to another peer, if their destination has one.
-  void RedispatchUnsent();
+  void RedispatchUnsent(Duration stall_timeout);
   // Restarts on `target` the unanswered streams that never left or first left at or after
   // `first_sent_since`, and fails the others with `error`, or with kOutcomeUnknown if they have
   // sent data and are unanswered. Both multiplexers are openers.

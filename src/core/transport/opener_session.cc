@@ -470,7 +470,7 @@ Instant OpenerSession::VerifyNewStreams() {
     return kDistantFuture;
   }
   const Instant now = runtime_.GetNow();
-  streams_->RedispatchUnsent();
+  streams_->RedispatchUnsent(context_.timeouts.stall);
   ScheduleMaintenance(EnforceTimeouts());
   const Instant open_time = streams_->GetOldestNewOpenTime();
   if (open_time == kDistantFuture) {
