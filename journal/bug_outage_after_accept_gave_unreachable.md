@@ -20,3 +20,6 @@ That happened in 2 of 16,000 fresh meshes (`--wide` 23001202 and 24000448). The 
 
 **Test.** `OutageRecoveryTest.StreamSurvivesAnOutageThatBeginsJustAfterItsAccept` failed without the fix, and
 `RelayFailureAfterTheAcceptDoesNotHideTheLossOfLargePackets` with its first version.
+
+**Later.** In `--anycast` 8200148, the opener's outage began 0.5 s after the open, and the small pings only after 1.4 s. A stalled session now sends them with its first verification, so the two faults
+are told apart unless the second follows within about three round trips plus 0.4 s. That seed, in `AnycastRegressionSeedTest`, is the only test: in a directed attempt, other packets of the session answered in time.

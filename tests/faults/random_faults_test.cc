@@ -136,7 +136,7 @@ TEST(OutageFaultsTest, RefusalsWithoutAReadyOfficeAreNoViolation) {
 // In the first seed a false report made a refusal final. In the second, a home kept a silent link
 // for 3.64 s.
 TEST(AnycastRegressionSeedTest, KeepsEveryPromise) {
-  for (const uint64_t seed : {13000469, 16000360}) {
+  for (const uint64_t seed : {13000469, 16000360, 8200148}) {
     EXPECT_TRUE(RunAnycastFaults(seed).verdict.violations.empty()) << "seed=" << seed;
   }
 }

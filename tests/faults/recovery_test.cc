@@ -145,6 +145,33 @@ TEST(OutageRecoveryTest, RelayFailureAfterTheAcceptDoesNotHideTheLossOfLargePack
   ExpectNoViolation(harness);
 }
 
+// The answers to the session's first packets arrive late, after the client has been cut off.
+TEST(OutageRecoveryTest, OneLateAnswerDoesNotDelayTheErrorOfANewStream) {
+  FaultHarness harness(
+      std::string(kHeader) + FormatNode("home-client", 10, 10) + FormatNode("server", 10, 10) +
+          FormatNode("near", 10, 10) + FormatPath("*", "*", 240) +
+          FormatPath("near", "home-client", 20),
+      {.configure = [](NodeIndex, NodeConfig& config) { config.relay_enabled = false; }});
+  Simulator& simulator = harness.GetSimulator();
+  // The session of the start expires, so that the late answer is the first of a new circuit.
+  simulator.RunFor(130s);
+  const Duration end_time = simulator.GetNow() + 1s;
+  simulator.SetPacketFilter([&](const NetworkPacket& packet) {
+    const bool is_delayed = packet.destination == kClient && simulator.GetNow() < end_time;
+    if (is_delayed) {
+      simulator.InjectPacket(end_time, packet);
+    }
+    return packet.destination != kClient;
+  });
+  harness.OpenStream(kClient, kServer, {.request_size = 3000, .response_size = 200});
+  simulator.RunFor(150ms);
+  harness.InjectFault(kClient, Fault::kCutOutbound, 15s);
+  simulator.RunFor(350ms);
+  const uint64_t stream = harness.OpenStream(kClient, kServer, kLookup);
+  simulator.RunFor(2900ms);
+  EXPECT_TRUE(FindEvent(harness, stream, kOpener, kError));
+}
+
 // Known bug: the opener receives the same as in an outage of a route that passes large packets.
 TEST(OutageRecoveryTest, OutageAfterTheAcceptDoesNotHideTheLossOfLargePackets) {
   FaultHarness harness(MakeRelayedScenario());

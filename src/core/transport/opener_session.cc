@@ -458,7 +458,9 @@ Duration OpenerSession::UpdateNewStreams() {
       kOpenTimeout + (wait > Duration::zero() && HasRecentRoute() ? 2 * wait : Duration());
   // Behind another program's queue of seconds, the delay and the ping take two round trips.
   if (!IsStalled() && now < last_receive_time_ + kOpenTimeout) {
-    timeout = std::max(timeout, 3 * GetVerificationDelay());
+    // One late answer can inflate the estimate. Without a route, no later packet follows it.
+    const int round_trip_count = delivery_time_ >= streams_->GetOldestNewOpenTime() ? 3 : 2;
+    timeout = std::max(timeout, round_trip_count * GetVerificationDelay());
   }
   streams_->EstablishAcceptedStreams(GetSmallPacketTime(), now - timeout);
   return timeout;
@@ -493,9 +495,11 @@ void OpenerSession::SendVerificationPings(Instant open_time) {
   if (IsExcusedByLateness() && GetAdmission().GetOpenFraction({}) < 1) {
     return;
   }
-  // Every circuit counts as failing by now, so the one in use may pass nothing at all.
+  // Every circuit counts as failing by then, so the one in use may pass nothing at all. An outage
+  // that begins before one of these pings is answered hides the loss of large packets.
+  const Duration min_age = IsStalled() ? Duration() : kOpenTimeout / 2;
   if (open_time > GetSmallPacketTime() &&
-      open_time < std::min(last_receive_time_, runtime_.GetNow() - (kOpenTimeout / 2))) {
+      open_time < std::min(last_receive_time_, runtime_.GetNow() - min_age)) {
     std::ranges::for_each(circuits_, &Circuit::SendPing);
   }
   for (Circuit* circuit : {interactive_, standby_}) {
