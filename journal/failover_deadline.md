@@ -53,3 +53,37 @@ Simulated, 748 meshes from seed 7000000 in five modes had no violation before or
 - **A home as relay** gets the same first window of 128 KB as an office. In four traces, among them both stalls of the fresh default seed, it held or slowed requests for 1 to 3 s while its urgent packets kept the circuit healthy.
   A smaller first window, with the rest on the standby, is the next thing to try.
 - **The first round trip after an outage** can include the outage, and sets a circuit's estimate to 0.6 s or more.
+
+## Second attempt: data that is overdue
+
+A trace of every circuit, each 100 ms, explained the stalls of 2 to 3.9 s in four more campaigns. Over UDP they had two patterns:
+
+- A home stayed the relay with a round trip of 0.5 to 0.9 s, for seconds, while an office answered in 0.1 s. After an office's outage, every home has a backlog of its own.
+- 128 KB waited on a relay that had just failed, because the backlog had lengthened its timeouts.
+
+For 3 s after a failover or a stall, the opener now resends a packet of 0.5 s on a circuit that has delivered a later one, and prefers a faster circuit without a home.
+
+The campaign has only one such recovery in half a minute. So a temporary variant kept three outages of 4 to 12 s going at once, beside the relays' faults. Each seed ran 140 faults on both builds, four campaigns at a time on four cores.
+Cells count the episodes, one for each session, by their longest stall.
+
+| Links | Seeds | Variant | 1.5 s | 2 s | 2.5 s | 3 s | Longest |
+|---|---|---|---|---|---|---|---|
+| UDP | 1-4 | Before | 73 | 25 | 5 | 0 | 2.9 s |
+| | | **Both rules** | 38 | 2 | 0 | 0 | 2.1 s |
+| TCP | 1, 2 | Before | 80 | 30 | 13 | 4 | 3.7 s |
+| | | Both rules | 75 | 37 | 17 | 4 | 3.6 s |
+| | | The home's rule, and leaving a silent relay at once | 72 | 34 | 12 | 6 | 3.8 s |
+| | | The home's rule, and every circuit shares the backlog | 76 | 33 | 15 | 6 | 4.3 s |
+| | | Those three | 63 | 32 | 14 | 6 | 3.3 s |
+| | 3, 4 | Before | 75 | 28 | 14 | 2 | 3.5 s |
+| | | **The home's rule** | 78 | 33 | 7 | 0 | 2.8 s |
+
+These builds also polled at the responder, which was dropped because an office can have thousands of sessions that recover at once. The rules were measured by themselves only in the simulator, where
+`OutageBacklogTest` has the mean time of a request, for eight placebos: 0.75-1.07 s before and 0.52-0.66 after if the relay's second hop fails, and 0.15-0.17 s before and 0.12 after behind a slow home.
+
+**Nothing helped over TCP.** After a long pause the tunnels are new, and each lane delivered only 100 to 300 KB/s for its first 2 s, at round trips of 0.4 to 0.9 s. A backlog of 800 KB then takes 2.3 s without any fault, and
+one failover more exceeds the limit. Data that is moved goes to a lane that is as slow, while its original still leaves, so the first rule is off over TCP. Why BBR starts that slowly there was not traced. That is the next step.
+
+**A policer of 2 Mbit/s** caused the other stalls of `--firewalls`, as before. It is below the 5 Mbit/s that P2's time limit assumes.
+
+**A wrong first version** stopped polling when the session had no stream, and so missed every request after a gap. Only the directed test showed that.

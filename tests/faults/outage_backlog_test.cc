@@ -1,8 +1,9 @@
 // P2 for the requests that have waited through an outage, and for a client whose links use TCP.
 
+#include "anycast_mesh.h"
 #include "fault_simulation/packet_replayer.h"
 #include "link/tcp_fallback.h"
-#include "relayed_mesh.h"
+#include "network/test_scenarios.h"
 
 namespace vantage::testbed {
 namespace {
@@ -121,6 +122,65 @@ TEST(OutageBacklogTest, RequestsLeaveASuspectedRelayOnceTheStandbyHasAnswered) {
   harness.InjectFault(kRelays[0], Fault::kCutInbound, 60s);
   OpenRequests(harness, 10, 1ms);
   EXPECT_LT(ToSeconds(ExpectNoViolation(harness).longest_stall), 1.2);
+}
+
+// Opens a few requests during `outage` of `node`, and runs until 500 ms after the first arrives.
+void RecoverFromOutage(FaultHarness& harness, NodeIndex node, Duration outage) {
+  const ptrdiff_t earlier_count = CountAccepts(harness);
+  harness.InjectFault(node, Fault::kCut, outage);
+  OpenRequests(harness, 10, 140ms);
+  Simulator& simulator = harness.GetSimulator();
+  EXPECT_TRUE(simulator.RunUntil([&] { return CountAccepts(harness) > earlier_count; }, 3s));
+  simulator.RunFor(500ms);
+}
+
+TEST(OutageBacklogTest, OverdueRequestMovesToACircuitThatHasAnsweredSince) {
+  constexpr int kRunCount = 16;
+  Duration total_time{};
+  for (int run = 0; run < kRunCount; ++run) {
+    FaultHarness harness(MakeRelayedScenario(), GetLargeMeshOptions());
+    OpenRequests(harness, 15, 1s);
+    RecoverFromOutage(harness, kClient, 1500ms + (run * 25ms));
+    // As after a backlog, the timeouts are long.
+    GetPeerLoad(harness, kClient, kServer).SetLateness(200ms);
+    const Route route = harness.FindInteractiveRoute(kClient, kServer).value();
+    for (const NodeIndex relay : kRelays) {
+      if (route == Route{harness.GetSimulator().GetId(relay)}) {
+        harness.CutPath(relay, kServer, 60s);
+      }
+    }
+    const uint64_t stream = harness.OpenStream(kClient, kServer, kRequest);
+    ExpectNoViolation(harness);
+    total_time += GetOutcome(harness, stream).duration;
+  }
+  EXPECT_LT(ToSeconds(total_time / kRunCount), 0.73);
+}
+
+// The home is the best relay, until a backlog of its own leaves it less than the requests need.
+TEST(OutageBacklogTest, RequestsLeaveASlowHomeRelayForAnOffice) {
+  constexpr NodeIndex kHomeRelay = 2;
+  constexpr int kRunCount = 16;
+  Duration total_time{};
+  for (int run = 0; run < kRunCount; ++run) {
+    FaultHarness harness("name = 'backlog'\nsettle_s = 20\nduration_s = 1\nwarmup_s = 0\n" +
+                         FormatNode("home", 20, 20) + FormatNode("server", 100, 100) +
+                         FormatNode("home-relay", 20, 20, "buffer_ms = 300") +
+                         FormatNode("relay", 100, 100) + FormatPath("relay", "*", 55) +
+                         FormatPath("home-relay", "*", 30));
+    OpenRequests(harness, 15, 1s);
+    RecoverFromOutage(harness, kServer, 1500ms + (run * 25ms));
+    harness.GetSimulator().ApplyEvent({.nodes = {kHomeRelay}, .up_rate = Bandwidth::FromMbps(2.5)});
+    std::vector<uint64_t> streams(60);
+    for (uint64_t& stream : streams) {
+      stream = harness.OpenStream(kClient, kServer, kRequest);
+      harness.GetSimulator().RunFor(30ms);
+    }
+    ExpectNoViolation(harness);
+    for (const uint64_t stream : streams) {
+      total_time += GetOutcome(harness, stream).duration / std::ssize(streams);
+    }
+  }
+  EXPECT_LT(ToSeconds(total_time / kRunCount), 0.137);
 }
 
 TEST(TunnelFailoverTest, SilentRelayIsLeftWithoutASecondFullTimeout) {

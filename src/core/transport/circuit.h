@@ -172,6 +172,12 @@ class Circuit {
   uint64_t GetBytesInFlight(Priority priority) const {
     return recovery_.GetSent(priority).GetBytesInFlight();
   }
+  Instant GetOldestSendTime(Priority priority) const {
+    return recovery_.GetSent(priority).GetOldestSendTime();
+  }
+  // The session prefers other circuits until `time`, because this one has delayed its data.
+  void SetAvoidedUntil(Instant time) { avoided_until_ = time; }
+  bool IsAvoided() const { return runtime_.GetNow() < avoided_until_; }
   uint64_t GetDeliveredBytes(Priority priority) const {
     return recovery_.GetSent(priority).GetDeliveredBytes();
   }
@@ -323,6 +329,7 @@ class Circuit {
   // Until then a timeout waits for the retry budget.
   Instant retry_time_ = kDistantFuture;
   Instant copy_until_ = kDistantPast;
+  Instant avoided_until_ = kDistantPast;
   bool is_added_after_handshake_ = keys_.final_secret.has_value();
   // Until the next acknowledgment or timeout.
   bool ignores_lateness_ = false;

@@ -74,6 +74,12 @@ class SentPackets {
   // The round trip of the highest acknowledged packet.
   Duration GetLatestRtt() const { return highest_packet_rtt_; }
   Instant GetLastAckTime() const { return last_ack_time_; }
+  // Of the packets in flight, or kDistantFuture.
+  Instant GetOldestSendTime() const {
+    return oldest_in_flight_ < GetNextNumber()
+               ? packets_[oldest_in_flight_ - first_number_].send_time
+               : kDistantFuture;
+  }
   size_t GetBytesInFlight() const { return bytes_in_flight_; }
   bool HasDataPacketInFlight() const { return data_packet_count_ > 0; }
   uint64_t GetDeliveredBytes() const { return delivered_bytes_; }

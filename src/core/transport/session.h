@@ -142,6 +142,16 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   MessageAdmission::Path GetMessagePath() const override;
   void HandleReplyPrediction(const ReplyPredictor::Prediction& prediction) override;
 
+  // True for 3 s after a failover or a stall, whose streams have used up part of their time.
+  bool IsRecovering() const;
+  // Runs periodically at the opener meanwhile, and moves interactive data off the circuits that
+  // delay it.
+  void CheckRecovery();
+  // Returns true if such data is overdue on `circuit`. Pings the others to find that out.
+  bool CheckOverdueData(const Circuit& circuit);
+  // True if `circuit` has had overdue data and another answers, or if during a recovery it has a
+  // home as relay and a faster one without answers.
+  bool ShouldAvoid(const Circuit& circuit) const;
   // True if `circuit` has long been in doubt while another answers.
   bool IsOvertaken(const Circuit& circuit) const;
   // Returns the best circuit but `excluded`: `preferred` if it works, else the fastest that does.
@@ -191,6 +201,7 @@ class Session : protected CircuitOwner, private StreamMultiplexer::Delegate {
   TcpBacklogFilter tcp_backlog_;
   SessionAdmission admission_{context_.admission, is_opener_, [this] { SendAdmissionFrame(); }};
   Timer maintenance_timer_;
+  Timer recovery_timer_{runtime_, [this] { CheckRecovery(); }};
 };
 
 }  // namespace vantage

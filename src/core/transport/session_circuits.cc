@@ -21,6 +21,16 @@ constexpr Duration kBacklogSharingDuration = 2s;
 constexpr uint64_t kMinSharedBacklogSize = 64'000;
 // Bounds what has to be sent again if the standby fails too.
 constexpr uint64_t kMaxSharedFlightSize = 128'000;
+// During a recovery, a packet of this age is sent again on a circuit that has delivered one that
+// left half that time later. The other circuits are pinged from then on.
+constexpr Duration kOverdueAge = 500ms;
+constexpr Duration kRecoveryCheckInterval = 50ms;
+// Long enough for the timeouts of a circuit that has failed.
+constexpr Duration kAvoidanceTime = 1s;
+
+bool IsAlternative(const Circuit& circuit) {
+  return circuit.IsUsable() && circuit.IsAnswering() && !circuit.IsAvoided();
+}
 
 }  // namespace
 
@@ -57,6 +67,61 @@ Circuit* Session::FindCircuit(CircuitNumber number) const {
   return position != circuits_.end() ? position->get() : nullptr;
 }
 
+bool Session::IsRecovering() const {
+  return runtime_.GetNow() - kBacklogSharingDuration < failover_end_;
+}
+
+void Session::CheckRecovery() {
+  if (is_closed_ || !IsRecovering() || IsStalled()) {
+    return;
+  }
+  recovery_timer_.ArmAfter(kRecoveryCheckInterval);
+  bool needs_selection = interactive_ != nullptr && ShouldAvoid(*interactive_);
+  for (const auto& circuit : circuits_) {
+    if (CheckOverdueData(*circuit)) {
+      circuit->SetAvoidedUntil(runtime_.GetNow() + kAvoidanceTime);
+      circuit->DeclareAllLost();
+      needs_selection = true;
+    }
+  }
+  if (needs_selection) {
+    SelectCircuits();
+  }
+}
+
+// The backlog of an outage inflates the round trips, and so the timeouts. A packet that left later
+// and has arrived shows that neither endpoint causes the delay.
+bool Session::CheckOverdueData(const Circuit& circuit) {
+  const Instant now = runtime_.GetNow();
+  const Instant send_time = circuit.GetOldestSendTime(Priority::kInteractive);
+  // The slow start of a tunnel delays data too, and another's would take as long.
+  if (circuit.GetNextHop().IsOverTcp() || send_time > now - (kOverdueAge / 2)) {
+    return false;
+  }
+  bool is_overtaken = false;
+  for (const auto& other : circuits_) {
+    if (other.get() == &circuit || !IsAlternative(*other)) {
+      continue;
+    }
+    if (other->GetDeliveryTime() >= send_time + (kOverdueAge / 2)) {
+      is_overtaken = true;
+    } else if (!other->IsAwaitingAck() && !GetPeerLoad().IsTimingOutAllRoutes()) {
+      other->SendPing();
+    }
+  }
+  return is_overtaken && now >= send_time + kOverdueAge;
+}
+
+// A home relays only a few Mbit/s, and has a backlog of its own if the peer was down.
+bool Session::ShouldAvoid(const Circuit& circuit) const {
+  const auto is_better = [&](const auto& other) {
+    return IsAlternative(*other) &&
+           (circuit.IsAvoided() || (other->GetRtt() < circuit.GetRtt() && !HasHomeRelay(*other)));
+  };
+  return (circuit.IsAvoided() || (IsRecovering() && HasHomeRelay(circuit))) &&
+         std::ranges::any_of(circuits_, is_better);
+}
+
 // A queue lengthens both timeouts of a circuit, and two failovers must fit into the 3 s of P2.
 bool Session::IsOvertaken(const Circuit& circuit) const {
   if (!circuit.IsSuspected() || !circuit.IsConfirmed()) {
@@ -76,11 +141,11 @@ Circuit* Session::FindBestCircuit(std::optional<CircuitNumber> preferred,
     return !circuit->IsUsable() && circuit->IsAlive() && circuit->IsAnswering();
   });
   const auto get_rank = [&](const Circuit& circuit) {
-    return std::tuple(!circuit.IsAlive(), is_draining && !circuit.IsConfirmed(),
-                      !circuit.IsUsable(), IsOvertaken(circuit), circuit.GetNumber() != preferred,
-                      circuit.IsSuspected() || circuit.GetNextHop().IsPeerSilent(),
-                      circuit.GetNumber() != roles_.standby, !circuit.IsConfirmed(),
-                      circuit.GetRtt());
+    return std::tuple(
+        !circuit.IsAlive(), is_draining && !circuit.IsConfirmed(), !circuit.IsUsable(),
+        IsOvertaken(circuit) || ShouldAvoid(circuit), circuit.GetNumber() != preferred,
+        circuit.IsSuspected() || circuit.GetNextHop().IsPeerSilent(),
+        circuit.GetNumber() != roles_.standby, !circuit.IsConfirmed(), circuit.GetRtt());
   };
   Circuit* best = nullptr;
   for (const auto& circuit : circuits_) {
@@ -108,6 +173,10 @@ void Session::SelectCircuits() {
   if (previous != nullptr && previous != interactive_) {
     admission_.HandleRouteChange();
     tcp_backlog_.Reset();
+  }
+  // The responder follows, and an office can have thousands of sessions that recover at once.
+  if (is_opener_ && IsRecovering() && circuits_.size() > 1) {
+    recovery_timer_.ArmNoLaterThan(runtime_.GetNow() + kRecoveryCheckInterval);
   }
   ResendFromFormerCircuits(previous);
   UpdateStall();
@@ -166,8 +235,7 @@ bool Session::IsOverflowing() const {
 // The streams in the backlog of an outage have used up part of their 3 s. On one route they would
 // also wait for its window, for a new tunnel's slow start, and for both timeouts of its failure.
 bool Session::IsSharingBacklog() const {
-  return runtime_.GetNow() - kBacklogSharingDuration < failover_end_ && standby_ != nullptr &&
-         standby_->IsUsable() && standby_->IsAnswering() &&
+  return IsRecovering() && standby_ != nullptr && standby_->IsUsable() && standby_->IsAnswering() &&
          standby_->GetBytesInFlight(Priority::kInteractive) < kMaxSharedFlightSize &&
          streams_->GetInteractiveBacklogBytes() > kMinSharedBacklogSize && !HasHomeRelay(*standby_);
 }
