@@ -21,7 +21,18 @@ Cells are the longest stall in seconds of a pull and an upload, with the path cu
 **Cost.** With 400 homes and stalls of 0.7 and 1.2 s, two seeds had 74 and 97 failures, against 65 and 108 before, and 74 and 120 without any rule.
 The case of 2,000 homes, in which the former rule had gained much more, was not repeated.
 
-**What stays open.** Behind a wait of 180 ms or more, a failover misses P2 without any such rule too. We did not trace why the uploads fail.
-
 **Tests.** `OverloadedPeerTest.PullFailsOverWhileTheInputOfALargeOfficeWaits` and `UploadFailsOverWhileTheInputOfALargeOfficeWaits`.
-`PullFailsOverBehindALongInputQueue` and `UploadFailsOverBehindALongInputQueue` are expected failures.
+
+## Behind a wait of 300 ms
+
+Later changes made `PullFailsOverBehindALongInputQueue` and `UploadFailsOverBehindALongInputQueue` pass, but the first only by chance: 12 of 24 placebos stalled for 3.2 to 4.0 s.
+
+**Cause.** The office's own circuit needed both timeouts to fail, and until then it ignored the relayed one. The opener had dropped that by then, and races a late peer only once a second.
+
+**Fix.** The office takes new relayed circuits from its circuit's first timeout on. The same 24 draws stall for 1.9 to 2.5 s. Keeping the opener's failed circuits for 3 s instead left 12 over 3 s.
+
+**Cost.** A simulated office with 2,000 homes and 330 lookups a second stalled for 0.7 s, and later for 1.2 s. In four seeds, 29 and 1,667 lookups failed before, and 24 and 1,829 after. One seed has nearly all of that difference.
+
+**What stays open.** With the path cut toward the office, one of eight draws of a pull stalls for 3.2 s, as before. A node that late is outside P2's range.
+
+**Test.** `PullFailsOverBehindEachOfSeveralLongInputQueues`. Without the fix it fails in five of eight placebos, but not in the default draw.

@@ -38,3 +38,25 @@ refusals in four runs from 210 to 168.
   their control packets keep the queue full: the median is 10-50, and a few streams can fail
   (`test_uploads_pass_more_pushes_than_their_link_can_carry`). Three changes gained nothing in 35 cases: a quarter of the lowest rate, a
   longer memory of slow senders in `DownlinkAllocator`, and leaving the requests' rate out of a sender's limit after an incast.
+
+## Races still prolonged the queue
+
+**Found by** `test_route_races_do_not_prolong_a_deep_drop[200]`, which failed after an unrelated change of timing, and then under 7 of 16 placebos both with and without that change.
+
+**Cause.** All sessions time out behind the office's queue, and race routes through each other. The office answers each new circuit with padded urgent probes. In a trace of seed 69, the control packets of relayed circuits took
+2 to 2.7 of its 5 Mbit/s, and the queue stayed at 2 s.
+
+**Fix.** While several links show a queue of 0.4 s in its own uplink, a responder ignores new relayed circuits of a session that still gets acknowledgments. Every route crosses that uplink.
+
+| The office ignores them | Seed 200: draws of 16 whose median exceeds 2.5 times the floor; the worst |
+|---|---|
+| Never | 7; 7.7 |
+| Always, which would end its failovers | 0; 1.2 |
+| From a queue of 0.15 s, unless the session is stalled | 1; 5.2 |
+| **From 0.4 s, while a packet that left within that queue plus 1.5 s is acknowledged** | 0; 2.3 |
+| The same with 2.5 s; from 0.25 s | 0; 1.6 and 1.5 |
+
+The last two would delay more failovers. **Seed 69 gains nothing:** 42 to 119 requests fail before, and 52 to 133 after, in eight draws each. Even an office that ignores all such circuits fails about 50 streams there.
+
+**Cost.** A failover behind such a queue can take up to 1.5 s longer. With the direct paths cut while another program filled a buffer of 0.6 s, the slowest request of four seeds took 1.9 to 2.1 s before and 1.6 to 2.2 s after.
+At 1.5 s, 37 to 68 streams failed before and 46 to 62 after.

@@ -181,6 +181,13 @@ TEST(OverloadedPeerTest, PullFailsOverBehindALongInputQueue) {
   EXPECT_LT(MeasureStallBehindInputQueue(300ms, kClient, kPull), 3);
 }
 
+// A single draw passes by chance if the office ignores the relayed circuit for too long.
+TEST(OverloadedPeerTest, PullFailsOverBehindEachOfSeveralLongInputQueues) {
+  for (Duration wait = 270ms; wait <= 320ms; wait += 10ms) {
+    EXPECT_LT(MeasureStallBehindInputQueue(wait, kClient, kPull), 3) << ToMilliseconds(wait);
+  }
+}
+
 TEST(OverloadedPeerTest, UploadFailsOverBehindALongInputQueue) {
   EXPECT_LT(MeasureStallBehindInputQueue(180ms, kClient, kLargeUpload), 3);
   EXPECT_LT(MeasureStallBehindInputQueue(300ms, kServer, kLargeUpload), 3);

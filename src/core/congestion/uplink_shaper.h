@@ -56,6 +56,7 @@ class UplinkShaper {
   }
   // See InteractiveShaper.
   bool WasOverloaded(Instant now) const { return interactive_.WasOverloaded(now); }
+  Duration GetQueueDelay(Instant now) const { return interactive_.GetQueueDelay(now); }
 
  private:
   static constexpr Duration kBinDuration = 5ms;

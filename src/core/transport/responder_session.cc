@@ -32,6 +32,10 @@ SessionKeys BuildSessionKeys(const CircuitSetup& setup,
   keys.SetFinalSecret(completion.final_secret);
   return keys;
 }
+// A queue in the uplink that makes the circuits of all openers time out.
+constexpr Duration kMinRaceQueueDelay = 400ms;
+// Of the last acknowledged packet, beyond that queue. A failover behind it can take so much longer.
+constexpr Duration kMaxQueuedAckAge = 1500ms;
 
 }  // namespace
 
@@ -73,9 +77,18 @@ bool ResponderSession::IsIgnoringNewRoutes() const {
   const Instant now = runtime_.GetNow();
   const LoadShedder& shedder = context_.link_context.shedder;
   const Duration silence = now - last_receive_time_;
+  // Every route crosses this node's uplink, and the answers to the races of its openers would keep
+  // that full. Acknowledgments show that the session's routes are only slow.
+  if (const Duration delay = context_.link_context.uplink.GetQueueDelay(now);
+      delay >= kMinRaceQueueDelay && std::ranges::any_of(circuits_, [&](const auto& circuit) {
+        return circuit->GetDeliveryTime() > now - delay - kMaxQueuedAckAge;
+      })) {
+    return true;
+  }
   return interactive_ != nullptr &&
          ((shedder.IsDroppingInput(now) && silence < kMaxOverloadSilence) ||
-          (shedder.IsInputOverdue() && silence < kMaxQueueSilence && !IsStalled()));
+          (shedder.IsInputOverdue() && silence < kMaxQueueSilence && !IsStalled() &&
+           !interactive_->IsSuspected()));
 }
 
 Circuit* ResponderSession::AcceptCircuit(NodeId previous_hop, const CircuitHeader& header,

@@ -15,8 +15,8 @@ class ResponderSession final : public Session {
                    const HandshakeService::Acceptance& acceptance,
                    VerificationCallback verification_callback);
 
-  // True if this node's own drops explain the opener's timeouts. Every new route would meet the
-  // same drops, and add its probes to them.
+  // True if this node's own drops or queues explain the opener's timeouts. Every new route would
+  // meet the same, and add its probes to them.
   bool IsIgnoringNewRoutes() const;
   // Creates the circuit that `header` sets up, if `body` is authentic for it and the session has
   // never had a circuit of that number. Returns null otherwise.
