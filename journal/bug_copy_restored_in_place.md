@@ -16,6 +16,9 @@ A running scanner keeps its previous announcement for 30 s, so an edit that is r
 | Without a table, the copy must match the metadata in `mirror-HASH` | Built and removed. That digest covers the protocol version, so an office that was upgraded from 0.3.0 served nothing until it reached its publisher, in 5 of 8 layouts |
 | **Each committed file and symlink must be intact. With `delete`, an extra file must be newer than the publication** | Chosen |
 
+The first version skipped a copy that had changed during an unfinished update. An independent, model-run test restored it just then, and the office published it for a path above the copy.
+Such a copy must now have the entries of the last commit, or the whole version of the update.
+
 **Limits.** A restore that only changes modes, or only brings deleted files back with new times or into a copy without `delete`, looks like the owner's edits that an office passes on.
 A copy from 0.3.0 is compared only once it has reached its source.
 

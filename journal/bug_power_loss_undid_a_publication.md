@@ -6,24 +6,33 @@
 
 **Cause.** The scan clock was synced before an announcement, but the share was not.
 
-**Fix.** The origin calls `syncfs` for each mount that has an entry of the source or of its path: before it announces a new state, and before it sends [an unscanned one](mirror_unscanned_states.md) to a mirror.
-`syncfs` does not wait for data that is written after its start, so a busy disk delays a publication but does not block it. It runs on a thread of its own, and counts as I/O for 1 min, or the scanner would report a stall after 10 s.
+**Fix.** The origin syncs a state before it announces it, and before it sends [an unscanned one](mirror_unscanned_states.md) to a mirror. It calls `fsync` for the directories on the path, and for each entry whose change time follows its last `syncfs` of that mount.
+For over 64 entries it calls `syncfs` again, which does not wait for data that is written after its start. A sync runs on a thread of its own, and counts as I/O for 1 min, or the scanner would report a stall after 10 s.
 
 | Alternative, not built | Why not |
 |---|---|
 | `fsync` of each file | One flush of the disk's cache for each, also for a clean one |
 | Announce anyway after a timeout | The bug returns exactly when most data is unsynced |
 | Refuse a state whose sync has failed | An error makes a file system read-only, and its builds must stay readable. It is logged |
+| Let only the mirror's commit wait | It needs the origin at the end of each update, which peers can otherwise finish |
 
-**Cost.** From the moved symlink to the mirror's copy on loopback, with the share on an ext4 image and all else on tmpfs. Two alternating runs of five builds each, on a shared machine; the medians, and the slowest build:
+## The first version
 
-| The share's disk | Before | After |
-|---|---|---|
-| Idle | 0.86, 0.85; 0.86 s | 0.86, 0.86; 0.86 s |
-| The build has 20,000 unsynced files | 3.14, 2.57; 3.45 s | 3.22, 3.13; 4.14 s |
-| Another program has just written 1 GiB | 0.70, 0.70; 1.06 s | 1.21, 1.06; 1.51 s |
-| It keeps overwriting that | 0.86, 0.86; 0.91 s | 1.72, 1.62; 1.81 s |
+It called `syncfs` for each publication. We judged that by its delay alone. An independent, model-run test rewrote one file of the source every 3 s, on a disk whose sync took longer: each version was obsolete when it was announced, and an `any:` mirror got none in 60 s.
+It also lost builds on FUSE, which ignores `syncfs`, and behind a share's `path` that is a symlink on another disk.
 
-That disk writes about 2 GB/s. On a slower one, the delay grows to the dirty data divided by its rate. A frozen ext4, XFS or Btrfs share is still announced.
+## Cost
+
+From the moved symlink to the mirror's copy on loopback, with the share on an ext4 image and all else on tmpfs. The median of five builds in each run, alternating on a shared machine:
+
+| The share's disk | Before | Always `syncfs` | Now |
+|---|---|---|---|
+| Idle | 0.86, 0.85, 0.85 s | 0.86, 0.86 s | 0.91, 0.90 s |
+| The build has 20,000 unsynced files | 3.14, 2.57, 2.68 s | 3.22, 3.13 s | 3.53, 4.01 s |
+| Another program has just written 1 GiB | 0.70, 0.70, 0.66 s | 1.21, 1.06 s | 0.72, 0.71 s |
+| It keeps overwriting that | 0.86, 0.86, 0.85 s | 1.72, 1.62 s | 0.91, 0.91 s |
+
+Each publication walks its source once more. A large one still waits for the dirty data of its disk, which writes about 2 GB/s here. A frozen ext4, XFS or Btrfs share is still announced.
+On a network or FUSE file system, each entry that has changed in the last 5 min gets an `fsync`; that was not timed.
 
 **Tests.** `test_power_loss_of_the_publisher_rolls_no_mirror_back`, and the tests of syncs after it in `test_mirror_unrecorded_states.py`.

@@ -27,12 +27,13 @@ The scanner had the same inexactness: it dated a state by the start of the scan,
 
 ## What failed
 
-The first version made the reader wait for the sync, and only then read the chunks. A file that is rewritten more often than a sync takes had then always changed. With 1 s of delay in `syncfs`, no update succeeded in 60 s.
-The server now reads the 64 newest files, up to 1 MiB, before it syncs. A larger file that is rewritten in place during each sync still fails the update; appending does not.
+The first version made the reader wait for the sync, and only then read the chunks. A file that is rewritten more often than a sync takes had then always changed. With 1 s of delay in each sync, no update succeeded in 60 s.
+The server now reads the 64 newest files, up to 1 MiB, before it syncs. That helped neither `any:` mirrors nor larger files, so [the sync became shorter](bug_power_loss_undid_a_publication.md#the-first-version) too.
+A larger file that is rewritten in place during each `fsync` still fails the update; appending does not.
 
 ## Cost
 
-Each unannounced snapshot costs its origin a `syncfs` and a synced file, and the mirrors of the share's other paths one message and one write of their record. While a source keeps changing, each of its named mirrors causes that at most every 5 s, where scans alone did every 30 s.
+Each unannounced snapshot costs its origin a sync of its changes and a synced file, and the mirrors of the share's other paths one message and one write of their record. While a source keeps changing, each of its named mirrors causes that at most every 5 s, where scans alone did every 30 s.
 Later readers of the same path and patterns wait for that sync. Nothing changes for a mirror that gets the announced version.
 
 **Tests.** `test_mirror_unrecorded_states.py`: `test_unscanned_upload_with_old_times_is_not_rolled_back[32]` showed T10. `PublicationOrderTest`.

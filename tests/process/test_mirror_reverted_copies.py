@@ -1,13 +1,15 @@
 """An office offers no copy to mirrors that lacks a part of its last update."""
 
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from cluster import wait_until
-from shares import read_texts, update_share, write_texts
+from shares import read_texts, update_share, write_random_file, write_texts
 from test_mirror_order import Studio
+from test_mirror_updates import wait_for_running_update
 from test_mirrors import get_mirror, publish_build, set_mirror, wait_for_state, wait_for_texts
 
 OLD_TEXTS = {"a": "1", "d/b": "1"}
@@ -91,3 +93,24 @@ def test_copy_with_a_new_file_is_offered_without_its_source(studio, path, has_ta
     studio.paris.start()
     studio.home.start()
     wait_for_texts(studio.copy, {"a": "1", "notes": "1"})
+
+
+def test_copy_that_is_restored_during_an_update_is_not_published(studio, tmp_path):
+    studio.mirror_at_paris(max_rate_mbit=1)
+    set_mirror(studio.home, studio.copy, "paris:builds", delete=True)
+    studio.publish("1")
+    studio.cluster.start()
+    wait_for_texts(studio.copy, {"latest/a": "1"})
+    subprocess.run(["cp", "-a", studio.paris_share, tmp_path / "backup"], check=True)
+    studio.publish("2")
+    wait_for_texts(studio.copy, {"latest/a": "2"})
+    write_random_file(write_texts(studio.share / "3", {"a": "3"}) / "large", 20 << 20)
+    studio.publish("3")
+    wait_for_running_update(studio.paris)
+    for node in (studio.paris, studio.london):
+        node.stop(signal.SIGKILL)
+    subprocess.run(["cp", "-aT", tmp_path / "backup", studio.paris_share], check=True)
+    studio.paris.start()
+    wait_until(lambda: "paris lags" in get_mirror(studio.home)["problem"]
+               or read_texts(studio.copy) != {"latest/a": "2"}, "the mirror has tried paris")
+    assert read_texts(studio.copy) == {"latest/a": "2"}

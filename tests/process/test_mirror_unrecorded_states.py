@@ -13,11 +13,12 @@ from typing import Any
 import pytest
 from cluster import wait_until
 from disks import (create_disk, create_ext4_disk, fill_disk, mount_after_power_loss,
-                   mount_directory, mount_image, mount_tmpfs, requires_loop_devices)
+                   mount_directory, mount_image, mount_tmpfs, requires_fuse,
+                   requires_loop_devices, run_file_server)
 from shares import add_share, read_texts, requires_root, update_share, write_texts
 from test_mirror_order import Studio
 from test_mirrors import get_mirror, publish_build, set_mirror, wait_for_state, wait_for_texts
-from tracing import requires_strace
+from tracing import attach_tracer, requires_strace
 
 
 @pytest.fixture
@@ -75,6 +76,40 @@ def test_full_state_disk_and_restart_are_no_restore(studio, tmp_path, has_hard_l
         london.stop()
 
 
+def fill_btrfs_disk(disk: Path) -> None:
+    # Each commit of a transaction frees a few blocks.
+    for _ in range(3):
+        fill_disk(disk / "filler")
+        subprocess.run(["sync", "-f", disk], check=True)
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("command", [["cp", "-a"], ["rsync", "-a"], ["rsync", "-a", "--checksum"]],
+                         ids=["cp", "rsync", "checksum"])
+def test_restore_in_place_after_a_full_disk_rolls_no_mirror_back(studio, tmp_path, command):
+    london = studio.london
+    with create_disk(tmp_path, "btrfs", "130M") as disk:
+        move_state_to_disk(london, disk)
+        set_mirror(studio.home, studio.copy, delete=True)
+        studio.cluster.start()
+        studio.deliver("1")
+        (tmp_path / "backup").mkdir()
+        subprocess.run(["cp", "-a", disk / "state/share-publications", studio.share,
+                        tmp_path / "backup"], check=True)
+        fill_btrfs_disk(disk)
+        studio.deliver("2")
+        london.stop(signal.SIGKILL)
+        (disk / "filler").unlink()
+        subprocess.run(["sync", "-f", disk], check=True)
+        subprocess.run([*command, tmp_path / "backup/share-publications", disk / "state"],
+                       check=True)
+        subprocess.run([*command, tmp_path / "backup/london", studio.share.parent], check=True)
+        write_texts(studio.share, {"latest/notes": "1"})
+        london.start()
+        studio.expect_refusal("2", "has been restored")
+        london.stop()
+
+
 @requires_loop_devices
 def test_exit_on_a_full_copy_on_write_disk_is_no_restore(studio, tmp_path):
     london = studio.london
@@ -84,10 +119,7 @@ def test_exit_on_a_full_copy_on_write_disk_is_no_restore(studio, tmp_path):
         set_mirror(studio.home, studio.copy, delete=True)
         studio.cluster.start()
         studio.wait_for_build("1")
-        # Each commit of a transaction frees a few blocks.
-        for _ in range(3):
-            fill_disk(disk / "filler")
-            subprocess.run(["sync", "-f", disk], check=True)
+        fill_btrfs_disk(disk)
         write_texts(source, {"b": "2"})
         wait_for_texts(studio.copy, {"a": "1", "b": "2"})
         london.stop(signal.SIGKILL)
@@ -276,13 +308,67 @@ def make_slow_sync_wrapper(delay_s: int) -> list[str]:
 def test_file_that_is_rewritten_during_each_sync_fails_no_update(office, home, tmp_path):
     source = write_texts(add_share(office, tmp_path / "share") / "latest", {"a": "1"})
     copy = set_mirror(home, tmp_path / "copy")
-    office.start(make_slow_sync_wrapper(1))
+    office.start()
     home.start()
     wait_for_state(home, "current")
-    with rewrite_continuously(source / "build.tmp"):
+    tracer = ["strace", "--follow-forks", "--output=/dev/null", "--trace=fsync,syncfs",
+              "--inject=fsync,syncfs:delay_enter=300ms"]
+    with attach_tracer(office, tracer), rewrite_continuously(source / "build.tmp"):
         time.sleep(1)
         write_texts(copy, {"a": "edited"})
         wait_until((copy / "build.tmp").exists, "the copy has build.tmp")
+
+
+@requires_strace
+def test_few_changes_wait_for_no_sync_of_the_disk(office, home, tmp_path):
+    """That could outlast each version of a source, so that no `any:` mirror gets one."""
+    share = add_share(office, tmp_path / "share")
+    publish_build(share, "0", {"a": "0"})
+    copy = set_mirror(home, tmp_path / "copy", "any:builds/latest")
+    office.start()
+    home.start()
+    wait_for_state(home, "current")
+    trace = tmp_path / "trace"
+    with attach_tracer(office, ["strace", "--follow-forks", f"--output={trace}", "--trace=syncfs"]):
+        wait_for_texts(copy, publish_build(share, "1", {"a": "1"}))
+        write_texts(share, {"1/a": "2"})
+        wait_for_texts(copy, {"a": "2"})
+    assert "syncfs(" not in trace.read_text()
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("layout", ["many_files", "moved_tree", "share_symlink",
+                                    pytest.param("fuse", marks=requires_fuse)])
+def test_later_build_is_synced(office, home, tmp_path, layout):
+    texts = {"a": "2"} | {str(index): "2" for index in range(100 * (layout == "many_files"))}
+    with create_ext4_disk(tmp_path) as disk, contextlib.ExitStack() as mounts:
+        (disk / "data").mkdir()
+        share = disk / "data"
+        if layout == "fuse":
+            (share := tmp_path / "fuse").mkdir()
+            mounts.enter_context(run_file_server(disk / "data", share))
+
+        def publish(name: str, texts: dict[str, str]) -> None:
+            if layout == "moved_tree":
+                write_texts(disk / name, texts).rename(share / name)
+            target = tmp_path / name if layout == "share_symlink" else share / name
+            write_texts(target, {} if layout == "moved_tree" else texts)
+            (share / "next").symlink_to(target if layout == "share_symlink" else name)
+            (share / "next").replace(share / "latest")
+
+        publish("1", {"a": "1"})
+        is_root = layout == "share_symlink"
+        add_share(office, share, allow_write=[])
+        office.config["share"][0]["path"] = str(share / "latest" if is_root else share)
+        copy = set_mirror(home, tmp_path / "copy", "london:builds" + ("" if is_root else "/latest"))
+        office.start()
+        home.start()
+        wait_for_state(home, "current")
+        publish("2", texts)
+        wait_for_texts(copy, texts)
+        office.stop(signal.SIGKILL)
+        with mount_after_power_loss(disk) as recovered:
+            assert read_texts((recovered / "data/latest").resolve()) == texts
 
 
 @requires_strace

@@ -203,14 +203,16 @@ void LocalCopy::StoreEntries(const Version& version, const Manifest& manifest) c
                         }));
 }
 
-std::optional<SnapshotTable> LocalCopy::LoadCommittedEntries(const Version& version) const {
+std::optional<SnapshotTable> LocalCopy::LoadCommittedEntries(
+    const std::optional<Version>& version) const {
   const Bytes content =
       ReadBoundedFile(GetMirrorRecordPath(mirror_, state_directory_, kEntriesSuffix),
                       kMaxEntriesFileSize)
           .value_or(Bytes());
   ByteReader reader(content);
-  if (SnapshotTable table;
-      reader.ReadArray<sizeof(Version)>() == version && table.Decode(reader.ReadRemaining())) {
+  const Version stored_version = reader.ReadArray<sizeof(Version)>();
+  if (SnapshotTable table; reader.IsValid() && stored_version == version.value_or(stored_version) &&
+                           table.Decode(reader.ReadRemaining())) {
     return table;
   }
   return std::nullopt;

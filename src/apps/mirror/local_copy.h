@@ -43,8 +43,8 @@ class LocalCopy {
                EmptinessMarkers markers = EmptinessMarkers::kRefuse);
   // Keeps DescribeEntries() of what an update has committed, whatever edits the copy gets later.
   void StoreEntries(const Version& version, const Manifest& manifest) const;
-  // Returns that table, if it is the one of `version`.
-  std::optional<SnapshotTable> LoadCommittedEntries(const Version& version) const;
+  // Returns that table, unless it is that of another version than a given one.
+  std::optional<SnapshotTable> LoadCommittedEntries(const std::optional<Version>& version) const;
   // Returns it, or else the present entries of the copy.
   Result<SnapshotTable> LoadEntries(const Version& version);
   // Returns the version and the times of a copy whose origin is unknown, or nothing if it is empty.

@@ -124,13 +124,18 @@ Result<bool> HasRevertedCopy(const ShareRoot& root, const Request& request,
     }
     const auto record =
         PublicationRecord::Load(mirror.config, state_directory).value_or(PublicationRecord());
-    const LocalCopy copy(mirror.config, state_directory, /*stop=*/{});
-    const Publication* publication = copy.FindPublication(record);
-    if (publication == nullptr || publication->identity.version == version) {
+    LocalCopy copy(mirror.config, state_directory, /*stop=*/{});
+    // An unfinished update has committed all of its version, or nothing since the table was stored.
+    const auto is_recorded = [&](const Version& other) {
+      return other == record.publication->identity.version ||
+             (record.update && other == record.update->publication.identity.version);
+    };
+    if (!record.publication || is_recorded(version)) {
       continue;
     }
-    const std::optional<SnapshotTable> committed =
-        copy.LoadCommittedEntries(publication->identity.version);
+    const Publication* publication = &*record.publication;
+    const std::optional<SnapshotTable> committed = copy.LoadCommittedEntries(
+        record.update ? std::nullopt : std::optional(publication->identity.version));
     // A copy from release 0.3.0 gets its table when it first reaches its source.
     if (!committed) {
       continue;
@@ -140,9 +145,12 @@ Result<bool> HasRevertedCopy(const ShareRoot& root, const Request& request,
                               trace,  manifest,   excludes};
     RETURN_IF_ERROR(comparison.Run());
     // The mirror's own check may know that its update has had to leave an extra entry.
-    if (comparison.has_lost_entry ||
-        (comparison.has_old_extra_entry && mirror.config.deletes_extra_entries &&
-         !copy.MayMatch(publication->identity))) {
+    const bool differs = comparison.has_lost_entry ||
+                         (comparison.has_old_extra_entry && mirror.config.deletes_extra_entries &&
+                          !copy.MayMatch(publication->identity));
+    if (differs &&
+        !(record.update &&
+          is_recorded(copy.DescribeContent().value_or(Publication()).identity.version))) {
       return true;
     }
   }

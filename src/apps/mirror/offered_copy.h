@@ -14,8 +14,7 @@ std::optional<OfferedMirror> FindEnclosingMirror(const ShareLayout& layout,
 // True if `manifest`, a snapshot of the source of `request`, contradicts the last update of a copy
 // that it overlaps, as after a restore of that copy. A file or symlink of the update is then
 // missing or different, or a mirror with `delete` has one in addition that is older than the
-// publication. A copy without a table of entries, or that an unfinished update has changed, is not
-// compared.
+// publication. A copy without a table of entries is not compared.
 Result<bool> HasRevertedCopy(const ShareRoot& root, const Request& request,
                              const Manifest& manifest,
                              const std::filesystem::path& state_directory);

@@ -12,6 +12,9 @@ namespace {
 constexpr int kMaxSymlinkCount = 40;
 
 Result<> AppendLookups(const Directory& share_root, const std::string& path, PathTrace& trace) {
+  if (path.starts_with('/')) {
+    trace.resolved_path.clear();
+  }
   for (const std::string_view name : SplitPath(path)) {
     if (name == "..") {
       trace.resolved_path = GetParentPath(trace.resolved_path);

@@ -15,6 +15,7 @@ struct PathTrace {
   std::vector<Entry> entries;
   std::string resolved_path;
 
+  // An absolute path or target starts at `share_root`, which only "/" permits.
   static Result<PathTrace> Resolve(const Directory& share_root, const std::string& path);
 };
 

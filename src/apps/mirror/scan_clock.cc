@@ -42,30 +42,40 @@ std::string GetAttributeName(const std::filesystem::path& path) {
   return "vantage.clock." + path.filename().string();
 }
 
-// Btrfs can store an extended attribute when it has no block for data. That of the directory has a
-// fingerprint of the file at `path`, so the next successful write of the file makes it obsolete.
+// Btrfs can store an extended attribute when it has no block for data. That of the directory counts
+// only while the file at `path` has the modification time that this call gives it, so that a write
+// of the file, and a restore even of the same content, make it obsolete.
 Result<> WriteStateAttribute(const std::filesystem::path& path, ByteView content) {
-  ASSIGN_OR_RETURN(const TracedFile file, ReadTracedFile(path, kMaxPublicationFileSize));
   ASSIGN_OR_RETURN(const DirectoryPointer directory, OpenParentDirectory(path));
-  Bytes value = EncodeFields(ComputeFingerprint(file.content));
-  ByteWriter(value).WriteBytes(content);
-  if (directory->ReadAttribute(GetAttributeName(path)) == value) {
-    return {};
+  ASSIGN_OR_RETURN(const FilePointer file,
+                   directory->OpenFile(path.filename().string(), OpenMode::kRead));
+  ASSIGN_OR_RETURN(const FileStatus status, file->GetStatus());
+  if (status.link_count != 1) {
+    return MakeError(ErrorCode::kIo, "{} has a hard link", path.string());
   }
+  // rsync compares whole seconds.
+  const FileTime time{status.modification_time.seconds + 2, status.modification_time.nanoseconds};
+  RETURN_IF_ERROR(file->SetAttributes(/*mask=*/0, /*mode=*/0, time));
+  RETURN_IF_ERROR(file->Sync());
+  Bytes value = EncodeFields(time);
+  ByteWriter(value).WriteBytes(content);
   directory->WriteAttribute(GetAttributeName(path), value);
   return directory->Sync();
 }
 
-// Returns the state that has replaced the content of `file`, or else that content.
-Bytes ReadLatestState(const std::filesystem::path& path, const TracedFile& file) {
+// Returns what WriteStateAttribute() has stored, unless that is obsolete.
+std::optional<Bytes> ReadStateAttribute(const std::filesystem::path& path) {
   const Result<DirectoryPointer> directory = OpenParentDirectory(path);
-  const Bytes value = directory ? (*directory)->ReadAttribute(GetAttributeName(path)) : Bytes();
+  if (!directory) {
+    return std::nullopt;
+  }
+  const Bytes value = (*directory)->ReadAttribute(GetAttributeName(path));
+  const Result<FileStatus> status = (*directory)->GetChildStatus(path.filename().string());
   ByteReader reader(value);
-  // A restore into the existing directory would leave the attribute.
-  return file.origin == FileOrigin::kOriginal && !value.empty() &&
-                 reader.ReadU64() == ComputeFingerprint(file.content)
-             ? CopyBytes(reader.ReadRemaining())
-             : file.content;
+  const auto time = ReadFields<FileTime>(reader);
+  return reader.IsValid() && status && status->modification_time == time
+             ? std::optional(CopyBytes(reader.ReadRemaining()))
+             : std::nullopt;
 }
 
 // Keeps the inode and the trailer of the traced file at `path`. A StoredState fits into one block,
@@ -93,7 +103,9 @@ ScanClock::ScanClock(std::filesystem::path path)
     : path_(std::move(path)), epoch_id_(DrawEpochId()) {
   const bool is_missing = IsMissingPath(path_);
   const TracedFile file = ReadTracedFile(path_, kMaxPublicationFileSize).value_or(TracedFile());
-  const Bytes content = ReadLatestState(path_, file);
+  const Bytes content = file.origin == FileOrigin::kOriginal
+                            ? ReadStateAttribute(path_).value_or(file.content)
+                            : file.content;
   ByteReader reader(content);
   reader.ReadU8();
   const auto stored = ReadFields<StoredState>(reader);
@@ -159,8 +171,10 @@ void ScanClock::StoreState() {
   const Bytes content =
       StoredState{earlier_epochs_, {epoch_id_, committed_time_ns_}, restore_time_ns_}.Encode();
   const Result<> status = WriteTracedFile(path_, content);
-  const bool has_failed = !status && !OverwriteState(path_, content);
-  if (has_failed) {
+  // A failed overwrite can set the modification time, which would make the attribute obsolete.
+  const bool has_attribute = !status && ReadStateAttribute(path_) == content;
+  const bool has_failed = has_attribute || (!status && !OverwriteState(path_, content));
+  if (has_failed && !has_attribute) {
     static_cast<void>(WriteStateAttribute(path_, content));
   }
   // Mirrors still get the publications. If no write succeeds, they take a restart for a restore.

@@ -13,10 +13,11 @@ namespace {
 class ShareSequencer final : public SnapshotSequencer {
  public:
   ShareSequencer(std::shared_ptr<PublicationHistory> history, std::filesystem::path state_directory,
-                 Request request, ShareRoot root)
+                 const AuthorizedRequest& authorized, ShareRoot root)
       : history_(std::move(history)),
         state_directory_(std::move(state_directory)),
-        request_(std::move(request)),
+        share_path_(authorized.share_path),
+        request_(authorized.request),
         root_(std::move(root)) {}
 
   void ReservePosition() override {
@@ -43,7 +44,7 @@ class ShareSequencer final : public SnapshotSequencer {
       }
       return ScanPosition{forwarded->epoch_id, forwarded->scan_time_ns};
     }
-    SyncSource(*root_.directory, request_.path, source, manifest);
+    SyncSource(share_path_, *root_.directory, request_, source);
     ScanClock& clock = history_->OpenClock(request_.share);
     // The share's scanners renew their states with it, so none of them lags behind the reader.
     clock.CommitTime(time_ns_);
@@ -59,6 +60,7 @@ class ShareSequencer final : public SnapshotSequencer {
 
   const std::shared_ptr<PublicationHistory> history_;
   const std::filesystem::path state_directory_;
+  const std::filesystem::path share_path_;
   const Request request_;
   const ShareRoot root_;
   const std::optional<OfferedMirror> mirror_ = FindEnclosingMirror(root_.layout, request_.path);
@@ -72,7 +74,7 @@ class ShareSequencer final : public SnapshotSequencer {
 SequencerFactory CreateSequencerFactory(std::shared_ptr<PublicationHistory> history,
                                         std::filesystem::path state_directory) {
   return [history = std::move(history), state_directory = std::move(state_directory)](
-             const Request& request, const ShareRoot& root) {
+             const AuthorizedRequest& request, const ShareRoot& root) {
     return std::make_shared<ShareSequencer>(history, state_directory, request, root);
   };
 }

@@ -238,7 +238,8 @@ Result<> SourceScanner::RecordScan(const ShareRoot& root, const Source& source,
   const bool is_reordered =
       times.renewal_time_ns == times.reserved_time_ns && clock_->GetCommittedTime() > scan_time_ns_;
   if (!mirror_ && (is_new || is_reordered)) {
-    SyncSource(*root.directory, request_.path, source, snapshot.manifest);
+    SyncSource(std::ranges::find(config_->shares, request_.share, &ShareConfig::name)->path,
+               *root.directory, request_, source);
   }
   if (is_new) {
     context_->history.StoreLatest(request_, appended, stop);

@@ -3,12 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <mutex>
 #include <semaphore>
+#include <unordered_set>
 
 #include "file_system/activity.h"
-#include "io/mount_table.h"
+#include "file_system/native_file_system.h"
 #include "io/system.h"
 #include "mirror/path_trace.h"
+#include "mirror/source_state.h"
+#include "transfer/chunk_reader.h"
 
 namespace vantage::transfer {
 namespace {
@@ -16,54 +20,179 @@ namespace {
 constexpr Duration kActivityInterval = 500ms;
 // A sync shows no progress. Until this timeout it counts as I/O, and afterwards as a stall.
 constexpr Duration kStallTimeout = 1min;
+// Each sync of an entry flushes the disk's cache, so more of them cost one sync of their mount.
+constexpr size_t kMaxEntrySyncCount = 64;
+// A write can end this long after its change time, or share that with an earlier write.
+constexpr uint64_t kChangeTimeErrorNs = 2s / 1ns;
+// A file server ignores the sync of a mount, but has written back what is older than this.
+constexpr uint64_t kRemoteWritebackTimeNs = 5min / 1ns;
+constexpr size_t kMaxStampCount = 65'536;
+constexpr size_t kMaxMountCount = 1024;
 
-// Returns a handle on each mount, by its ID.
-std::map<uint64_t, std::shared_ptr<const FileHandle>> OpenMounts(const Directory& share_root,
-                                                                 const std::string& path,
-                                                                 const Source& source,
-                                                                 const Manifest& manifest) {
-  std::map<uint64_t, std::shared_ptr<const FileHandle>> handles;
-  const auto add_handle = [&](const Result<FilePointer>& file) {
-    if (const Result<FileStatus> status = file.and_then(&File::GetStatus)) {
-      handles.emplace(status->mount_id, *file);
-    }
-  };
-  add_handle(source.OpenFile(""));
-  for (const Entry& entry : PathTrace::Resolve(share_root, path).value_or(PathTrace()).entries) {
-    add_handle(share_root.OpenFile(GetParentPath(entry.path), OpenMode::kRead));
+// What this process has synced. Forgetting any of it only costs another sync.
+class SyncHistory {
+ public:
+  // Returns the instance. It is never destroyed, because detached threads use it.
+  static SyncHistory& GetInstance() {
+    static auto* const kHistory = new SyncHistory();
+    return *kHistory;
   }
-  if (const Result<std::string> root_path = source.GetRoot().ResolvePath()) {
-    for (const auto& [mount_point, storage] : ListMountPoints(*root_path).value_or(MountPoints())) {
-      const auto inner_path = GetRelativePath(mount_point.generic_string(), *root_path);
-      if (inner_path && manifest.FindEntry(*inner_path).value_or(std::nullopt)) {
-        add_handle(source.OpenFile(*inner_path));
-      }
+
+  // Each entry of the mount with an earlier change time is durable. Zero if that is unknown.
+  uint64_t GetSyncTime(uint64_t mount_id) {
+    const std::lock_guard lock(mutex_);
+    // After a step of the wall clock, a later change can have an earlier time.
+    const Duration lead = Duration(ReadWallClockNs()) - ReadMonotonicClock().time_since_epoch();
+    if (std::chrono::abs(lead - wall_clock_lead_) > 1s || sync_times_.size() >= kMaxMountCount) {
+      wall_clock_lead_ = lead;
+      sync_times_.clear();
+    }
+    return sync_times_[mount_id];
+  }
+
+  // Requires a call of GetSyncTime() before `start_time_ns`.
+  void AddMount(uint64_t mount_id, uint64_t start_time_ns) {
+    const std::lock_guard lock(mutex_);
+    if (const auto item = sync_times_.find(mount_id); item != sync_times_.end()) {
+      item->second = start_time_ns - kChangeTimeErrorNs;
     }
   }
-  return handles;
-}
 
-}  // namespace
+  bool HasEntry(const FileStatus& status) {
+    const std::lock_guard lock(mutex_);
+    return stamps_.contains(ComputeFingerprint(AsBytes(EncodeStamp(status))));
+  }
 
-void SyncSource(const Directory& share_root, const std::string& path, const Source& source,
-                const Manifest& manifest) {
-  const auto handles = OpenMounts(share_root, path, source, manifest);
+  // `status` is from before `start_time_ns`, the start of its sync.
+  void AddEntry(const FileStatus& status, uint64_t start_time_ns) {
+    const std::lock_guard lock(mutex_);
+    if (stamps_.size() >= kMaxStampCount) {
+      stamps_.clear();
+    }
+    if (ConvertToNs(status.change_time) + kChangeTimeErrorNs < start_time_ns) {
+      stamps_.insert(ComputeFingerprint(AsBytes(EncodeStamp(status))));
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  Duration wall_clock_lead_{};
+  std::map<uint64_t, uint64_t> sync_times_;
+  std::unordered_set<uint64_t> stamps_;
+};
+
+// Returns false after an error. An entry that cannot be opened is not sent either.
+bool SyncHandle(const Result<FilePointer>& file, SyncScope scope) {
+  if (!file) {
+    return false;
+  }
+  Result<> status;
   std::binary_semaphore end(0);
-  const auto sync_mounts = [&](const std::stop_token&) {
-    for (const auto& [mount_id, handle] : handles) {
-      if (const Result<> status = handle->Sync(SyncScope::kVolume); !status) {
-        spdlog::warn("a power loss can undo a publication: {}", status.error().message);
-      }
-    }
+  const auto sync = [&](const std::stop_token&) {
+    status = (*file)->Sync(scope);
     end.release();
   };
-  const std::jthread thread = TryStartThread(sync_mounts);
+  std::jthread thread = TryStartThread(sync);
   if (!thread.joinable()) {
-    sync_mounts({});
+    sync({});
   }
   for (Duration time{}; time < kStallTimeout && !end.try_acquire_for(kActivityInterval);
        time += kActivityInterval) {
     ReportActivity();
+  }
+  thread = {};
+  if (!status) {
+    spdlog::warn("a power loss can undo a publication: {}", status.error().message);
+  }
+  return status.has_value();
+}
+
+// Syncs the directory of each entry, or with `only_symlinks` each symlink, that `path` depends on.
+void SyncPath(const Directory& root, const std::string& path, bool only_symlinks) {
+  SyncHistory& history = SyncHistory::GetInstance();
+  for (const Entry& entry : PathTrace::Resolve(root, path).value_or(PathTrace()).entries) {
+    const Result<FileStatus> status = root.GetChildStatus(entry.path);
+    if (!status || (only_symlinks && entry.type != EntryType::kSymlink)) {
+      continue;
+    }
+    // This stamp stands for the name of the entry, and not for its content.
+    FileStatus name_status = *status;
+    name_status.size = ~name_status.size;
+    const uint64_t start_time_ns = ReadWallClockNs();
+    if (!history.HasEntry(name_status) &&
+        SyncHandle(root.OpenFile(GetParentPath(entry.path), OpenMode::kRead), SyncScope::kSelf)) {
+      history.AddEntry(name_status, start_time_ns);
+    }
+  }
+}
+
+// The entries of a source on one mount that may not be durable.
+struct MountChanges {
+  Result<FilePointer> handle;
+  bool is_remote = false;
+  uint64_t sync_time_ns = 0;
+  // By path. It is incomplete if NeedsMountSync().
+  std::vector<std::pair<std::string, FileStatus>> entries;
+
+  bool NeedsMountSync() const {
+    return !is_remote && (sync_time_ns == 0 || entries.size() > kMaxEntrySyncCount);
+  }
+};
+
+}  // namespace
+
+void SyncSource(const std::filesystem::path& share_path, const Directory& share_root,
+                const Request& request, const Source& source) {
+  SyncHistory& history = SyncHistory::GetInstance();
+  std::map<uint64_t, MountChanges> mounts;
+  const auto add_entry = [&](const Entry& entry, const FileStatus& status) {
+    // The sync of its directory covers a symlink.
+    if (entry.type != EntryType::kFile && entry.type != EntryType::kDirectory) {
+      return Result<>();
+    }
+    const auto [item, is_new] = mounts.try_emplace(status.mount_id);
+    MountChanges& mount = item->second;
+    if (is_new) {
+      mount.handle = source.OpenFile(entry.path);
+      const VolumeTraits traits =
+          mount.handle ? (*mount.handle)->GetVolumeTraits() : VolumeTraits();
+      mount.is_remote = traits.is_remote;
+      if (traits.is_remote) {
+        mount.sync_time_ns = ReadWallClockNs() - kRemoteWritebackTimeNs;
+      } else if (traits.has_modes) {
+        // The file systems without modes have no change times either.
+        mount.sync_time_ns = history.GetSyncTime(status.mount_id);
+      }
+    }
+    if (!mount.NeedsMountSync() && ConvertToNs(status.change_time) >= mount.sync_time_ns &&
+        !history.HasEntry(status)) {
+      mount.entries.emplace_back(entry.path, status);
+    }
+    return Result<>();
+  };
+  // A commit that has begun since the snapshot ends the walk.
+  const bool is_complete =
+      source.VisitMetadata(ExcludeList(request.exclude_patterns), add_entry).has_value();
+  if (mounts.empty()) {
+    SyncHandle(source.OpenFile(""), SyncScope::kVolume);
+  }
+  for (const auto& [mount_id, mount] : mounts) {
+    const uint64_t start_time_ns = ReadWallClockNs();
+    if (!mount.is_remote && (mount.NeedsMountSync() || !is_complete)) {
+      if (SyncHandle(mount.handle, SyncScope::kVolume)) {
+        history.AddMount(mount_id, start_time_ns);
+      }
+      continue;
+    }
+    for (const auto& [path, status] : mount.entries) {
+      if (SyncHandle(source.OpenFile(path), SyncScope::kSelf)) {
+        history.AddEntry(status, start_time_ns);
+      }
+    }
+  }
+  SyncPath(share_root, request.path, /*only_symlinks=*/false);
+  if (const auto root = GetNativeFileSystem().OpenRoot("/", "/", Confinement::kNone)) {
+    SyncPath(**root, share_path.generic_string(), /*only_symlinks=*/true);
   }
 }
 

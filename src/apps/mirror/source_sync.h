@@ -1,14 +1,17 @@
 #pragma once
 
+#include <filesystem>
+
 #include "transfer/source.h"
 
 namespace vantage::transfer {
 
-// Syncs each file system that has an entry of `manifest`, a snapshot of `source`, or of the `path`
-// that leads to it. A power loss then leaves that snapshot or a later state. It waits for the dirty
-// data of other programs too, but not for what they write after its start. An error is only logged:
-// a source stays readable on a file system that an error has made read-only.
-void SyncSource(const Directory& share_root, const std::string& path, const Source& source,
-                const Manifest& manifest);
+// Makes the entries of `source`, the source of `request`, durable, and also the path that leads to
+// it through `share_path`. A power loss then leaves an earlier snapshot of it, or a later state.
+// Many changes make it wait for the dirty data of other programs too, but not for what they write
+// after its start. An error is only logged: a source stays readable on a file system that an error
+// has made read-only.
+void SyncSource(const std::filesystem::path& share_path, const Directory& share_root,
+                const Request& request, const Source& source);
 
 }  // namespace vantage::transfer

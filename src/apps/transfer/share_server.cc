@@ -457,8 +457,9 @@ void ShareServer::ServeDownloads(std::shared_ptr<DownloadBatcher::Batch> batch) 
     const Request& request = workers.front()->request->request;
     ASSIGN_OR_RETURN(const DownloadSource source, OpenDownloadSource(request, share));
     const std::shared_ptr<SnapshotSequencer> sequencer =
-        request.announced_version ? create_sequencer_(request, {share.root, share.layout})
-                                  : nullptr;
+        request.announced_version
+            ? create_sequencer_(*workers.front()->request, {share.root, share.layout})
+            : nullptr;
     for (Worker* worker : workers) {
       downloads.push_back(AcceptDownload(*worker, source, sequencer));
       if (workers.size() < kMinCrowdSize) {

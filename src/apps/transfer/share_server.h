@@ -38,8 +38,8 @@ using SnapshotPublisher =
     std::function<HeaderCompleter(PublishedSnapshot published, const std::string& reader)>;
 
 // Returns the sequencer for the source of `request`. It must not wait.
-using SequencerFactory = std::function<std::shared_ptr<SnapshotSequencer>(const Request& request,
-                                                                          const ShareRoot& root)>;
+using SequencerFactory = std::function<std::shared_ptr<SnapshotSequencer>(
+    const AuthorizedRequest& request, const ShareRoot& root)>;
 
 // Serves the [[share]] entries to `vantage get` and `vantage put`. It is a client of its own
 // daemon's local API, so disk I/O and hashing never run on the event loop. One thread reads all
