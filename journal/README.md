@@ -63,6 +63,8 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Failover where the remaining routes are narrow](mass_failure.md)
 - [Failovers that took over 3 s on real daemons](failover_deadline.md)
 - [SERVICE.any and graceful restarts](anycast.md), and [late errors after lost first packets](bug_late_anycast_errors.md)
+- [Waiting anycast streams stalled their opener](bug_waiting_anycast_streams_stalled_the_loop.md)
+- [One late answer delayed `unreachable`](bug_late_answer_delayed_unreachable.md)
 - [When a home's network changes](home_network_changes.md)
 - [Routes to the peers of a release](routes_to_peers.md), and [the first request to one](bug_first_request_took_the_route_of_pieces.md)
 
