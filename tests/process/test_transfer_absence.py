@@ -347,6 +347,27 @@ def test_bare_mount_point_is_never_the_source(start_download, home, tmp_path, di
     assert all(texts == {"a": "1"} for texts in results)
 
 
+@requires_root
+def test_put_is_never_confirmed_beneath_a_disk_that_is_remounted(start_download, home, tmp_path):
+    # Each put has a directory of its own, because one that is interrupted leaves its lock.
+    names = [str(index) for index in range(200)]
+    old_texts = {f"{name}/old": "" for name in names}
+    disk = write_texts(tmp_path / "share/game/shots", old_texts)
+    with mount_tmpfs(tmp_path / "volume", "16M") as volume:
+        write_texts(volume, old_texts)
+        with mount_directory(["mount", "--bind", volume], disk):
+            start_download(tmp_path / "share")
+
+        def is_put_lost() -> bool:
+            name = names.pop()
+            source = write_texts(tmp_path / "sources" / name, {f"shots/{name}/new": name})
+            result = home.run("put", "--retry-timeout", "0", source, "london:builds/game",
+                              expected_code=None)
+            return result.returncode == 0 and not (volume / name / "new").exists()
+
+        assert not any(remount_during_commands(volume, disk, is_put_lost, len(names), 1))
+
+
 @contextlib.contextmanager
 def mount_nested_disks(tree: Path) -> Iterator[Callable[[], None]]:
     """Mounts disks at `tree` and `tree`/shots, and yields a function that remounts both.

@@ -69,6 +69,13 @@ Committer::Committer(const Destination& destination, const Manifest& manifest,
 Result<> Committer::VisitStages(const StageVisitor& visit) {
   for (auto& [path, stage] : stages_) {
     ASSIGN_OR_RETURN(const DirectoryPointer directory, destination_.home->OpenDirectory(path));
+    // The bare mount point can still have the lock of an earlier attempt.
+    if (stage.mount_id && directory->GetMountTableId() != *stage.mount_id) {
+      return tl::unexpected(Error{.code = ErrorCode::kIo,
+                                  .message = fmt::format("{} was unmounted during the commit",
+                                                         QuoteText(directory->GetDisplayPath())),
+                                  .file_error = FileError::kNotFound});
+    }
     RETURN_IF_ERROR(visit(*directory, path, stage));
   }
   return {};
@@ -260,6 +267,18 @@ Result<> Committer::LockDirectories(
       RETURN_IF_ERROR(wait(directory, path));
     }
   });
+}
+
+Result<> Committer::VisitLockedDirectories(const DirectoryVisitor& visit) {
+  return VisitStages(
+      [&](const Directory& directory, const std::string& path, Stage& stage) -> Result<> {
+        if (path.empty()) {
+          return {};
+        }
+        RETURN_IF_ERROR(directory.GetChildStatus(stage.GetPath()));
+        ASSIGN_OR_RETURN(stage.mount_id, directory.GetMountTableId());
+        return visit(directory, path);
+      });
 }
 
 bool Committer::HoldsLock(const std::string& path) const {

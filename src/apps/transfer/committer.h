@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ class Committer {
   // kOverloaded, because that wait could be a deadlock.
   Result<> LockDirectories(
       const std::function<Result<>(const Directory& directory, const std::string& path)>& wait);
+  // Visits those below the home. Each handle has this commit's lock, and the later steps fail
+  // unless they find its mount at that path.
+  Result<> VisitLockedDirectories(const DirectoryVisitor& visit);
   bool HoldsLock(const std::string& path) const;
   // Keeps the locks from being revoked.
   void ReportProgress() const;
@@ -44,6 +48,8 @@ class Committer {
     std::string container_name;
     std::string name;
     bool is_locked = false;
+    // FileHandle::GetMountTableId() of its directory in VisitLockedDirectories().
+    std::optional<uint64_t> mount_id;
     // By the index of the change: the names of its new entry in the stage, and of its old one once
     // that is there.
     std::vector<std::string> new_names;

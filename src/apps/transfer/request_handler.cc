@@ -38,15 +38,16 @@ Result<> CheckIsMounted(const OpenShare& share, const Request& request, std::str
 
 // Fails unless `handle`, which was opened at `path`, is on the disk that `share` has found there.
 // The repeated request tells whether that disk is still missing.
-Result<> CheckHandleStorage(const OpenShare& share, const FileHandle& handle,
-                            std::string_view path) {
+Result<> CheckHandleStorage(const OpenShare& share, const FileHandle& handle, std::string_view path,
+                            const MountLister& list_mounts = CreateMountLister()) {
   const MountGuard& guard = share.layout.inner_mounts;
   ASSIGN_OR_RETURN(const FileStatus status, handle.GetStatus());
   // A deleted file has no path, and keeps its content.
-  ASSIGN_OR_RETURN(const bool is_mounted,
-                   status.type == FileType::kFile && status.link_count == 0
-                       ? true
-                       : guard.IsOnKnownStorage(JoinPath(guard.GetPath(), path), handle));
+  ASSIGN_OR_RETURN(
+      const bool is_mounted,
+      status.type == FileType::kFile && status.link_count == 0
+          ? true
+          : guard.IsOnKnownStorage(JoinPath(guard.GetPath(), path), handle, list_mounts));
   return is_mounted
              ? Result<>()
              : MakeError(ErrorCode::kOverloaded, "the file system of {} is no longer mounted",
@@ -87,9 +88,10 @@ Result<> CheckAvoidsMirrors(const OpenShare& share, const Request& request, std:
   return {};
 }
 
-// Fails unless `target_path` and its `home` are in the share as that is now.
+// Fails unless `target_path` and the directories of its commit are in the share as that is now.
 Result<> CheckUploadLocation(const OpenShare& share, const Request& request,
-                             const std::string& target_path, const Directory& home) {
+                             const std::string& target_path,
+                             const DirectoryLister& list_directories) {
   ASSIGN_OR_RETURN(const OpenShare current, share.Reopen());
   ASSIGN_OR_RETURN(const FileStatus status, share.root->GetStatus());
   ASSIGN_OR_RETURN(const FileStatus current_status, current.root->GetStatus());
@@ -109,7 +111,10 @@ Result<> CheckUploadLocation(const OpenShare& share, const Request& request,
   ASSIGN_OR_RETURN(
       const std::string home_path,
       request.is_tree ? path : ResolveSharePath(*current.root, GetParentPath(target_path)));
-  return CheckHandleStorage(current, home, home_path);
+  const MountLister list_mounts = CreateMountLister();
+  return list_directories([&](const Directory& directory, const std::string& inner_path) {
+    return CheckHandleStorage(current, directory, JoinPath(home_path, inner_path), list_mounts);
+  });
 }
 
 // The commits on a disk that is not mounted are neither expired nor unknown.

@@ -526,7 +526,11 @@ class FileTransaction final : public Transaction {
       return MakeValidator().CheckLock(directory, path, /*may_wait=*/true);
     }));
     ASSIGN_OR_RETURN(CommitPlan plan, Validate(RehashScope::kDisplaced));
-    RETURN_IF_ERROR(options_.check_location(GetTargetPath(), *destination_.home));
+    RETURN_IF_ERROR(options_.check_location(GetTargetPath(), [&](const DirectoryVisitor& visit) {
+      return visit(*destination_.home, "").and_then([&] {
+        return committer.VisitLockedDirectories(visit);
+      });
+    }));
     if (plan.changes != plan_->changes || plan.failed_names != plan_->failed_names) {
       return MakeBusyError(GetDisplayPath());
     }

@@ -43,6 +43,12 @@ enum class DeletionGuard : uint8_t {
 using FileHasher = std::function<Result<Sha256Digest>(
     const Directory& root, const std::string& path, const std::function<bool()>& may_continue)>;
 
+using DirectoryVisitor =
+    std::function<Result<>(const Directory& directory, const std::string& path)>;
+// Visits a commit's home, which is the tree or the parent of a lone file, and the directories that
+// it has locked. Paths are relative to the home.
+using DirectoryLister = std::function<Result<>(const DirectoryVisitor& visit)>;
+
 struct TransactionOptions {
   FileSystem& file_system;
   // The share's root, or the working directory of a download.
@@ -66,9 +72,10 @@ struct TransactionOptions {
       [](const FileStatus&) { return std::nullopt; };
   DeletionGuard deletion_guard = DeletionGuard::kNone;
   // Runs under the locks of a commit. Fails if `base` has been replaced, or if a disk that held a
-  // part of `target_path` is no longer mounted. `home` is the tree, or the parent of a lone file.
-  std::function<Result<>(const std::string& target_path, const Directory& home)> check_location =
-      [](const std::string&, const Directory&) { return Result<>(); };
+  // part of `target_path` is no longer mounted, or is not the one that the commit is about to
+  // change.
+  std::function<Result<>(const std::string& target_path, const DirectoryLister& list_directories)>
+      check_location = [](const std::string&, const DirectoryLister&) { return Result<>(); };
   // Optional, for an upload.
   UploadRegistry* registry = nullptr;
 };

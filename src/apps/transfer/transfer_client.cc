@@ -365,18 +365,24 @@ class Download {
   }
 
   Result<> CheckLocation(bool is_tree, const std::string& target_path,
-                         const Directory& home) const {
+                         const DirectoryLister& list_directories) const {
     RETURN_IF_ERROR(command_.CheckLocalMounts(target_path));
     if (!is_guarded_) {
       return {};
     }
-    const std::string path =
+    const std::string home_path =
         command_.ResolveLocalPath(is_tree ? target_path : GetParentPath(target_path));
-    ASSIGN_OR_RETURN(const bool is_mounted, command_.mount_guard.IsOnKnownStorage(path, home));
-    return is_mounted
-               ? Result<>()
-               : MakeError(ErrorCode::kConflict, "the file system of {} is no longer mounted",
-                           QuoteText(path, kMaxPathSize));
+    const MountLister list_mounts = CreateMountLister();
+    return list_directories(
+        [&](const Directory& directory, const std::string& inner_path) -> Result<> {
+          const std::string path = JoinPath(home_path, inner_path);
+          ASSIGN_OR_RETURN(const bool is_mounted,
+                           command_.mount_guard.IsOnKnownStorage(path, directory, list_mounts));
+          return is_mounted
+                     ? Result<>()
+                     : MakeError(ErrorCode::kConflict, "the file system of {} is no longer mounted",
+                                 QuoteText(path, kMaxPathSize));
+        });
   }
 
   Result<> CheckTargetPath(const Transaction& transaction) const {
