@@ -15,7 +15,7 @@ import sys
 import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from simulator.sweep import DEFAULT_PROGRAM, decode_number, parse_seed_range
@@ -31,6 +31,7 @@ MESSAGE_BYTES = 10_000
 MAX_REQUESTS_PER_S = 200
 PROMISED_RATIO = 1.5
 REFERENCE_FACTOR = 1.2
+MAX_GOODPUT_LOSS = 0.2
 # Guarantee P5: under overload, accepted requests take under this multiple of their idle time.
 OVERLOADED_RATIO = 1.5
 
@@ -56,6 +57,8 @@ class Case:
     # Of the narrowest link at its final rate.
     load: float
     overload: float
+    recovery_s: float = RECOVERY_S
+    checks_goodput: bool = False
 
     def compute_request_rate(self, location_mbit: float) -> float:
         """Returns the requests per second and home that fill the narrowest link."""
@@ -157,7 +160,7 @@ def format_disturbance(case: Case) -> str:
 
 
 def format_scenario(case: Case, is_disturbed: bool) -> str:
-    measured_start_s = case.compute_end_time() + RECOVERY_S
+    measured_start_s = case.compute_end_time() + case.recovery_s
     duration_s = measured_start_s + MEASURED_S
     rate = case.load * case.compute_request_rate(case.get_final_mbit())
     if case.load < 1:
@@ -186,6 +189,12 @@ def get_measured_requests(metrics: Metrics) -> Metrics:
     return next(label for label in metrics["labels"] if label["label"] == "after")
 
 
+def compute_goodput_mbit(case: Case, metrics: Metrics) -> float:
+    start_s = case.compute_end_time() + case.recovery_s
+    seconds = metrics["seconds"][math.ceil(start_s):math.floor(start_s + MEASURED_S)]
+    return float(sum(second["goodput_mbit"] for second in seconds) / len(seconds))
+
+
 def find_misses(case: Case, disturbed: Metrics, reference: Metrics) -> dict[str, str]:
     """Returns the measured value and its limit by the name of each missed condition."""
     after, expected = get_measured_requests(disturbed), get_measured_requests(reference)
@@ -206,6 +215,9 @@ def find_misses(case: Case, disturbed: Metrics, reference: Metrics) -> dict[str,
     else:
         conditions["refusals"] = (after["refused_count"], 0)
         conditions["p99"] = compare_ratio("lossless_rtt_ratio", "p99")
+        if case.checks_goodput and (expected_mbit := compute_goodput_mbit(case, reference)) > 0:
+            conditions["goodput_loss"] = (
+                1 - compute_goodput_mbit(case, disturbed) / expected_mbit, MAX_GOODPUT_LOSS)
     return {name: f"{value:.3g} > {limit:.3g}"
             for name, (value, limit) in conditions.items() if value > limit}
 
@@ -228,10 +240,14 @@ def main() -> int:
     parser.add_argument("seeds", type=parse_seed_range, nargs="+", help="N or FIRST-LAST")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--program", default=DEFAULT_PROGRAM)
+    parser.add_argument("--recovery-s", type=float, default=RECOVERY_S,
+                        help="time from the disturbance's end to the measured requests")
+    parser.add_argument("--goodput", action="store_true", help="also compare the goodput of bulk")
     parser.add_argument("--print-scenario", action="store_true",
                         help="print the first seed's disturbed scenario instead of running it")
     arguments = parser.parse_args()
-    cases = [generate_case(seed) for seeds in arguments.seeds for seed in seeds]
+    options = {"recovery_s": arguments.recovery_s, "checks_goodput": arguments.goodput}
+    cases = [replace(generate_case(seed), **options) for seeds in arguments.seeds for seed in seeds]
     if arguments.print_scenario:
         print(format_scenario(cases[0], is_disturbed=True), end="")
         return 0
