@@ -54,10 +54,11 @@ The rows of the office's uplink are from 8 messages for each session. With the p
 Pools of over 100 clients were still refused for as long as they ran: after each 30 s, their retries began the overload anew. Version 0.3.0 had served them.
 
 **Two things are impossible.** First, a pool of N clients that start at a rate r sends the same first N requests as an overload of that rate. A node that refuses the overload behind fewer than N
-messages therefore refuses that pool once, and a batch that does not retry loses those requests. Second, a refusal must precede the request's execution, since it is safe to retry. Only the
-reply shows whether a request was a large one. So two requests of one session to one service get the same decision, and the small ones are spared only by ending the refusals.
+messages therefore refuses that pool once, and a batch that does not retry loses those requests. That proves a trade-off for any N, and not the value 100. Second, a refusal must precede the request's execution, since it is safe to retry. A request's bytes are opaque, so only its
+reply shows that it was a download. Two such requests of one session to one service therefore get the same decision, and the small ones are spared only by ending the refusals. That does not hold for uploads, whose sender
+could refuse at their first large write. It was not built, so small requests beside them are refused too.
 
-What differs is the reaction. An overload's rate of new streams does not depend on refusals. A pool's rises with each refused client, and falls when they are admitted.
+What differs is the reaction. Unless its clients retry too, an overload's rate of new streams does not depend on refusals. A pool's rises with each refused client, and falls when they are admitted.
 
 | Option | Outcome |
 |---|---|
@@ -93,8 +94,26 @@ On real daemons, one run each, with lookups to the same service at 3 a second. A
 | 12 homes with 40 each, 500 KB | 30 | 469; 39 |
 | 4 homes with 64 each, retry after 3 s | 30 | 246; 30 |
 
-**Cost.** An overload whose clients retry, or whose rate doubles during its first refusals, is taken for a pool once, and queues up to 1,000 messages. One with a constant rate is refused as before.
+**Cost.** An overload whose clients retry, or whose rate doubles during its first refusals, is taken for a pool once, and queues up to 1,000 messages. Poisson arrivals without retries are refused as before.
 The first version gave a doubled overload as long as the refusals had lasted to show its rate. A ramp of 250 KB then queued 659 messages, and with at most 10 s it queues 286.
+
+### What an independent, model-run test found
+
+**Clients that retry and have a timeout** held the queue between 100 and 1,000 for ever, and nothing completed, as in 0.3.0. Now the overload starts again once about half of the recent messages are aborted, and retries are ignored from then on.
+At 2.6 times the link with a timeout of 20 s, refusals return after 30 s, and about 60 downloads complete per 15 s instead of none. An abandoned upload is not aborted, since a half-close looks the same. Those still reach 1,000 once,
+and everything is refused while they drain, for 200 s at 250 KB.
+
+**Arrivals in batches** doubled their rate by chance, so an overload without retries was taken for a pool. Pools that start in batches need the same evidence, so the two errors trade against each other. In the model, with the batch size b measured at the first onset:
+
+| Variant | Overloads taken for a pool, of 450 with b from 2 to 50 | Pools that stay refused, of 192 that start in batches of 10 |
+|---|---|---|
+| The first version | 200 | 0 |
+| The rate must change by 2 to the power of the root of b | 59 | 2 |
+| The same, and the mean covers 64 batches | 0 | About 30 |
+| **The mean covers 64 batches** | 31 | 2 |
+
+The wrong guess was to take b from the variance of the intervals. Five batches show that too poorly, whereas the fraction of short intervals is exact.
+Tests: `OverloadWithRetriesIsNoPoolOnceItsClientsTimeOut`, `OverloadInBatchesIsNoPool` and `PoolThatStartsInBatchesIsServed`.
 
 ## Results of the first version
 

@@ -14,6 +14,9 @@ constexpr int kMaxSessionClientCount = 32;
 // Both counts are multiplied by this once the clients have retried their refusals, which then shed
 // no load.
 constexpr int kPoolFactor = 10;
+// That ends if more than this many of their recent messages are aborted, which is about half. A
+// queue that outlasts the clients' timeout completes nothing.
+constexpr double kMaxAbortedCount = 32;
 // Retries at a constant rate look like a lasting overload. So it has to show again once the queue
 // has been short for this long.
 constexpr Duration kMaxLimitDuration = 30s;
@@ -81,6 +84,7 @@ void MessageAdmission::HandleMessageStart() {
 void MessageAdmission::HandleMessageEnd(uint64_t size) {
   ended_bytes_ = (ended_bytes_ * kDecay) + static_cast<double>(size);
   ended_count_ = (ended_count_ * kDecay) + 1;
+  aborted_count_ *= kDecay;
 }
 
 void MessageAdmission::AddSentBytes(uint64_t size) {
@@ -121,6 +125,11 @@ void MessageAdmission::DetectRetries(Instant now, Duration interval) {
     has_grown_ = false;
     step_count_ = 0;
   }
+  if (!retry_detector_.HasSeenRetries()) {
+    aborted_count_ = 0;
+  } else if (aborted_count_ > kMaxAbortedCount && GetQueuedCount() > GetMaxClientCount()) {
+    StartOverload(now, /*is_pool_exceeded=*/true);
+  }
   if (has_grown_ || GetQueuedCount() > kMinLongCount) {
     return;
   }
@@ -143,17 +152,23 @@ void MessageAdmission::DetectGrowth(Instant now, Duration rtt, size_t stream_cou
                         (message_count_ > kMaxClientCount && GetWait() > kMaxWait);
   step_count_ = std::clamp(step_count_ + (are_messages && is_steep ? 1 : -1), 0, kGrowthStepCount);
   step_ = {.time = now, .message_count = message_count_, .stream_count = stream_count};
-  const int max_client_count =
-      std::max(kMaxClientCount, kMaxSessionClientCount * waiting_session_count_);
-  const double max_count = std::max<double>(max_client_count, GetLongCount(0));
-  const bool is_pool_exceeded = GetQueuedCount() > kPoolFactor * max_count;
-  if (step_count_ == kGrowthStepCount && GetQueuedCount() > max_count &&
+  const bool is_pool_exceeded = GetQueuedCount() > kPoolFactor * GetMaxClientCount();
+  if (step_count_ == kGrowthStepCount && GetQueuedCount() > GetMaxClientCount() &&
       (is_pool_exceeded || !retry_detector_.IsPool())) {
-    if (!std::exchange(has_grown_, true)) {
-      retry_detector_.HandleOverloadStart(now, is_pool_exceeded);
-    }
-    long_queue_time_ = now;
+    StartOverload(now, is_pool_exceeded);
   }
+}
+
+void MessageAdmission::StartOverload(Instant now, bool is_pool_exceeded) {
+  if (!std::exchange(has_grown_, true)) {
+    retry_detector_.HandleOverloadStart(now, is_pool_exceeded);
+  }
+  long_queue_time_ = now;
+}
+
+double MessageAdmission::GetMaxClientCount() const {
+  return std::max<double>(
+      std::max(kMaxClientCount, kMaxSessionClientCount * waiting_session_count_), GetLongCount(0));
 }
 
 bool MessageAdmission::IsOverloaded() const {

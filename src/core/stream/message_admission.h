@@ -48,6 +48,8 @@ class MessageAdmission {
   void HandleMessageStart();
   // The last byte of a message has left. Not for one that has turned out to be a transfer.
   void HandleMessageEnd(uint64_t size);
+  // Its stream has been reset before that, as after a client's timeout.
+  void HandleMessageAbort() { ++aborted_count_; }
   void AddSentBytes(uint64_t size);
 
   // Call once for each new stream, and then RecordAdmission() or RecordRefusal(). `capacity` is
@@ -79,6 +81,9 @@ class MessageAdmission {
   void AdvanceTime(Instant now);
   void DetectRetries(Instant now, Duration interval);
   void DetectGrowth(Instant now, Duration rtt, size_t stream_count);
+  void StartOverload(Instant now, bool is_pool_exceeded);
+  // The longest queue of clients that do not retry.
+  double GetMaxClientCount() const;
   double GetMeanSize() const;
   Duration GetMessageTime() const { return capacity_.GetTransferTime(GetMeanSize()); }
   double GetMessagesPerStream() const;
@@ -105,6 +110,7 @@ class MessageAdmission {
   Duration busy_time_{};
   double ended_bytes_ = 0;
   double ended_count_ = 0;
+  double aborted_count_ = 0;
   double started_count_ = 0;
   double admitted_count_ = 0;
 

@@ -64,8 +64,10 @@ class MessageQueueModel {
     max_queued_count = 0;
     sent_bytes = 0;
     for (const Instant end_time = now_ + duration; now_ < end_time; AdvanceTick()) {
-      if (random_.DrawFraction() < load * kRate.GetBytesIn(kTick) / size_) {
-        OpenStream();
+      if (random_.DrawFraction() < load * kRate.GetBytesIn(kTick) / size_ / batch_size) {
+        for (int index = 0; index < batch_size; ++index) {
+          OpenStream();
+        }
       }
     }
   }
@@ -91,7 +93,7 @@ class MessageQueueModel {
   Duration RunRetryingPool(int client_count, Duration start_duration, Duration retry_interval) {
     std::multiset<Instant> open_times;
     for (int index = 0; index < client_count; ++index) {
-      open_times.insert(now_ + (start_duration * index / client_count));
+      open_times.insert(now_ + (start_duration * (index - (index % batch_size)) / client_count));
     }
     Instant first_refusal_time = kDistantFuture;
     Duration refusal_duration{};
@@ -128,6 +130,14 @@ class MessageQueueModel {
     }
   }
 
+  // Removes the last message, as its client's timeout does.
+  void AbortMessage() {
+    admission_.ReplaceEntry(now_, {state_, unsent_sizes_.back()}, {});
+    admission_.HandleMessageAbort();
+    unsent_sizes_.pop_back();
+  }
+
+  int batch_size = 1;
   bool is_route_working = true;
   size_t idle_stream_count = 0;
   int refused_count = 0;
@@ -206,6 +216,33 @@ TEST_P(MessageAdmissionTest, OverloadWithRetriesIsTakenForAPoolOnlyOnce) {
   EXPECT_LT(model.max_queued_count, 1050U);
   model.OfferRetriedLoad(3, 1000s);
   EXPECT_LT(model.max_queued_count, 200U);
+}
+
+TEST(MessageAdmissionLimitTest, OverloadWithRetriesIsNoPoolOnceItsClientsTimeOut) {
+  MessageQueueModel model(250'000);
+  model.OfferRetriedLoad(3, 30s);
+  model.OfferLoad(3, 1s);
+  ASSERT_EQ(model.refused_count, 0);
+  for (int index = 0; index < 40; ++index) {
+    model.AbortMessage();
+  }
+  model.OfferLoad(3, 1s);
+  EXPECT_GT(model.refused_count, 0);
+}
+
+TEST(MessageAdmissionLimitTest, OverloadInBatchesIsNoPool) {
+  for (const int batch_size : {3, 6, 10, 20}) {
+    MessageQueueModel model(250'000);
+    model.batch_size = batch_size;
+    model.OfferLoad(3, 600s);
+    EXPECT_LT(model.max_queued_count, 250U) << "batch_size=" << batch_size;
+  }
+}
+
+TEST(MessageAdmissionLimitTest, PoolThatStartsInBatchesIsServed) {
+  MessageQueueModel model(250'000);
+  model.batch_size = 10;
+  EXPECT_LE(model.RunRetryingPool(300, 10s, 1s), 10s);
 }
 
 TEST(MessageAdmissionLimitTest, OverloadThatRisesIsRefusedAgain) {

@@ -86,6 +86,9 @@ void MessageBacklog::RemoveMessage(Instant now, Stream& stream, bool has_ended) 
     const uint64_t size = stream.send.GetWrittenOffset() - message.start_offset;
     service.route.HandleMessageEnd(size);
     service.uplink->HandleMessageEnd(size);
+  } else if (stream.send.IsDiscarded()) {
+    service.route.HandleMessageAbort();
+    service.uplink->HandleMessageAbort();
   }
 }
 

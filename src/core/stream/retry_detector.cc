@@ -5,10 +5,15 @@
 namespace vantage {
 namespace {
 
-// With Poisson arrivals, the mean interval then has a standard deviation of 9%.
-constexpr int kMaxSampleCount = 64;
+// The mean interval covers this many batches. With Poisson arrivals, its standard deviation is 9%.
+constexpr int kMinSampleCount = 64;
 // About eight standard deviations.
 constexpr int kRateChangeFactor = 2;
+// An arrival within this fraction of the mean interval belongs to the previous one's batch. Poisson
+// arrivals then look like batches of up to the second value.
+constexpr double kMaxBatchInterval = 0.125;
+constexpr double kMaxChanceBatchSize = 1.3;
+constexpr double kMaxBatchSize = 64;
 // An overload that has doubled by itself is admitted for up to this long.
 constexpr Duration kMaxRetryInterval = 10s;
 
@@ -18,8 +23,10 @@ bool RetryDetector::AddArrival(Instant now, Duration interval, bool is_refusing)
   if (state_ == State::kPool && now < retry_end_time_) {
     ResetRate();
   }
-  sample_count_ = std::min(sample_count_ + 1, kMaxSampleCount);
+  sample_count_ = std::min(sample_count_ + 1, static_cast<int>(kMinSampleCount * batch_size_));
   mean_interval_ += (interval - mean_interval_) / sample_count_;
+  const bool is_leading = interval > Scale(mean_interval_, kMaxBatchInterval);
+  leading_fraction_ += ((is_leading ? 1 : 0) - leading_fraction_) / sample_count_;
   if (!is_refusing || state_ == State::kPoolExceeded) {
     return false;
   }
@@ -39,12 +46,16 @@ void RetryDetector::HandleOverloadStart(Instant now, bool is_pool_exceeded) {
   if (state_ != State::kPoolExceeded) {
     state_ = is_pool_exceeded ? State::kPoolExceeded : State::kNoRetries;
   }
+  // Retries arrive in batches too, so only the first overload shows those of the demand.
+  if (start_time_ == kDistantPast) {
+    batch_size_ = 1 / std::clamp(leading_fraction_ * kMaxChanceBatchSize, 1 / kMaxBatchSize, 1.0);
+  }
   start_time_ = now;
   start_interval_ = max_interval_ = mean_interval_;
 }
 
 bool RetryDetector::HasRateRisen() const {
-  return sample_count_ == kMaxSampleCount && kRateChangeFactor * mean_interval_ < max_interval_;
+  return sample_count_ >= kMinSampleCount && kRateChangeFactor * mean_interval_ < max_interval_;
 }
 
 }  // namespace vantage

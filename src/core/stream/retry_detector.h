@@ -19,9 +19,10 @@ class RetryDetector {
   // Discards the measured rate.
   void ResetRate() { sample_count_ = 0; }
 
-  // `is_pool_exceeded` is true if the queue is longer than any pool that is served. Retries are
-  // then ignored.
+  // `is_pool_exceeded` is true if the queue is longer than any pool that is served, or than its
+  // clients wait. Retries are then ignored.
   void HandleOverloadStart(Instant now, bool is_pool_exceeded);
+  bool HasSeenRetries() const { return state_ == State::kPool; }
   // True if refusals have been retried, so a longer queue must be tolerated. A rate that stays high
   // without refusals is new demand.
   bool IsPool() const { return state_ == State::kPool && !HasRateRisen(); }
@@ -34,6 +35,10 @@ class RetryDetector {
   State state_ = State::kNoRetries;
   int sample_count_ = 0;
   Duration mean_interval_{};
+  // Of the arrivals, those that start a batch.
+  double leading_fraction_ = 1;
+  // The rate of larger batches varies more.
+  double batch_size_ = 1;
   // `mean_interval_` at the start of the overload, and its maximum during the refusals.
   Duration start_interval_{};
   Duration max_interval_{};
