@@ -25,8 +25,8 @@ datagrams, and they took up to 107 ms. On real daemons, displays of 45 and 50 Mb
 
 **A lasting overload.** Version 0.3.0 left the pulls 130 Mbit/s at the relay of 200, but under 2 on average at 100, 60 and 30. It did so by giving the requests 12 Mbit/s, also if they fit.
 No cap gives both. The clients' pool hides their backlog, so a relay cannot distinguish an overload from a demand that fits and has fallen behind. Such a demand recovers only if it is below the cap, and the pulls get
-the rest. Lookups of 104 Mbit/s at the relay of 200 needed two caps of 75% to recover from a dip of 2 s. So the first two consecutive caps stay as they are. Each later one lasts 60 s, and falls by the rate of
-bulk, down to half of the link. Slow bulk lowers it no further.
+the rest. Lookups of 104 Mbit/s at the relay of 200 needed two caps of 75% to recover from a dip of 2 s. So the first two consecutive caps stay as they are. Each later one falls by the rate of
+bulk, down to half of the link, and lasts up to 60 s while bulk takes over a quarter. Slow bulk lowers it no further.
 
 | From 45 s after the onset; one simulated run each | Relay of 200 | Of 100 | Of 60 |
 |---|---|---|---|
@@ -36,6 +36,10 @@ bulk, down to half of the link. Slow bulk lowers it no further.
 
 With later caps of 15 s, the pulls got the same, but lost 3 to 6 s at each expiry. They still do, up to 9 s, once a minute. Renewing a cap without starved bulk did not shorten that.
 One member's demand of over half of a relay that has been backlogged for 35 s now stays backlogged while other members pull.
+
+An independent, model-run test found two errors in the first version of this. Three peaks of a display, 20 s apart, counted as consecutive caps, and the third held it below its usual rate for a minute, with 13% lost. A cap that keeps no
+backlog for 3 s now ends, and resets the count (`test_short_peaks_start_no_long_cap`). And after a dip of 75 s, a cap of 60 s outlasted the dip by 45 s, beside a pull too slow to raise the estimate. Only bulk that uses the room now extends a cap.
+A display of over 83% of a relay still loses 18-28% beside pulls, and a third from the third cap on. At a relay of 70, version 0.3.0 lost under 3% of it.
 
 **Still open.** The pulls stop for the first 3 s. Slower relays and an office's own link have no such cap (known issue L18). Without the bound of 40 Mbit/s, the second design left the pulls 6-7 of 30 Mbit/s. It stays,
 because a capacity that reads low after a dip would then cap ordinary lookups.

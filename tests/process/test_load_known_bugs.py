@@ -137,6 +137,17 @@ def test_downloads_that_are_not_starved_start_no_cap(simulate, size, rate_per_s)
     assert decode_number(metrics["seconds"][18]["floor_ratio"]["p50"]) < 1.5
 
 
+def test_short_peaks_start_no_long_cap(simulate):
+    fields = {"arrivals": "periodic", "connection": "persistent", "pool_size": 128}
+    metrics = simulate(
+        *make_relayed_mesh(100), make_traffic("bulk", streams=12, **{"from": "other"}),
+        make_lookups(rate_per_s=550, **fields),
+        *(make_lookups(f"peak{start_s}", rate_per_s=400, start_s=start_s, stop_s=start_s + 5,
+                       **fields) for start_s in (5, 25, 45)), duration_s=68)
+
+    assert decode_number(metrics["seconds"][66]["floor_ratio"]["p50"]) < 1.5
+
+
 def test_dip_of_a_relay_starts_no_cap(simulate):
     metrics = simulate(
         *make_relayed_mesh(200), make_limited_node("slow", "home", 5, 5),

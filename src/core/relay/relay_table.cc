@@ -28,11 +28,13 @@ constexpr double kFullFraction = 0.83;
 constexpr double kStarvedFraction = 0.01;
 constexpr double kCapFraction = 0.75;
 constexpr Duration kCapDuration = 15s;
-// A backlog of requests that fit drains within this many caps. The caps that follow them last
-// longer, and fall by the rate of bulk, down to this fraction.
+// A backlog of requests that fit drains within this many caps. The caps that follow them fall by
+// the rate of bulk, down to this fraction, and last up to this long while bulk uses that room.
 constexpr int kDrainCapCount = 2;
 constexpr double kMinCapFraction = 0.5;
 constexpr Duration kLongCapDuration = 60s;
+// A cap that has kept no backlog for this long ends, and the next is a first one.
+constexpr Duration kMaxCapIdleTime = 3s;
 // Between consecutive caps.
 constexpr Duration kMaxCapPause = 10s;
 // A cap would keep an estimate of the capacity from recovering after a dip. So there is none while
@@ -79,15 +81,26 @@ struct RelayTable::Leg {
     const Bandwidth full_rate = std::max(kMinInteractiveLimit, capacity * kFullFraction);
     if (has_starved_bulk && now >= cap_end && interactive_rate.GetRate(now) > full_rate) {
       cap_count = now < cap_end + kMaxCapPause ? cap_count + 1 : 1;
-      cap_end = now + (cap_count > kDrainCapCount ? kLongCapDuration : kCapDuration);
+      cap_idle_start = now;
+      cap_start = now;
+      cap_end = now + kCapDuration;
+    }
+    RelayQueue& queue = queues[GetIndex(Priority::kInteractive)];
+    if (queue.GetBacklogTime() > kMaxBacklogTime) {
+      cap_idle_start = now;
+    } else if (now < cap_end && now > cap_idle_start + kMaxCapIdleTime) {
+      cap_end = now;
+      cap_count = 0;
     }
     Bandwidth cap = capacity * kCapFraction;
-    if (cap_count > kDrainCapCount) {
+    if (now < cap_end && cap_count > kDrainCapCount) {
+      if (bulk_rate > capacity * (1 - kCapFraction)) {
+        cap_end = std::clamp(now + kBulkLifetime, cap_end, cap_start + kLongCapDuration);
+      }
       cap = std::clamp(full_rate - bulk_rate, capacity * kMinCapFraction, cap);
     }
     cap = std::max(kMinInteractiveLimit, cap);
-    queues[GetIndex(Priority::kInteractive)].SetMaxRate(now < cap_end ? cap
-                                                                      : Bandwidth::Unlimited());
+    queue.SetMaxRate(now < cap_end ? cap : Bandwidth::Unlimited());
     return now < cap_end;
   }
 
@@ -132,9 +145,11 @@ struct RelayTable::Leg {
   // The part of `interactive_rate` that has kept its priority.
   RateMeter prioritized_rate{1s};
   Instant demotion_end = kDistantPast;
+  Instant cap_start = kDistantPast;
   Instant cap_end = kDistantPast;
   // Of consecutive caps.
   int cap_count = 0;
+  Instant cap_idle_start = kDistantPast;
 };
 
 struct RelayTable::Circuit {
