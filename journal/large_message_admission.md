@@ -107,9 +107,9 @@ and everything is refused while they drain, for 200 s at 250 KB.
 
 | Variant | Overloads taken for a pool, of 450 with b from 2 to 50 | Pools that stay refused, of 192 that start in batches of 10 |
 |---|---|---|
-| The first version | 200 | 0 |
+| The first version | 251 | 0 |
 | The rate must change by 2 to the power of the root of b | 59 | 2 |
-| The same, and the mean covers 64 batches | 0 | About 30 |
+| The same, and the mean covers 64 batches | 0 | 36 |
 | **The mean covers 64 batches** | 31 | 2 |
 
 The wrong guess was to take b from the variance of the intervals. Five batches show that too poorly, whereas the fraction of short intervals is exact.
