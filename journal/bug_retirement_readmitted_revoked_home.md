@@ -4,9 +4,11 @@
 
 **Cause.** A revoked home got a renewal of an earlier certificate if *any* of its signers was retired. So did the homes of a stolen office once its successor of the same name was retired, by reading.
 
-**Fix.** One predicate, `HasStolenSigner`: some signer is revoked, and is not retired with `keeps_changes`. It is the rule by which additions are adopted, and it also decides [what the lists omit](bug_members_listed_a_revoked_home.md).
+**Fix.** One predicate, `HasStolenSigner`: some signer is revoked, and either was not retired before that, or has a revocation with the new flag `declares_theft`, which `--revoke-homes` sets.
+It also decides [what the lists omit](bug_members_listed_a_revoked_home.md).
 
-**Cost.** No revocation of 0.3.0 has that flag. A home that is restored from a backup with a certificate of an office that 0.3.0 has revoked must be enrolled again. A further flag for theft would avoid that, but would readmit
-the homes that 0.3.0's `--revoke-homes` was meant to end.
+The first version took every revocation without `keeps_changes` for a theft. No revocation of 0.3.0 has that flag, and another such test showed that a home that was restored from an old backup was then locked out.
+
+**What remains.** If 0.3.0 has revoked a retired office with `--revoke-homes`, its homes still return with an unexpired certificate, as they did in that release. Repeating the command ends that.
 
 **Tests.** `EnrolmentTest.NoRetirementReadmitsTheHomeOfAStolenOffice`, `EnrolmentTest.HomeOfARetiredOfficeReturnsUntilThatIsDeclaredStolen`.

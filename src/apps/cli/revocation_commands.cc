@@ -425,8 +425,11 @@ Result<> RunRevoke(const RevocationOptions& options, const std::string& config_p
                    bool is_retirement) {
   return ParseNodeName(options.name).and_then([&](const std::string& name) -> Result<> {
     const Revocation revocation{
-        name, std::max(ReadWallClock(), WallTime(std::chrono::seconds(options.min_issued_until))),
-        is_retirement};
+        .name = name,
+        .issued_until =
+            std::max(ReadWallClock(), WallTime(std::chrono::seconds(options.min_issued_until))),
+        .is_retirement = is_retirement,
+        .declares_theft = options.revokes_homes && !options.keeps_changes};
     if (options.path.empty()) {
       return RevokeThroughDaemon(options, config_path, revocation);
     }

@@ -232,10 +232,13 @@ Result<Certificate> CertificateSigner::SignRenewal(const RenewalRequest& request
   }
   // A restored home may have lost the certificate with which it left a retired office, and that
   // office may have renewed an expired one while it was cut off. The homes of a stolen office may
-  // have been stolen with it.
+  // have been stolen with it, and release 0.3.0 declared no theft, so an expired certificate counts
+  // only with `keeps_changes`.
+  const bool accepts_expired = revocations.FindRevocation(certificate)->keeps_changes;
   std::vector<Certificate> others = registry_.ListCertificates(certificate.name);
   std::erase_if(others, [&](const Certificate& other) {
-    return !other.IsSameEnrolment(certificate) || revocations.IsRevoked(other);
+    return !other.IsSameEnrolment(certificate) || revocations.IsRevoked(other) ||
+           (!accepts_expired && !other.CheckExpiry(runtime_.GetWallTime()));
   });
   if (others.empty() || revocations.HasStolenSigner(certificate)) {
     return MakeError(ErrorCode::kDenied, "the certificate of {} is revoked", certificate.name);

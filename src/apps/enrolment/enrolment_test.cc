@@ -600,7 +600,8 @@ TEST_F(EnrolmentTest, NoRetirementReadmitsTheHomeOfAStolenOffice) {
   PublishRecord(home);
   Revoke("paris");
   for (const std::string name : {"rome", "paris"}) {
-    Publish({.name = name, .is_retirement = true});
+    AdvanceTime(1s);
+    Publish({.name = name, .issued_until = runtime.GetWallTime(), .is_retirement = true});
     EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("revoked")) << name;
     EXPECT_THAT(ListMemberNames(), testing::ElementsAre("london")) << name;
   }
@@ -612,7 +613,10 @@ TEST_F(EnrolmentTest, HomeOfARetiredOfficeReturnsUntilThatIsDeclaredStolen) {
   Publish({.name = "paris", .is_retirement = true});
   Publish({.name = "paris", .keeps_changes = true});
   EXPECT_EQ(GetRefusal(Renew(home)), "");
+  // As release 0.3.0 does.
   Revoke("paris");
+  EXPECT_EQ(GetRefusal(Renew(home)), "");
+  Publish({.name = "paris", .declares_theft = true});
   EXPECT_THAT(GetRefusal(Renew(home)), HasSubstr("revoked"));
 }
 
@@ -636,7 +640,7 @@ TEST_F(EnrolmentTest, IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed) {
   AdvanceTime(1s);
   ASSERT_TRUE(Renew(first));
   Publish({.name = "paris", .is_retirement = true});
-  Revoke("paris");
+  Publish({.name = "paris", .issued_until = runtime.GetWallTime(), .declares_theft = true});
   EXPECT_THAT(ListMemberNames(), testing::ElementsAre("london"));
 }
 

@@ -13,6 +13,7 @@ constexpr std::string_view kRevocationLabel = "vantage revocation";
 constexpr uint8_t kRetirementTag = 1;
 constexpr uint8_t kKeepsChangesTag = 2;
 constexpr uint8_t kEndsAdoptionsTag = 3;
+constexpr uint8_t kDeclaresTheftTag = 4;
 
 // Takes the position of a SignedFormat, so no earlier release mistakes it for a revocation.
 constexpr uint8_t kGroupChangeFormat = 3;
@@ -36,6 +37,9 @@ Bytes EncodeSignedFields(const Revocation& revocation) {
   }
   if (revocation.keeps_changes) {
     extensions[kKeepsChangesTag] = {};
+  }
+  if (revocation.declares_theft) {
+    extensions[kDeclaresTheftTag] = {};
   }
   if (revocation.ends_adoptions_since) {
     ByteWriter value(extensions[kEndsAdoptionsTag]);
@@ -100,6 +104,8 @@ Result<Revocation> Revocation::Decode(ByteView encoded) {
                 [&](ByteReader&) { revocation.keeps_changes = true; });
   TakeExtension(reader, revocation.unknown_extensions, kEndsAdoptionsTag,
                 [&](ByteReader& value) { revocation.ends_adoptions_since = ReadWallTime(value); });
+  TakeExtension(reader, revocation.unknown_extensions, kDeclaresTheftTag,
+                [&](ByteReader&) { revocation.declares_theft = true; });
   if (is_group_change) {
     revocation.group_change = {ReadName(reader), reader.ReadU32(), reader.ReadBoundedU8(1) != 0};
   }
@@ -246,8 +252,11 @@ bool RevocationSet::HasRetiredSigner(const Certificate& certificate) const {
 
 bool RevocationSet::HasStolenSigner(const Certificate& certificate) const {
   const auto is_stolen = [this](const auto& signer) {
+    const Revocation* retirement = FindRevocation(signer, &LatestEntries::retirement);
+    const Revocation* discarding = FindRevocation(signer, &LatestEntries::discarding_changes);
     return IsRevoked(signer) &&
-           (!IsRetired(signer) || FindRevocation(signer, &LatestEntries::discarding_changes));
+           (retirement == nullptr || FindRevocation(signer, &LatestEntries::declaring_theft) ||
+            (discarding != nullptr && discarding->issued_until < retirement->issued_until));
   };
   return is_stolen(certificate.intermediate) ||
          std::ranges::any_of(certificate.former_signers, is_stolen);
@@ -303,6 +312,9 @@ void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocatio
     update_latest(revocation.is_retirement ? &LatestEntries::retirement : &LatestEntries::by_root);
     if (!revocation.is_retirement && !revocation.keeps_changes) {
       update_latest(&LatestEntries::discarding_changes);
+    }
+    if (revocation.declares_theft) {
+      update_latest(&LatestEntries::declaring_theft);
     }
     if (revocation.ends_adoptions_since) {
       adoption_endings_.emplace(GetNodeId(revocation.name), fingerprint);

@@ -50,6 +50,8 @@ struct Revocation {
   std::optional<WallTime> ends_adoptions_since;
   // Set for an addition to a group that `intermediate` has adopted from a retired office.
   std::optional<FormerSigner> former_signer;
+  // The root's statement that the office was stolen, even if it is retired. See HasStolenSigner().
+  bool declares_theft = false;
 
   // Normalizes the fields of `revocation`, and replaces its intermediate and signature.
   static Result<Revocation> Sign(const Issuer& issuer, Revocation revocation);
@@ -130,7 +132,8 @@ class RevocationSet {
   bool IsAdoptionEnded(const std::optional<FormerSigner>& former_signer) const;
   // True if the intermediate or a former signer of `certificate` is retired.
   bool HasRetiredSigner(const Certificate& certificate) const;
-  // True if one of them is revoked, and is not retired with `keeps_changes`.
+  // True if one of them is revoked, and either is declared stolen or was not retired before.
+  // Release 0.3.0 revoked retired offices without `keeps_changes`.
   bool HasStolenSigner(const Certificate& certificate) const;
   // True if an intermediate of `office` has signed an entry.
   bool IsSigner(const std::string& office) const { return signers_.contains(office); }
@@ -158,6 +161,7 @@ class RevocationSet {
     uint64_t retirement = 0;
     // Of the root's revocations without `keeps_changes`.
     uint64_t discarding_changes = 0;
+    uint64_t declaring_theft = 0;
   };
   using EntryKind = uint64_t LatestEntries::*;
 

@@ -461,6 +461,7 @@ Result<Revocation> CreateRevocation(const std::filesystem::path& ca_directory,
         earlier && !revocation.ends_adoptions_since && !revocation.is_retirement &&
         !revocation.keeps_changes && HasEndedChanges(ca_directory, revocation.name)) {
       revocation.ends_adoptions_since = earlier->ends_adoptions_since;
+      revocation.declares_theft |= earlier->declares_theft;
     }
     return Revocation::Sign(entry.GetRoot(), revocation).and_then([&](Revocation created) {
       return entry.SaveRevocation(created, is_offline).map([&] { return std::move(created); });
