@@ -38,7 +38,7 @@ With later caps of 15 s, the pulls got the same, but lost 3 to 6 s at each expir
 One member's demand of over half of a relay that has been backlogged for 35 s now stays backlogged while other members pull.
 
 An independent, model-run test found two errors in the first version of this. Three peaks of a display, 20 s apart, counted as consecutive caps, and the third held it below its usual rate for a minute, with 13% lost. A cap that keeps no
-backlog for 3 s now ends, and resets the count (`test_short_peaks_start_no_long_cap`). And after a dip of 75 s, a cap of 60 s outlasted the dip by 45 s, beside a pull too slow to raise the estimate. Only bulk that uses the room now extends a cap.
+backlog for 3 s now ends, and resets the count (`test_short_peaks_start_no_long_cap`). And after a dip of 75 s, a cap of 60 s outlasted the dip by 45 s, beside a pull too slow to raise the estimate. Only bulk that uses the room now extends a cap, and the display recovers 20 s after that dip. Version 0.3.0 did at once.
 A display of over 83% of a relay still loses 18-28% beside pulls, and a third from the third cap on. At a relay of 70, version 0.3.0 lost under 3% of it.
 
 **Still open.** The pulls stop for the first 3 s. Slower relays and an office's own link have no such cap (known issue L18). Without the bound of 40 Mbit/s, the second design left the pulls 6-7 of 30 Mbit/s. It stays,

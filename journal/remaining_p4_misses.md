@@ -162,3 +162,15 @@ At 93f16561, 34 of seeds 82001-82400 miss: 22 without loss and 18 with loss. Eac
 
 **Nothing was fixed, because no class is large and most misses are chance.** In half of the meshes at most six requests exceed the limit. On the 153 meshes of seeds 90001-90400 whose homes total
 under 60 Mbit/s, one build missed 10 and its placebo 15, at the same geometric means. Of the 27 that missed in any of four runs, four missed in all. Removing the largest class entirely would leave 21 of 400.
+
+## Ideal priority queues
+
+The target was to miss no more often than a network that serves requests first. A temporary change to the simulator at 767d8eb3 gave every FIFO that priority. A circuit packet of the urgent or interactive priority waited only for others of its kind,
+only they could overflow it, and its bytes delayed later bulk. The nodes were unchanged.
+
+| Seeds 910001-910500 | Misses | Without loss | With loss | Median; p90 of the p99 ratio | Goodput ratio |
+|---|---|---|---|---|---|
+| FIFOs | 57 | 27 | 35 | 1.19; 1.56 | 0.878 |
+| Priority queues | 9 | 3 | 6 | 1.11; 1.39 | 0.878 |
+
+**The target is missed by a factor of six.** So most misses come from bulk that is in a queue when a request arrives, although each single one looks like chance.
