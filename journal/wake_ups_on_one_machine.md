@@ -43,7 +43,28 @@ by the wait of events at a node with many links. **It did not help 1,003 daemons
 | 9812 | 1.99 at 0.796; 10.9; 14.2; 0.30 | 1.85 at 0.835; 13.1; 13.5; 0.61 |
 | 9813 | 4.07 at 0.755; 10.7; 13.7; 2.27 | 2.92 at 0.701; 22.8; 10.6; 8.52 |
 
+## A bisection
+
+The same scenario ran on the commits of the speed work, in their order, on two machines. Each cell is one run: the median excess of `lookup` in ms, the cores of all homes, and the steal in cores.
+
+| Commit | First machine | Second machine |
+|---|---|---|
+| 0.3.0 | 9.9, 13.9, 0.09; 10.0, 13.3, 0.08 | |
+| b1dd1478, before that work | 12.0, 13.8, 0.92; 12.2, 13.7, 0.74 | |
+| 3fc446f1 | 12.6, 12.8, 1.22; 11.9, 12.9, 0.38 | |
+| 4f880183 | **8.7, 11.8, 0.19; 7.4, 11.4, 0.03** | 9.1, 11.1, 0.91 |
+| ed4088a4 | | 8.2, 10.5, 3.27; 8.5, 10.0, 0.76 |
+| 3f023742 | | 8.3, 9.4, 3.81; 7.9, 10.4, 0.54 |
+| bdaa5571 | 15.2, 13.7, 0.52; 12.5, 12.5, 1.09 | 6.6, 9.2, 5.36; 10.1, 10.2, 1.83 |
+| 0283a2d8 | 12.6, 12.9, 0.64; 14.3, 13.1, 0.19 | |
+| 6d4e7560 | 20.1, 13.9, 0.89; 16.8, 13.6, 0.03 | |
+| 767d8eb3 | 14.6, 13.5, 0.14; 14.6, 13.8, 0.25; 13.6, 13.7, 0.06 | 14.3, 12.6, 2.15 |
+| The same, with acknowledgments of bulk on the bulk socket only while batching | | 10.4, 12.3, 0.54; 14.8, 12.1, 3.49 |
+
+4f880183 is better than 0.3.0: a p99 of 1.69 to 1.96 at 0.84, against 1.84 to 1.87 at 0.80. 767d8eb3 has 2.05 to 2.70 at 0.80 to 0.82 on that machine.
+The loss begins after 3f023742 and by 0283a2d8, and grows until 6d4e7560. The two machines disagree about bdaa5571, and the second had much steal.
+
 ## What is left to try
 
-With little steal, the median is 3 to 4 ms later, and the offices wait for a core for 50 to 52% of the time instead of 42 to 45%. The candidate was not run together with a or b.
-No commit was bisected, not even b1dd1478. The median excess repeats far better than the p99, so a bisection should use it, and drop runs with over 0.2 cores of steal.
+8a2658b8 is in the first interval, and 1fb96084 in the second: variants c and a above. Undoing both did not help, but only one run with steal tried that.
+Each of them gains where hosts stall, as those of the runs at full size do, so neither was undone. Whatever the commit, the homes then take 2 more cores, and the offices wait behind them.

@@ -205,3 +205,7 @@ So the server had probably closed it. No log confirms that.
 
 The last series had the least steal, so its absence of refusals is partly the machines'. In it, 0.3.0 refused 1,700 streams in `all_pull`. No run has repeated a starved office with f3284607.
 The results of a machine grow with a release's duration, to 0.4 MB, so plan their collection.
+
+## After the last fixes of 0.4.0
+
+**Question.** The fixes since f3284607 changed admission, failover and routing. What do the five studio scenarios and a release give with 6,040 daemons now, and is `all_pull` better than in 0.3.0 in three alternating pairs?
