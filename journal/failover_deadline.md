@@ -87,3 +87,19 @@ one failover more exceeds the limit. Data that is moved goes to a lane that is a
 **A policer of 2 Mbit/s** caused the other stalls of `--firewalls`, as before. It is below the 5 Mbit/s that P2's time limit assumes.
 
 **A wrong first version** stopped polling when the session had no stream, and so missed every request after a gap. Only the directed test showed that.
+
+### The unchanged campaigns afterwards
+
+Each run has 500 faults and a fresh seed. Four ran at a time on four cores, of a machine whose load reached 100. The first of each pair lacked only the [rule for a queue in the uplink](bug_slow_recovery_from_a_deep_drop.md#races-still-prolonged-the-queue); the second ran 8bc2f4ae.
+
+| Mode | Seeds | Episodes of 2 s | Of 3 s | Longest | Other violations |
+|---|---|---|---|---|---|
+| Default | 99301, 99311 | 6, 3 | 0, 0 | 2.6, 2.3 s | None |
+| `--anycast` | 99304, 99314 | 1, 7 | 0, 0 | 2.0, 2.7 s | None |
+| `--tcp` | 99302, 99312 | 13, 15 | 0, 0 | 2.8, 2.7 s | Four refusals for the office's CPU, in the second |
+| `--firewalls` | 99303, 99313 | 25, 25 | 5, 1 | 5.9, 3.6 s | Nine errors after up to 4.5 s, in the first, not traced |
+
+The five episodes are three events, each with the policer. The sixth followed a pause of 15 s over TCP. **That `--tcp` had none is no evidence of a gain:** the dense campaign shows none, and seed 88203 had three episodes in 250 faults just before.
+
+**Cost.** Simulated with seeds 301-303, `bufferbloat`, `churn`, `head_of_line`, `herd`, `last_mile`, `relay_failure` and `slow_link` gave identical figures with the rules on and off. With four seeds, `studio/mass_failure --scale 0.05` had a p99 of 1.07-1.34 times the floor
+at a goodput ratio of 0.86-0.88 in both, and `region_degrades` 15.0-16.2 without and 14.7-17.5 with them, at 0.89. Of 950 simulated fault meshes from seed 56000000, the same one failed before and after.
