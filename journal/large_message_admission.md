@@ -99,9 +99,9 @@ The first version gave a doubled overload as long as the refusals had lasted to 
 
 ### What an independent, model-run test found
 
-**Clients that retry and have a timeout** held the queue between 100 and 1,000 for ever, and nothing completed, as in 0.3.0. Now the overload starts again once about half of the recent messages are aborted, and retries are ignored from then on.
-At 2.6 times the link with a timeout of 20 s, refusals return after 30 s, and about 60 downloads complete per 15 s instead of none. An abandoned upload is not aborted, since a half-close looks the same. Those still reach 1,000 once,
-and everything is refused while they drain, for 200 s at 250 KB.
+**Clients that retry and have a timeout** held the queue between 100 and 1,000 for ever, and nothing completed, as in 0.3.0. Now the overload starts again once more messages have been aborted than have ever waited at once, where each completion forgets a 32nd of them, and retries are ignored from then on.
+At 2.6 times the link with a timeout of 20 s, refusals return within a minute, and about 60 downloads complete per 15 s instead of none. An abandoned upload is not aborted, since a half-close looks the same. Those still reach 1,000 once,
+and everything is refused while they drain, for 200 s at 250 KB. The first limit was 32 aborts. A further test showed that one cancelled batch then got the rest of a pool refused for good, also at other homes.
 
 **Arrivals in batches** doubled their rate by chance, so an overload without retries was taken for a pool. Pools that start in batches need the same evidence, so the two errors trade against each other. In the model, with the batch size b measured at the first onset:
 
@@ -113,7 +113,7 @@ and everything is refused while they drain, for 200 s at 250 KB.
 | **The mean covers 64 batches** | 31 | 2 |
 
 The wrong guess was to take b from the variance of the intervals. Five batches show that too poorly, whereas the fraction of short intervals is exact.
-Tests: `OverloadWithRetriesIsNoPoolOnceItsClientsTimeOut`, `OverloadInBatchesIsNoPool` and `PoolThatStartsInBatchesIsServed`.
+Tests: `OverloadWithRetriesIsNoPoolOnceItsClientsTimeOut`, `CancellationOfAPartOfAPoolCausesNoRefusal`, `OverloadInBatchesIsNoPool` and `PoolThatStartsInBatchesIsServed`.
 
 ## Results of the first version
 

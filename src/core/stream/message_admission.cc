@@ -14,9 +14,6 @@ constexpr int kMaxSessionClientCount = 32;
 // Both counts are multiplied by this once the clients have retried their refusals, which then shed
 // no load.
 constexpr int kPoolFactor = 10;
-// That ends if more than this many of their recent messages are aborted, which is about half. A
-// queue that outlasts the clients' timeout completes nothing.
-constexpr double kMaxAbortedCount = 32;
 // Retries at a constant rate look like a lasting overload. So it has to show again once the queue
 // has been short for this long.
 constexpr Duration kMaxLimitDuration = 30s;
@@ -70,6 +67,7 @@ void MessageAdmission::ReplaceEntry(Instant now, Entry previous, Entry entry) {
   complete_bytes_ += entry.state == State::kComplete ? entry.unsent_bytes : 0;
   complete_bytes_ -= previous.state == State::kComplete ? previous.unsent_bytes : 0;
   remote_count_ = std::min<double>(remote_count_, message_count_);
+  max_pool_count_ = std::max(max_pool_count_, message_count_);
   if (2 * message_count_ < step_.message_count) {
     step_ = {.time = step_.time, .message_count = message_count_};
     step_count_ = 0;
@@ -125,9 +123,12 @@ void MessageAdmission::DetectRetries(Instant now, Duration interval) {
     has_grown_ = false;
     step_count_ = 0;
   }
+  // A queue that outlasts its clients' timeout completes nothing. A cancellation aborts no more
+  // messages than have waited at once.
   if (!retry_detector_.HasSeenRetries()) {
     aborted_count_ = 0;
-  } else if (aborted_count_ > kMaxAbortedCount && GetQueuedCount() > GetMaxClientCount()) {
+    max_pool_count_ = message_count_;
+  } else if (aborted_count_ > max_pool_count_ && GetQueuedCount() > GetMaxClientCount()) {
     StartOverload(now, /*is_pool_exceeded=*/true);
   }
   if (has_grown_ || GetQueuedCount() > kMinLongCount) {

@@ -138,6 +138,8 @@ class MessageAdmission {
   Instant long_queue_time_ = kDistantPast;
   int waiting_session_count_ = 0;
   RetryDetector retry_detector_;
+  // The maximum of `message_count_` since it has seen retries.
+  int max_pool_count_ = 0;
 
   // The sessions that have had a message in this period, and in the previous one.
   uint64_t period_number_ = 1;

@@ -223,11 +223,22 @@ TEST(MessageAdmissionLimitTest, OverloadWithRetriesIsNoPoolOnceItsClientsTimeOut
   model.OfferRetriedLoad(3, 30s);
   model.OfferLoad(3, 1s);
   ASSERT_EQ(model.refused_count, 0);
-  for (int index = 0; index < 40; ++index) {
+  for (size_t index = 0; index < 2 * model.max_queued_count && model.refused_count == 0; ++index) {
+    model.AbortMessage();
+    model.OpenStream();
+  }
+  EXPECT_GT(model.refused_count, 0);
+}
+
+TEST(MessageAdmissionLimitTest, CancellationOfAPartOfAPoolCausesNoRefusal) {
+  MessageQueueModel model(250'000);
+  model.RunRetryingPool(500, 10s, 1s);
+  for (int index = 0; index < 350; ++index) {
     model.AbortMessage();
   }
-  model.OfferLoad(3, 1s);
-  EXPECT_GT(model.refused_count, 0);
+  model.refused_count = 0;
+  model.RunPool(150, 60s);
+  EXPECT_EQ(model.refused_count, 0);
 }
 
 TEST(MessageAdmissionLimitTest, OverloadInBatchesIsNoPool) {
