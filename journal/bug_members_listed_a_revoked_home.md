@@ -16,10 +16,12 @@ Another such test found both errors in the rule by which a token takes such a na
 **Fix.** A certificate's fact has `stored_expiry`, which the home's record or its next request sets, and which merges by its maximum. A home is revoked with an office if the last certificate that it has stored is, unless
 a process that started after that renewal has published a valid record, as after a restore. `Registry::IsRevokedWithOffice` applies that rule for `members`, `group list`, the member counts of `policy apply`, and a token that takes the name.
 
+A record that an earlier release saved is no evidence. A further such test showed that it hid 3 of 3 homes that had left a retired office under 0.3.0.
+
 **Cost.** One more fact in the log for each renewal of a home that has certificates of several signers.
 
 **What remains.** A home that is restored from a backup with an earlier certificate is listed only while an office has its record, until its next renewal. A home that no office has seen with the stolen office's certificate
 under this release stays listed until its name is revoked.
 
 **Tests.** `EnrolmentTest.ListsOmitExactlyTheHomesThatRanWithACertificateOfAStolenOffice`, `.SavedRecordDoesNotKeepTheNameOfARevokedHome`, `.AnswersThatAnEarlierReleaseRecordedHideNoHome`,
-`.IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed` and `.RestoredHomeOfAStolenOfficeIsInItsGroupsWhileItRuns`.
+`.HomeThatMovedUnderAnEarlierReleaseStaysAMember`, `.IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed` and `.RestoredHomeOfAStolenOfficeIsInItsGroupsWhileItRuns`.

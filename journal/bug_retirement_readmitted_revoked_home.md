@@ -7,7 +7,7 @@
 **Fix.** One predicate, `HasStolenSigner`: some signer is revoked, and either was not retired before that, or has a revocation with the new flag `declares_theft`, which `--revoke-homes` sets.
 It also decides [what the lists omit](bug_members_listed_a_revoked_home.md).
 
-The first version took every revocation without `keeps_changes` for a theft. No revocation of 0.3.0 has that flag, and another such test showed that a home that was restored from an old backup was then locked out.
+The first version took every revocation without `keeps_changes` for a theft. No revocation of 0.3.0 has that flag, and another such test showed that a home that was restored from an old backup was then locked out. The second compared the latest retirement of the name, which may be a successor's.
 
 **What remains.** If 0.3.0 has revoked a retired office with `--revoke-homes`, its homes still return with an unexpired certificate, as they did in that release. Repeating the command ends that.
 

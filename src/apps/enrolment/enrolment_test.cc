@@ -633,6 +633,26 @@ TEST_F(EnrolmentTest, AnswersThatAnEarlierReleaseRecordedHideNoHome) {
   EXPECT_THAT(ListMemberNames(), testing::ElementsAre("home", "london"));
 }
 
+TEST_F(EnrolmentTest, HomeThatMovedUnderAnEarlierReleaseStaysAMember) {
+  Identity first = CreateHome("home");
+  first.certificate =
+      IssueCertificate(authority.CreateIntermediate("paris"), first.certificate).value();
+  CertificateClaims claims = first.certificate;
+  claims.expires_at += 1s;
+  ASSERT_TRUE(GetDirectory().GetLog().Record(
+      CertificateFact{IssueCertificate(office.issuer.value(), claims).value()}));
+  PublishRecord(first, {.software_version = "0.3.0"});
+  // That release removes paris, and this one a successor of that name.
+  Publish({.name = "paris", .is_retirement = true});
+  Revoke("paris");
+  AdvanceTime(1s);
+  Publish({.name = "paris", .issued_until = runtime.GetWallTime(), .is_retirement = true});
+  EXPECT_FALSE(node->GetMembers().GetRevocations().HasStolenSigner(first.certificate));
+
+  Publish({.name = "paris", .declares_theft = true});
+  EXPECT_THAT(ListMemberNames(), testing::ElementsAre("home", "london"));
+}
+
 TEST_F(EnrolmentTest, IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed) {
   Identity first = CreateHome("home");
   first.certificate = Renew(first).value();

@@ -19,6 +19,13 @@ constexpr Duration kMinSaveRetryInterval = 1s;
 // The wall clock may step.
 constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 
+// Such a record was saved by an earlier release, which did not log whether its home stored a later
+// certificate.
+bool PredatesStoredExpiry(const MemberRecord& record) {
+  const std::string& version = record.software_version;
+  return version.starts_with("0.1.") || version.starts_with("0.2.") || version.starts_with("0.3.");
+}
+
 }  // namespace
 
 Replica::Replica(const ControlContext& context, StateStore& state_store, MemberLog& log)
@@ -70,7 +77,7 @@ void Replica::Load() {
                                          const MemberRecordPtr& current) {
     if (current && (!previous ||
                     previous->GetCertificate().signature != current->GetCertificate().signature)) {
-      RecordCertificate(current->GetCertificate());
+      RecordCertificate(*current);
     }
   };
   for (const auto& [id, record] : context_.members.GetRecords()) {
@@ -80,7 +87,8 @@ void Replica::Load() {
 }
 
 // A use of a token that the log lacks shows that the earlier uses have happened too.
-void Replica::RecordCertificate(const Certificate& certificate) {
+void Replica::RecordCertificate(const MemberRecord& record) {
+  const Certificate& certificate = record.GetCertificate();
   const Registry& registry = log_.GetRegistry();
   if (const std::optional<InvitationUse>& use = certificate.invitation_use;
       use && !registry.HasUser(use->invitation_id, certificate)) {
@@ -88,7 +96,8 @@ void Replica::RecordCertificate(const Certificate& certificate) {
       std::ignore = log_.Record(InvitationFact{*invitation, use->index + 1U});
     }
   }
-  std::ignore = log_.Record(registry.CreateStoredFact(certificate));
+  std::ignore = log_.Record(PredatesStoredExpiry(record) ? CertificateFact{certificate}
+                                                         : registry.CreateStoredFact(certificate));
 }
 
 void Replica::MarkRevocationsComplete() {

@@ -61,7 +61,7 @@ class Replica {
  private:
   Result<> AddStoredItems(const StoredItems& items);
   void HandleRecordChange(const MemberRecordPtr& previous, const MemberRecordPtr& current);
-  void RecordCertificate(const Certificate& certificate);
+  void RecordCertificate(const MemberRecord& record);
   // Adds `record` to the indexes and digests, or removes it.
   void IndexRecord(const MemberRecord& record, bool is_present);
   void VisitRecords(DirectoryScope scope,

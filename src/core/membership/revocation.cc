@@ -251,14 +251,16 @@ bool RevocationSet::HasRetiredSigner(const Certificate& certificate) const {
 }
 
 bool RevocationSet::HasStolenSigner(const Certificate& certificate) const {
-  const auto is_stolen = [this](const auto& signer) {
-    const Revocation* retirement = FindRevocation(signer, &LatestEntries::retirement);
+  const auto is_stolen = [this](const FormerSigner& signer) {
+    // The first retirement that covers it. A later one may be that of a successor.
+    const auto retirement = retirements_.lower_bound({signer.office, signer.issued_at});
     const Revocation* discarding = FindRevocation(signer, &LatestEntries::discarding_changes);
     return IsRevoked(signer) &&
-           (retirement == nullptr || FindRevocation(signer, &LatestEntries::declaring_theft) ||
-            (discarding != nullptr && discarding->issued_until < retirement->issued_until));
+           (!IsRetired(signer) || FindRevocation(signer, &LatestEntries::declaring_theft) ||
+            (discarding != nullptr && discarding->issued_until < retirement->second));
   };
-  return is_stolen(certificate.intermediate) ||
+  return (certificate.intermediate &&
+          is_stolen(FormerSigner::FromIntermediate(*certificate.intermediate))) ||
          std::ranges::any_of(certificate.former_signers, is_stolen);
 }
 
@@ -312,6 +314,9 @@ void RevocationSet::IndexEntry(uint64_t fingerprint, const Revocation& revocatio
     update_latest(revocation.is_retirement ? &LatestEntries::retirement : &LatestEntries::by_root);
     if (!revocation.is_retirement && !revocation.keeps_changes) {
       update_latest(&LatestEntries::discarding_changes);
+    }
+    if (revocation.is_retirement) {
+      retirements_.emplace(GetNodeId(revocation.name), revocation.issued_until);
     }
     if (revocation.declares_theft) {
       update_latest(&LatestEntries::declaring_theft);

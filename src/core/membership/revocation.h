@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -183,6 +184,8 @@ class RevocationSet {
   std::multimap<std::string, uint64_t> group_changes_;
   // The fingerprints of the root's revocations with `ends_adoptions_since`, by their office.
   std::multimap<NodeId, uint64_t> adoption_endings_;
+  // The office and the `issued_until` of each of the root's retirements.
+  std::set<std::pair<NodeId, WallTime>> retirements_;
   // Without the group changes.
   size_t delegated_count_ = 0;
   uint64_t digest_ = 0;
