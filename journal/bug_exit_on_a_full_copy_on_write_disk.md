@@ -12,6 +12,13 @@ The daemon also advances the file's modification time, and the attribute counts 
 The first version tied it to the file's content, and an independent, model-run test took a mirror back: no write had succeeded since the backup, so a restore in place left the same content, inode and attribute.
 A restore that keeps times now resets the time, and one that writes the file sets another.
 
+A file with a hard link gets no attribute, because its backup would get the new time too. That case is part of T14; the first version passed it.
+
+## The history on a full disk
+
+An independent, model-run test published a file while the state disk was full, restarted the publisher and deleted the file. The stored history still had the state before it, with its old discovery time, so mirrors took the deletion for a restore.
+A history whose write fails is now deleted, so the next process announces a new publication, without ancestors. `test_deletion_of_what_a_full_state_disk_has_not_recorded_is_followed` shows it.
+
 ## If the disk accepts no write at all (T14)
 
 This assumes that the daemon can write nowhere that a restore also reverts. A writable share could hold the clock, but the daemon keeps no state in shares, so for those T14 has a fix that was not tried.

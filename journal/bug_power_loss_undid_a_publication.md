@@ -21,6 +21,17 @@ For over 64 entries it calls `syncfs` again, which does not wait for data that i
 It called `syncfs` for each publication. We judged that by its delay alone. An independent, model-run test rewrote one file of the source every 3 s, on a disk whose sync took longer: each version was obsolete when it was announced, and an `any:` mirror got none in 60 s.
 It also lost builds on FUSE, which ignores `syncfs`, and behind a share's `path` that is a symlink on another disk.
 
+## The second version
+
+Another such test found four more cases.
+
+| Case | Outcome |
+|---|---|
+| 80 files that change every 3 s starved an `any:` mirror again | The limit of 64 entries now grows with the duration of the last `syncfs`, up to 1,024. Beyond that it remains, as T16. The whole fix is to let only the mirror's commit wait, for which no time was left |
+| A renamed directory above the share's root was not synced, on XFS and Btrfs | Each directory of the share's `path` now is |
+| bindfs ignores the `fsync` of a directory | Open, as T15 |
+| 5,000 new files on bindfs take 51 s, against 15 s in 0.3.0 | A cost that we kept. Parallel calls were not tried |
+
 ## Cost
 
 From the moved symlink to the mirror's copy on loopback, with the share on an ext4 image and all else on tmpfs. The median of five builds in each run, alternating on a shared machine:
@@ -33,6 +44,6 @@ From the moved symlink to the mirror's copy on loopback, with the share on an ex
 | It keeps overwriting that | 0.86, 0.86, 0.85 s | 1.72, 1.62 s | 0.91, 0.91 s |
 
 Each publication walks its source once more. A large one still waits for the dirty data of its disk, which writes about 2 GB/s here. A frozen ext4, XFS or Btrfs share is still announced.
-On a network or FUSE file system, each entry that has changed in the last 5 min gets an `fsync`; that was not timed.
+On a network or FUSE file system, each entry that has changed in the last 5 min gets an `fsync`.
 
 **Tests.** `test_power_loss_of_the_publisher_rolls_no_mirror_back`, and the tests of syncs after it in `test_mirror_unrecorded_states.py`.

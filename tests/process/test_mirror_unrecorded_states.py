@@ -394,3 +394,84 @@ def test_damaged_history_and_clock_are_named_and_kept(studio):
     for path in paths:
         assert f'{path}" is damaged' in studio.london.read_log()
         assert path.with_name(f".{path.name}.damaged").read_text() == "damaged"
+
+
+@requires_loop_devices
+def test_deletion_of_what_a_full_state_disk_has_not_recorded_is_followed(studio, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        move_state_to_disk(studio.london, disk)
+        source = write_texts(studio.share / "latest", {"a": "1"})
+        set_mirror(studio.home, studio.copy, delete=True)
+        studio.cluster.start()
+        studio.wait_for_build("1")
+        fill_disk(disk / "filler")
+        write_texts(source, {"b": "2"})
+        wait_for_texts(studio.copy, {"a": "1", "b": "2"})
+        studio.london.stop(signal.SIGKILL)
+        (disk / "filler").unlink()
+        (source / "b").unlink()
+        studio.london.start()
+        studio.wait_for_build("1")
+        studio.london.stop()
+
+
+@requires_loop_devices
+@pytest.mark.parametrize("layout", ["renamed_parent", pytest.param("fuse", marks=requires_fuse)])
+def test_publication_of_synced_files_is_synced(office, home, tmp_path, layout):
+    with create_disk(tmp_path, "btrfs", "130M") as disk, contextlib.ExitStack() as mounts:
+        root = write_texts(disk / "data", {"1/share/a": "1", "2/share/a": "2"})
+        if layout == "fuse":
+            (root := tmp_path / "fuse").mkdir()
+            mounts.enter_context(run_file_server(disk / "data", root))
+            publish_build(root, "1", {})
+        else:
+            (root / "1").rename(root / "latest")
+        subprocess.run(["sync", "-f", disk], check=True)
+        # Younger entries are synced in any case.
+        time.sleep(2.5)
+        add_share(office, root / "latest/share", allow_write=[])
+        copy = set_mirror(home, tmp_path / "copy", "london:builds")
+        office.start()
+        home.start()
+        wait_for_state(home, "current")
+        if layout == "fuse":
+            publish_build(root, "2", {})
+            wait_for_texts(copy, {"a": "2"})
+            subprocess.run(["sync", "-f", disk], check=True)
+            publish_build(root, "1", {})
+        else:
+            (root / "latest").rename(root / "1")
+            (root / "2").rename(root / "latest")
+        texts = read_texts(root / "latest/share")
+        wait_for_texts(copy, texts)
+        office.stop(signal.SIGKILL)
+        shutil.copy(disk.with_suffix(".image"), tmp_path / "saved.image")
+    image = (tmp_path / "saved.image").replace(disk.with_suffix(".image"))
+    with mount_directory(["mount", "-o", "loop", image], disk):
+        recovered_texts = read_texts(disk / "data/latest/share")
+    # The bound of the known issue: the previous build is whole.
+    if layout == "fuse" and recovered_texts == {"a": "2"}:
+        pytest.xfail("known issue T15")
+    assert recovered_texts == texts
+
+
+@requires_strace
+@pytest.mark.parametrize("file_count", [80, 400])
+def test_files_that_change_during_each_sync_of_the_disk_block_no_mirror(office, home, tmp_path,
+                                                                        file_count):
+    """The files change every 2 s, and the sync takes 3 s."""
+    source = write_texts(add_share(office, tmp_path / "share") / "latest", {"a": "0"})
+    copy = set_mirror(home, tmp_path / "copy", "any:builds/latest")
+    office.start(make_slow_sync_wrapper(3))
+    home.start()
+    wait_for_state(home, "current")
+    for build in range(1, 26 if file_count == 80 else 8):
+        texts = dict.fromkeys(["a", *map(str, range(file_count))], str(build))
+        write_texts(source, texts)
+        time.sleep(2)
+        if (copy / "a").read_text() != "0":
+            return
+    # The bound of the known issue: the mirror catches up once the source is still.
+    wait_for_texts(copy, texts)
+    assert file_count != 80
+    pytest.xfail("known issue T16")

@@ -62,6 +62,9 @@ void PublicationHistory::StoreLatest(const Request& request, const Publication& 
           WriteDurableFile(path, EncodeFields(kFormatVersion, publication), ExistingFile::kReplace);
       !status) {
     spdlog::warn("cannot record a publication: {}", status.error().message);
+    // If the source returned to the older publication, mirrors would take that for a restore.
+    std::error_code error;
+    std::filesystem::remove(path, error);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <semaphore>
@@ -21,13 +22,22 @@ constexpr Duration kActivityInterval = 500ms;
 // A sync shows no progress. Until this timeout it counts as I/O, and afterwards as a stall.
 constexpr Duration kStallTimeout = 1min;
 // Each sync of an entry flushes the disk's cache, so more of them cost one sync of their mount.
-constexpr size_t kMaxEntrySyncCount = 64;
+// The limit grows with the duration of the last such sync, which can outlast each version.
+constexpr size_t kMinEntryLimit = 64;
+constexpr size_t kMaxEntryLimit = 1024;
+constexpr Duration kEntrySyncTime = 10ms;
 // A write can end this long after its change time, or share that with an earlier write.
 constexpr uint64_t kChangeTimeErrorNs = 2s / 1ns;
 // A file server ignores the sync of a mount, but has written back what is older than this.
 constexpr uint64_t kRemoteWritebackTimeNs = 5min / 1ns;
 constexpr size_t kMaxStampCount = 65'536;
 constexpr size_t kMaxMountCount = 1024;
+
+struct MountSync {
+  // Each entry of the mount with an earlier change time is durable. Zero if that is unknown.
+  uint64_t time_ns = 0;
+  size_t entry_limit = kMinEntryLimit;
+};
 
 // What this process has synced. Forgetting any of it only costs another sync.
 class SyncHistory {
@@ -38,8 +48,7 @@ class SyncHistory {
     return *kHistory;
   }
 
-  // Each entry of the mount with an earlier change time is durable. Zero if that is unknown.
-  uint64_t GetSyncTime(uint64_t mount_id) {
+  MountSync GetLastSync(uint64_t mount_id) {
     const std::lock_guard lock(mutex_);
     // After a step of the wall clock, a later change can have an earlier time.
     const Duration lead = Duration(ReadWallClockNs()) - ReadMonotonicClock().time_since_epoch();
@@ -50,11 +59,13 @@ class SyncHistory {
     return sync_times_[mount_id];
   }
 
-  // Requires a call of GetSyncTime() before `start_time_ns`.
-  void AddMount(uint64_t mount_id, uint64_t start_time_ns) {
+  // Requires a call of GetLastSync() before `start_time_ns`.
+  void AddMount(uint64_t mount_id, uint64_t start_time_ns, Duration duration) {
     const std::lock_guard lock(mutex_);
     if (const auto item = sync_times_.find(mount_id); item != sync_times_.end()) {
-      item->second = start_time_ns - kChangeTimeErrorNs;
+      item->second = {
+          start_time_ns - kChangeTimeErrorNs,
+          std::clamp<size_t>(duration / kEntrySyncTime, kMinEntryLimit, kMaxEntryLimit)};
     }
   }
 
@@ -77,7 +88,7 @@ class SyncHistory {
  private:
   std::mutex mutex_;
   Duration wall_clock_lead_{};
-  std::map<uint64_t, uint64_t> sync_times_;
+  std::map<uint64_t, MountSync> sync_times_;
   std::unordered_set<uint64_t> stamps_;
 };
 
@@ -107,12 +118,12 @@ bool SyncHandle(const Result<FilePointer>& file, SyncScope scope) {
   return status.has_value();
 }
 
-// Syncs the directory of each entry, or with `only_symlinks` each symlink, that `path` depends on.
-void SyncPath(const Directory& root, const std::string& path, bool only_symlinks) {
+// Syncs the directory of each entry that `path` depends on.
+void SyncPath(const Directory& root, const std::string& path) {
   SyncHistory& history = SyncHistory::GetInstance();
   for (const Entry& entry : PathTrace::Resolve(root, path).value_or(PathTrace()).entries) {
     const Result<FileStatus> status = root.GetChildStatus(entry.path);
-    if (!status || (only_symlinks && entry.type != EntryType::kSymlink)) {
+    if (!status) {
       continue;
     }
     // This stamp stands for the name of the entry, and not for its content.
@@ -130,12 +141,12 @@ void SyncPath(const Directory& root, const std::string& path, bool only_symlinks
 struct MountChanges {
   Result<FilePointer> handle;
   bool is_remote = false;
-  uint64_t sync_time_ns = 0;
+  MountSync last_sync;
   // By path. It is incomplete if NeedsMountSync().
   std::vector<std::pair<std::string, FileStatus>> entries;
 
   bool NeedsMountSync() const {
-    return !is_remote && (sync_time_ns == 0 || entries.size() > kMaxEntrySyncCount);
+    return !is_remote && (last_sync.time_ns == 0 || entries.size() > last_sync.entry_limit);
   }
 };
 
@@ -158,13 +169,13 @@ void SyncSource(const std::filesystem::path& share_path, const Directory& share_
           mount.handle ? (*mount.handle)->GetVolumeTraits() : VolumeTraits();
       mount.is_remote = traits.is_remote;
       if (traits.is_remote) {
-        mount.sync_time_ns = ReadWallClockNs() - kRemoteWritebackTimeNs;
+        mount.last_sync.time_ns = ReadWallClockNs() - kRemoteWritebackTimeNs;
       } else if (traits.has_modes) {
         // The file systems without modes have no change times either.
-        mount.sync_time_ns = history.GetSyncTime(status.mount_id);
+        mount.last_sync = history.GetLastSync(status.mount_id);
       }
     }
-    if (!mount.NeedsMountSync() && ConvertToNs(status.change_time) >= mount.sync_time_ns &&
+    if (!mount.NeedsMountSync() && ConvertToNs(status.change_time) >= mount.last_sync.time_ns &&
         !history.HasEntry(status)) {
       mount.entries.emplace_back(entry.path, status);
     }
@@ -179,8 +190,9 @@ void SyncSource(const std::filesystem::path& share_path, const Directory& share_
   for (const auto& [mount_id, mount] : mounts) {
     const uint64_t start_time_ns = ReadWallClockNs();
     if (!mount.is_remote && (mount.NeedsMountSync() || !is_complete)) {
+      const Instant start_time = ReadMonotonicClock();
       if (SyncHandle(mount.handle, SyncScope::kVolume)) {
-        history.AddMount(mount_id, start_time_ns);
+        history.AddMount(mount_id, start_time_ns, ReadMonotonicClock() - start_time);
       }
       continue;
     }
@@ -190,9 +202,9 @@ void SyncSource(const std::filesystem::path& share_path, const Directory& share_
       }
     }
   }
-  SyncPath(share_root, request.path, /*only_symlinks=*/false);
+  SyncPath(share_root, request.path);
   if (const auto root = GetNativeFileSystem().OpenRoot("/", "/", Confinement::kNone)) {
-    SyncPath(**root, share_path.generic_string(), /*only_symlinks=*/true);
+    SyncPath(**root, share_path.generic_string());
   }
 }
 
