@@ -21,7 +21,7 @@ A record that an earlier release saved is no evidence. A further such test showe
 **Cost.** One more fact in the log for each renewal of a home that has certificates of several signers.
 
 **What remains.** A home that is restored from a backup with an earlier certificate is listed only while an office has its record, until its next renewal. A home that no office has seen with the stolen office's certificate
-under this release stays listed until its name is revoked.
+under this release stays listed until its name is revoked. So can one whose clock is ahead by more than it had run before that renewal, once an office loads its earlier record.
 
 **Tests.** `EnrolmentTest.ListsOmitExactlyTheHomesThatRanWithACertificateOfAStolenOffice`, `.SavedRecordDoesNotKeepTheNameOfARevokedHome`, `.AnswersThatAnEarlierReleaseRecordedHideNoHome`,
 `.HomeThatMovedUnderAnEarlierReleaseStaysAMember`, `.IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed` and `.RestoredHomeOfAStolenOfficeIsInItsGroupsWhileItRuns`.

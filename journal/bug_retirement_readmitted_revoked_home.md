@@ -11,4 +11,4 @@ The first version took every revocation without `keeps_changes` for a theft. No 
 
 **What remains.** If 0.3.0 has revoked a retired office with `--revoke-homes`, its homes still return with an unexpired certificate, as they did in that release. Repeating the command ends that.
 
-**Tests.** `EnrolmentTest.NoRetirementReadmitsTheHomeOfAStolenOffice`, `EnrolmentTest.HomeOfARetiredOfficeReturnsUntilThatIsDeclaredStolen`.
+**Tests.** `EnrolmentTest.NoRetirementReadmitsTheHomeOfAStolenOffice`, `EnrolmentTest.HomeOfARetiredOfficeReturnsUntilThatIsDeclaredStolen`, `test_restored_home_stays_revoked_with_a_retired_office_that_is_stolen`.

@@ -65,6 +65,6 @@ Requiring `force-ready` too would change only the command, since the same one mu
 
 **The execution with four offices** needs two other requirements: two of four resume joins once the others are revoked, and three of four resume them after a reboot with no command, as 0.3.0 documents. A, C and D hold exactly what they would if
 B were down and A had rebooted, so they give the name again. This one is a choice. A protocol could wait for B's revocation, and let that name the earlier ones, but joins would then stop after every power failure with one of four offices down.
-We keep the rule. The entry of the first join also removes C and D, so A is half of the voters when it is rolled back, which no design survives.
+We keep the rule. The entry of the first join also removes C and D, so A is half of the voters when it is rolled back, which no design survives if B is lost too.
 
 An independent, model-run check confirmed the case of three, corrected that of four, and showed both on daemons. The manual has this among [what remains possible](../docs/internals/membership.md#what-remains-possible).

@@ -278,6 +278,21 @@ def test_moved_home_keeps_its_streams_and_survives_a_restore(cluster, office, pa
     wait_until(lambda: open_stream(member, "echo.paris").stdout == "ping", "it is served again")
 
 
+def test_restored_home_stays_revoked_with_a_retired_office_that_is_stolen(cluster, office, paris):
+    cluster.start()
+    member = add_joined_node(cluster, invite(office), "member")
+    member.config["seeds"].append(paris.config["listen"])
+    old_disk = copy_disk(member)
+    member.start()
+    retire(paris, "london")
+    member.wait_for_log("certificate renewed")
+    revoke(paris, "london", "--revoke-homes")
+    office.stop(signal.SIGKILL)
+    restart_with_disk(member, old_disk)
+    member.wait_for_log("the certificate of member is revoked")
+    assert member.read_log().count("certificate renewed") == 1
+
+
 def test_expired_home_finds_a_signer_that_is_not_its_seed(cluster, office):
     montreal = cluster.add_node("montreal", "office")
     home = cluster.add_node("home-17", "home", ["--lifetime", "1s", "--renewable"],
