@@ -39,6 +39,8 @@ One member's demand of over half of a relay that has been backlogged for 35 s no
 
 An independent, model-run test found two errors in the first version of this. Three peaks of a display, 20 s apart, counted as consecutive caps, and the third held it below its usual rate for a minute, with 13% lost. A cap that keeps no
 backlog for 3 s now ends, and resets the count (`test_short_peaks_start_no_long_cap`). And after a dip of 75 s, a cap of 60 s outlasted the dip by 45 s, beside a pull too slow to raise the estimate. Only bulk that uses the room now extends a cap, and the display recovers 20 s after that dip. Version 0.3.0 did at once.
+A usual rate of 75-83% keeps a backlog under the cap, so a further test got the long cap again with a display of 48 Mbit/s at a relay of 70. Caps now count as consecutive within 3 s instead of 10, which an overload needs to
+fill the link again. Its lookups were then no longer refused after the last cap, in two runs on a busy host. Peaks that coincide with two expiries still start a long cap.
 A display of over 83% of a relay still loses 18-28% beside pulls, and a third from the third cap on. At a relay of 70, version 0.3.0 lost under 3% of it.
 
 **Still open.** The pulls stop for the first 3 s. Slower relays and an office's own link have no such cap (known issue L18). Without the bound of 40 Mbit/s, the second design left the pulls 6-7 of 30 Mbit/s. It stays,

@@ -112,7 +112,7 @@ and everything is refused while they drain, for 200 s at 250 KB. The first limit
 | The same, and the mean covers 64 batches | 0 | 36 |
 | **The mean covers 64 batches** | 31 | 2 |
 
-The wrong guess was to take b from the variance of the intervals. Five batches show that too poorly, whereas the fraction of short intervals is exact.
+The wrong guess was to take b from the variance of the intervals. Five batches show that too poorly, whereas the fraction of short intervals is exact. On real daemons the model's rate proved optimistic: batches of 20 still reached 1,000 in two of three runs of 210 s.
 Tests: `OverloadWithRetriesIsNoPoolOnceItsClientsTimeOut`, `CancellationOfAPartOfAPoolCausesNoRefusal`, `OverloadInBatchesIsNoPool` and `PoolThatStartsInBatchesIsServed`.
 
 ## Results of the first version

@@ -35,8 +35,8 @@ constexpr double kMinCapFraction = 0.5;
 constexpr Duration kLongCapDuration = 60s;
 // A cap that has kept no backlog for this long ends, and the next is a first one.
 constexpr Duration kMaxCapIdleTime = 3s;
-// Between consecutive caps.
-constexpr Duration kMaxCapPause = 10s;
+// An overload starts the next cap within this time. A later one is for a new peak.
+constexpr Duration kMaxCapPause = 3s;
 // A cap would keep an estimate of the capacity from recovering after a dip. So there is none while
 // the estimate is below a rate that the relay has carried within this time.
 constexpr Duration kPeakLifetime = 30s;
