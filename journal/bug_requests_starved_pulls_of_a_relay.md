@@ -43,7 +43,17 @@ A usual rate of 75-83% keeps a backlog under the cap, so a further test got the 
 fill the link again. Its lookups were then no longer refused after the last cap, in two runs on a busy host. Peaks that coincide with two expiries still start a long cap.
 A display of over 83% of a relay still loses 18-28% beside pulls, and a third from the third cap on. At a relay of 70, version 0.3.0 lost under 3% of it.
 
+Lookups on open connections show the same. These are median floor ratios 28 s after the last of three peaks, at a relay of 100 beside 12 pulls, in one simulated run each:
+
+| Usual lookups per second | 0.3.0 | Caps of 75% | Consecutive within 10 s | Within 3 s |
+|---|---|---|---|---|
+| 650, 700 | 1.0 | 1.0 | 1.0 | 1.0 |
+| 740, 780 | 1.0 | 1.0 | Over 99 | 1.0 |
+| 820 | 1.7 | 33 | Over 99 | Over 99 |
+
+So the last row is a regression that any cap causes. The cap stays, because that member uses far more than an equal share, and would otherwise leave the others' pulls nothing.
+
 **Still open.** The pulls stop for the first 3 s. Slower relays and an office's own link have no such cap (known issue L18). Without the bound of 40 Mbit/s, the second design left the pulls 6-7 of 30 Mbit/s. It stays,
 because a capacity that reads low after a dip would then cap ordinary lookups.
 
-**Test.** `test_pulls_resume_beside_an_overload_of_their_relay_by_open_connections`, `test_lasting_overload_by_open_connections_leaves_pulls_a_third_of_their_relay` and `test_requests_that_fit_a_relay_beside_pulls_are_not_capped`.
+**Test.** `test_pulls_resume_beside_an_overload_of_their_relay_by_open_connections`, `test_lasting_overload_by_open_connections_leaves_pulls_a_third_of_their_relay`, `test_peaks_of_a_rate_near_the_cap_start_no_long_cap` and `test_requests_that_fit_a_relay_beside_pulls_are_not_capped`.

@@ -137,15 +137,32 @@ def test_downloads_that_are_not_starved_start_no_cap(simulate, size, rate_per_s)
     assert decode_number(metrics["seconds"][18]["floor_ratio"]["p50"]) < 1.5
 
 
-def test_short_peaks_start_no_long_cap(simulate):
+def simulate_peaks(simulate, usual_rate, peak_rate, duration_s):
+    """Return each second's median floor ratio, for three peaks of 5 s beside pulls."""
     fields = {"arrivals": "periodic", "connection": "persistent", "pool_size": 128}
     metrics = simulate(
         *make_relayed_mesh(100), make_traffic("bulk", streams=12, **{"from": "other"}),
-        make_lookups(rate_per_s=550, **fields),
-        *(make_lookups(f"peak{start_s}", rate_per_s=400, start_s=start_s, stop_s=start_s + 5,
-                       **fields) for start_s in (5, 25, 45)), duration_s=68)
+        make_lookups(rate_per_s=usual_rate, **fields),
+        *(make_lookups(f"peak{start_s}", rate_per_s=peak_rate - usual_rate, start_s=start_s,
+                       stop_s=start_s + 5, **fields) for start_s in (5, 25, 45)),
+        duration_s=duration_s)
+    return [decode_number(second["floor_ratio"]["p50"]) for second in metrics["seconds"]]
 
-    assert decode_number(metrics["seconds"][66]["floor_ratio"]["p50"]) < 1.5
+
+def test_short_peaks_start_no_long_cap(simulate):
+    assert simulate_peaks(simulate, usual_rate=550, peak_rate=950, duration_s=68)[66] < 1.5
+
+
+def test_peaks_of_a_rate_near_the_cap_start_no_long_cap(simulate):
+    assert simulate_peaks(simulate, usual_rate=740, peak_rate=960, duration_s=80)[78] < 1.5
+
+
+@mark_known_bug("the cap keeps the backlog of requests that fit the relay", is_deterministic=False)
+def test_requests_that_nearly_fill_a_relay_recover_from_peaks(simulate):
+    floor_ratios = simulate_peaks(simulate, usual_rate=820, peak_rate=980, duration_s=80)
+
+    assert floor_ratios[44] < 150
+    check_promise(floor_ratios[78] < 2.5, f"{floor_ratios[78]=}")
 
 
 def test_dip_of_a_relay_starts_no_cap(simulate):
