@@ -276,3 +276,20 @@ Every median of the unshaped rates is 3 to 23% lower, but the ranges overlap. On
 | Run queue wait of the median office | 30%, 30%, 29% | 36%, 34%, 36% |
 
 Its latency is worse in every pair. Steal does not explain that, since the run of 0.3.0 with the most steal has 1.49. [The cause is not known](wake_ups_on_one_machine.md).
+
+## After the last fixes of 0.4.0
+
+faa760c3 ran in turn with 0.3.0 on an otherwise idle machine with 32 cores, with seeds 4100 to 4102. The first four scenarios ran together, on eight cores each.
+
+| p99 ratio at goodput ratio | 0.3.0 | faa760c3 |
+|---|---|---|
+| `bufferbloat` | 1.113 at 0.900, 1.108 at 0.904, 1.111 at 0.903 | 1.113 at 0.899, 1.109 at 0.904, 1.150 at 0.900 |
+| `head_of_line` | 1.050 at 0.885, 1.050 at 0.884, 1.049 at 0.884 | 1.050 at 0.883, 1.050 at 0.885, 1.084 at 0.881 |
+| `long_haul` | 1.020 at 0.878, 1.020 at 0.851, 1.021 at 0.898 | 1.022 at 0.875, 1.021 at 0.898, 1.029 at 0.891 |
+| `detour` | 1.088 at 0.875, 1.082 at 0.886, 1.097 at 0.886 | 1.096 at 0.880, 1.085 at 0.886, 1.138 at 0.880 |
+| Steal during those, s | 1.9, 0.4, 0.6 | 0.2, 0.5, 19.9 |
+| `bench.fast_office`: Gbit/s; p99 of lookups in ms | 9.16; 7.9, 9.05; 9.2, 5.95; 11.2 | 8.81; 6.3, 8.82; 5.7, 8.16; 6.5 |
+| Its steal, cores | 0.03, 0.01, 2.75 | 0.01, 0.02, 0.27 |
+
+The main job is unchanged, except in the run with steal. The fast office carries 3% less, with faster lookups. No run had wrong data or an exited daemon, which
+`bench.fast_office` had reported once for a build before 0.3.0. That report stays unexplained; the harness now keeps the logs of such a run.

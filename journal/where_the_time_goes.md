@@ -209,3 +209,15 @@ The results of a machine grow with a release's duration, to 0.4 MB, so plan thei
 ## After the last fixes of 0.4.0
 
 **Question.** The fixes since f3284607 changed admission, failover and routing. What do the five studio scenarios and a release give with 6,040 daemons now, and is `all_pull` better than in 0.3.0 in three alternating pairs?
+
+The machines were 168 others, as they came. [The manual](../docs/internals/scale.md#6040-daemons) has the table of b7fcd799, without the sampling of where the time goes.
+
+- `all_pull` is better than in 0.3.0 in two pairs and about equal in the third: 2.17, 1.50 and 1.35 against 2.94, 1.46 and 1.75. The spread between runs exceeds the difference.
+- `mass_failure` had a p99 of 2.68 and three failed idle streams, against 1.33 to 1.46 and none for 767d8eb3 [on other machines](fair_shares_at_full_size.md#the-repetition). No pair separates the commit from the machines.
+- The release of 20 MB (seed 908) verified every copy: half after 23.8 s, 95% after 29.5 s, the last after 47.0 s. Lookups at the nearest office had a p99 of 7.5, and 0.08% of all lookups were refused.
+- The first cold start failed 6,064 streams, four times as many as at f3284607. So 767d8eb3 ran in turn with it, and **no regression showed**:
+
+| Seed | 905 | 909 | 905 | 910 |
+|---|---|---|---|---|
+| b7fcd799: failed; p99 ratio | 6,064; 2.27 | 454; 1.90 | 1,675; 1.64 | 3,479; 1.75 |
+| 767d8eb3 | 1,193; 2.37 | 130; 1.96 | 1,848; 1.63 | 4,069; 1.98 |
