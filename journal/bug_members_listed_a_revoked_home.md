@@ -17,11 +17,12 @@ Another such test found both errors in the rule by which a token takes such a na
 a process that started after that renewal has published a valid record, as after a restore. `Registry::IsRevokedWithOffice` applies that rule for `members`, `group list`, the member counts of `policy apply`, and a token that takes the name.
 
 A record that an earlier release saved is no evidence. A further such test showed that it hid 3 of 3 homes that had left a retired office under 0.3.0.
+That rule first also ignored the upgraded home's next record, which has the same certificate. Yet another such test found a revoked home listed, and its name taken. The first record of this release now counts.
 
 **Cost.** One more fact in the log for each renewal of a home that has certificates of several signers.
 
 **What remains.** A home that is restored from a backup with an earlier certificate is listed only while an office has its record, until its next renewal. A home that no office has seen with the stolen office's certificate
-under this release stays listed until its name is revoked. So can one whose clock is ahead by more than it had run before that renewal, once an office loads its earlier record.
+under this release stays listed until its name is revoked. So can one whose clock is ahead by more than it had run before that renewal, once an office loads its earlier record. These two cases are the known issue A6, which `test_members_omits_a_home_that_was_revoked_with_its_office` shows.
 
 **Tests.** `EnrolmentTest.ListsOmitExactlyTheHomesThatRanWithACertificateOfAStolenOffice`, `.SavedRecordDoesNotKeepTheNameOfARevokedHome`, `.AnswersThatAnEarlierReleaseRecordedHideNoHome`,
-`.HomeThatMovedUnderAnEarlierReleaseStaysAMember`, `.IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed` and `.RestoredHomeOfAStolenOfficeIsInItsGroupsWhileItRuns`.
+`.HomeThatMovedUnderAnEarlierReleaseStaysAMember`, `.UpgradedHomeOfAStolenOfficeLeavesTheList`, `.IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed` and `.RestoredHomeOfAStolenOfficeIsInItsGroupsWhileItRuns`.

@@ -201,6 +201,52 @@ def test_home_of_a_stolen_office_is_revoked_although_another_has_renewed_it(clus
     assert open_stream(home, "payroll.london").stdout == ""
 
 
+@pytest.mark.parametrize("cause", ["fast_clock", "unseen_certificate"])
+def test_members_omits_a_home_that_was_revoked_with_its_office(cluster, office, start_server,
+                                                               cause):
+    paris, tokyo = (cluster.add_node(name, "office") for name in ("paris", "tokyo"))
+    paris.add_service("echo", start_server(echo))
+    cluster.start()
+    wait_until_voting(office, paris, tokyo)
+    home = add_reserved_home(cluster, office, "10d")
+    home.config["seeds"] = [format_address(node.address) for node in (office, paris, tokyo)]
+    if cause == "fast_clock":
+        office.stop()
+        home.start(make_clock_wrapper("+2m"))
+        time.sleep(5)
+        # This saves the home's record with its first certificate.
+        tokyo.stop()
+        tokyo.start()
+        time.sleep(3)
+        office.start()
+    else:
+        for node in (paris, tokyo):
+            node.stop()
+        home.start()
+    home.wait_for_log("certificate renewed")
+    time.sleep(4)
+    for node in (home, office):
+        node.stop()
+    for node in (paris, tokyo):
+        if node.process is None:
+            node.start(waits_until_ready=False)
+    wait_until_voting(paris, tokyo)
+    revoke(paris, "london", "--revoke-homes")
+    tokyo.stop()
+    tokyo.start()
+    time.sleep(6)
+    is_listed = any(home.name in node.run("members").stdout for node in (paris, tokyo))
+
+    # The bound of the known issue: the home has no access, and its own revocation removes it.
+    home.start(waits_until_ready=False)
+    wait_until(lambda: "revoked" in home.get_status()["health"], "the home is revoked with london")
+    assert open_stream(home, "echo.paris").stdout == ""
+    if is_listed:
+        revoke(paris, home.name)
+        wait_until(lambda: home.name not in tokyo.run("members").stdout, "members omits the home")
+        pytest.xfail("known issue A6")
+
+
 @pytest.mark.parametrize("office_count, is_restarted", [(3, False), (3, True), (5, True)])
 def test_minority_continues_after_the_revocation_of_the_others_and_an_override(
         cluster, office, home, start_server, office_count, is_restarted):

@@ -653,6 +653,14 @@ TEST_F(EnrolmentTest, HomeThatMovedUnderAnEarlierReleaseStaysAMember) {
   EXPECT_THAT(ListMemberNames(), testing::ElementsAre("home", "london"));
 }
 
+TEST_F(EnrolmentTest, UpgradedHomeOfAStolenOfficeLeavesTheList) {
+  const Identity home = RenewAt("paris", RenewAt("rome", CreateHome("home")));
+  PublishRecord(home, {.version = 1, .software_version = "0.3.0"});
+  PublishRecord(home, {.version = 2, .software_version = "0.4.0"});
+  Publish({.name = "paris", .declares_theft = true});
+  EXPECT_THAT(ListMemberNames(), testing::ElementsAre("london"));
+}
+
 TEST_F(EnrolmentTest, IgnoredAnswerOfThePreviousSignerKeepsNoHomeListed) {
   Identity first = CreateHome("home");
   first.certificate = Renew(first).value();

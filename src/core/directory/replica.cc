@@ -75,8 +75,9 @@ void Replica::Load() {
   log_.Load(/*is_new=*/stage == OfficeState::Stage::kFirst || stage == OfficeState::Stage::kIssued);
   const auto record_certificate = [this](const MemberRecordPtr& previous,
                                          const MemberRecordPtr& current) {
-    if (current && (!previous ||
-                    previous->GetCertificate().signature != current->GetCertificate().signature)) {
+    if (current &&
+        (!previous || previous->GetCertificate().signature != current->GetCertificate().signature ||
+         (PredatesStoredExpiry(*previous) && !PredatesStoredExpiry(*current)))) {
       RecordCertificate(*current);
     }
   };
