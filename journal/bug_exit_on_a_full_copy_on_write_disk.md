@@ -27,4 +27,4 @@ A mirror with build 2 must follow in the first and must not in the second. So an
 The first stops all publications while the state disk is full, and the second gives a wrong answer. The mirror refuses, says why, and follows a new symlink or `allow_empty_source`.
 The histories differ in the change times of the share's directories, but so does a restore that is followed by any write there.
 
-**Tests.** `test_restore_in_place_after_a_full_disk_rolls_no_mirror_back`, `test_exit_on_a_full_copy_on_write_disk_is_no_restore`, and for T14 `test_exit_without_a_writable_state_disk_is_no_restore`.
+**Tests.** `test_restore_in_place_after_a_full_disk_rolls_no_mirror_back`, `test_exit_on_a_full_copy_on_write_disk_is_no_restore`, and for T14 `test_exit_without_a_writable_state_disk_is_no_restore` and `test_exit_on_a_full_disk_with_a_hard_linked_backup_is_no_restore`.

@@ -30,7 +30,22 @@ Another such test found four more cases.
 | 80 files that change every 3 s starved an `any:` mirror again | The limit of 64 entries now grows with the duration of the last `syncfs`, up to 1,024. Beyond that it remains, as T16. The whole fix is to let only the mirror's commit wait, for which no time was left |
 | A renamed directory above the share's root was not synced, on XFS and Btrfs | Each directory of the share's `path` now is |
 | bindfs ignores the `fsync` of a directory | Open, as T15 |
-| 5,000 new files on bindfs take 51 s, against 15 s in 0.3.0 | A cost that we kept. Parallel calls were not tried |
+| 5,000 new files on bindfs take 51 s, against 15 s in 0.3.0 | See below |
+
+## The third version
+
+A further such test found that it also [synced the disk above a share](bug_sync_of_the_disk_above_a_share.md), and that one slow `syncfs` made later builds of up to 1,024 files wait for one serial `fsync` each.
+Entries are now synced in batches of 16 on the helper threads of transfers, and a scanner without mirrors stops between two entries. From the symlink to the copy, in single runs on a busy machine:
+
+| Case | 0.3.0 | Serial | Concurrent |
+|---|---|---|---|
+| 700 files after a slow `syncfs`, on ext4 at 10 MB/s beside a writer that calls `fsync` | 2.2 s | 50 s, and twice over 60 s | 12 s |
+| The same with each `fsync` delayed by 30 ms instead | 3.3 s | 26, 31 s | 4.9 s |
+| 5,000 files on `bindfs --multithreaded` | 14, 8.8 s | 30, 29 s | 13, 11 s |
+| 5,000 files on bindfs with one thread | 6.8, 9.3 s | 19, 21 s | 18, 18 s |
+
+We expected the last case to gain most, but that server answers one call at a time. The first case took 5.2 s with the fixed limit of 64 entries, which starves a mirror sooner.
+A higher limit would pass the test of T16, whose `fsync` is not delayed, but would only move its threshold and slow the first case, so T16 stays open.
 
 ## Cost
 

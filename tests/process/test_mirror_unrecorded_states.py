@@ -132,6 +132,42 @@ def test_exit_on_a_full_copy_on_write_disk_is_no_restore(studio, tmp_path):
         london.stop()
 
 
+def expect_deletion_after_restart(studio: Studio, source: Path) -> None:
+    """Deletes "b" from `source` while london is stopped. A refusal is the known issue T14."""
+    (source / "b").unlink()
+    write_texts(source, {"a": "3"})
+    studio.london.start()
+    wait_until(lambda: "has been restored" in get_mirror(studio.home)["problem"]
+               or not (studio.copy / "b").exists(), "the mirror has tried london")
+    if (studio.copy / "b").exists():
+        # The bound of the known issue: the copy stays whole, and the option ends the refusal.
+        assert read_texts(studio.copy) == {"a": "1", "b": "2"}
+        set_mirror(studio.home, studio.copy, delete=True, allow_empty_source=True)
+        studio.wait_for_build("3")
+        pytest.xfail("known issue T14")
+
+
+@requires_loop_devices
+def test_exit_on_a_full_disk_with_a_hard_linked_backup_is_no_restore(studio, tmp_path):
+    with create_ext4_disk(tmp_path) as disk:
+        move_state_to_disk(studio.london, disk)
+        source = write_texts(studio.share / "latest", {"a": "1"})
+        set_mirror(studio.home, studio.copy, delete=True)
+        studio.cluster.start()
+        studio.wait_for_build("1")
+        (disk / "backup").hardlink_to(disk / "state/share-publications/clocks/builds")
+        fill_disk(disk / "filler")
+        write_texts(source, {"b": "2"})
+        wait_for_texts(studio.copy, {"a": "1", "b": "2"})
+        wait_for_state(studio.home, "current")
+        studio.london.stop(signal.SIGKILL)
+        (disk / "filler").unlink()
+        try:
+            expect_deletion_after_restart(studio, source)
+        finally:
+            studio.london.stop()
+
+
 @requires_root
 def test_exit_without_a_writable_state_disk_is_no_restore(studio):
     source = write_texts(studio.share / "latest", {"a": "1"})
@@ -144,17 +180,7 @@ def test_exit_without_a_writable_state_disk_is_no_restore(studio):
         wait_for_texts(studio.copy, {"a": "1", "b": "2"})
         wait_for_state(studio.home, "current")
         studio.london.stop()
-    (source / "b").unlink()
-    write_texts(source, {"a": "3"})
-    studio.london.start()
-    wait_until(lambda: "has been restored" in get_mirror(studio.home)["problem"]
-               or not (studio.copy / "b").exists(), "the mirror has tried london")
-    if (studio.copy / "b").exists():
-        # The bound of the known issue: the copy stays whole, and the option ends the refusal.
-        assert read_texts(studio.copy) == {"a": "1", "b": "2"}
-        set_mirror(studio.home, studio.copy, delete=True, allow_empty_source=True)
-        studio.wait_for_build("3")
-        pytest.xfail("known issue T14")
+    expect_deletion_after_restart(studio, source)
 
 
 def test_restart_after_two_unscanned_fetches_in_a_chain_is_no_restore(studio):
@@ -334,6 +360,48 @@ def test_few_changes_wait_for_no_sync_of_the_disk(office, home, tmp_path):
         write_texts(share, {"1/a": "2"})
         wait_for_texts(copy, {"a": "2"})
     assert "syncfs(" not in trace.read_text()
+
+
+@requires_strace
+def test_files_of_a_publication_are_synced_concurrently(office, home, tmp_path):
+    share = add_share(office, tmp_path / "share", allow_write=[])
+    publish_build(share, "0", {"a": "0"})
+    copy = set_mirror(home, tmp_path / "copy", "any:builds/latest", delete=True)
+    office.start()
+    home.start()
+    wait_for_state(home, "current")
+    texts = {f"file-{index}": "1" for index in range(50)}
+    trace = tmp_path / "trace"
+    with attach_tracer(office, ["strace", "--follow-forks", f"--output={trace}", "--decode-fds",
+                                "--trace=fsync", "--inject=fsync:delay_enter=200ms"]):
+        wait_for_texts(copy, publish_build(share, "1", texts))
+    lines = [line for line in trace.read_text().splitlines() if f"{share}/1/file-" in line]
+    assert all(any(f"/{name}>" in line for line in lines) for name in texts)
+    # strace ends a line with "unfinished" if another thread's call begins before its return.
+    assert sum("unfinished" in line for line in lines) > len(texts) // 2
+
+
+@requires_root
+@requires_strace
+def test_publication_syncs_no_disk_above_its_share(office, home, tmp_path):
+    """A stall of the disk with the share's mount point would block the mirrors."""
+    with (mount_tmpfs(tmp_path / "outer", "1M") as outer_disk,
+          mount_tmpfs(write_texts(outer_disk / "mounts", {"log": "1"}) / "share", "1M") as share):
+        add_share(office, share, allow_write=[])
+        texts = publish_build(share, "1", {"a": "1"})
+        copy = set_mirror(home, tmp_path / "copy")
+        office.start()
+        home.start()
+        wait_for_texts(copy, texts)
+        trace = tmp_path / "trace"
+        with attach_tracer(office, ["strace", "--follow-forks", f"--output={trace}",
+                                    "--decode-fds", "--trace=fsync,syncfs"]):
+            write_texts(outer_disk, {"mounts/next_log": "1"})
+            wait_for_texts(copy, publish_build(share, "2", {"a": "2"}))
+        office.stop()
+    calls = trace.read_text()
+    assert f"<{share}>" in calls
+    assert not [path for path in share.parents if f"<{path}>" in calls]
 
 
 @requires_loop_devices

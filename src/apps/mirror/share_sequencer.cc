@@ -44,7 +44,8 @@ class ShareSequencer final : public SnapshotSequencer {
       }
       return ScanPosition{forwarded->epoch_id, forwarded->scan_time_ns};
     }
-    SyncSource(share_path_, *root_.directory, request_, source);
+    RETURN_IF_ERROR(
+        SyncSource(share_path_, *root_.directory, request_, source, [] { return Result<>(); }));
     ScanClock& clock = history_->OpenClock(request_.share);
     // The share's scanners renew their states with it, so none of them lags behind the reader.
     clock.CommitTime(time_ns_);

@@ -232,15 +232,17 @@ Result<> SourceScanner::RecordScan(const ShareRoot& root, const Source& source,
     scanned.reset_time_ns = std::exchange(scanned.change_time_ns, publication_->change_time_ns);
   }
   const Publication appended = AppendPublication(publication_, std::move(scanned));
-  const bool is_new = std::exchange(publication_, appended) != appended;
+  const bool is_new = publication_ != appended;
   // If a later scan time exists, mirrors may have got another state since the last sync. The
   // commit of a copy has synced it.
   const bool is_reordered =
       times.renewal_time_ns == times.reserved_time_ns && clock_->GetCommittedTime() > scan_time_ns_;
   if (!mirror_ && (is_new || is_reordered)) {
-    SyncSource(std::ranges::find(config_->shares, request_.share, &ShareConfig::name)->path,
-               *root.directory, request_, source);
+    RETURN_IF_ERROR(
+        SyncSource(std::ranges::find(config_->shares, request_.share, &ShareConfig::name)->path,
+                   *root.directory, request_, source, std::bind_front(CheckStop, stop)));
   }
+  publication_ = appended;
   if (is_new) {
     context_->history.StoreLatest(request_, appended, stop);
   }

@@ -14,6 +14,7 @@
 #include "mirror/path_trace.h"
 #include "mirror/source_state.h"
 #include "transfer/chunk_reader.h"
+#include "transfer/task_queue.h"
 
 namespace vantage::transfer {
 namespace {
@@ -118,21 +119,33 @@ bool SyncHandle(const Result<FilePointer>& file, SyncScope scope) {
   return status.has_value();
 }
 
-// Syncs the directory of each entry that `path` depends on.
+// Syncs the directory of each entry that `path` depends on. The mount table, and no disk, stores
+// where a mount is, so this omits mount points, and each mount that `path` only passes through.
 void SyncPath(const Directory& root, const std::string& path) {
   SyncHistory& history = SyncHistory::GetInstance();
-  for (const Entry& entry : PathTrace::Resolve(root, path).value_or(PathTrace()).entries) {
-    const Result<FileStatus> status = root.GetChildStatus(entry.path);
-    if (!status) {
+  const uint64_t start_time_ns = ReadWallClockNs();
+  const PathTrace trace = PathTrace::Resolve(root, path).value_or(PathTrace());
+  std::vector<std::pair<std::string, FileStatus>> entries;
+  std::unordered_set<uint64_t> mount_ids;
+  for (const Entry& entry : trace.entries) {
+    if (const Result<FileStatus> status = root.GetChildStatus(entry.path)) {
+      entries.emplace_back(entry.path, *status);
+      if (entry.type == EntryType::kSymlink || entry.path == trace.resolved_path) {
+        mount_ids.insert(status->mount_id);
+      }
+    }
+  }
+  for (auto& [entry_path, status] : entries) {
+    // This stamp stands for the name of the entry, and not for its content.
+    status.size = ~status.size;
+    if (!mount_ids.contains(status.mount_id) || history.HasEntry(status)) {
       continue;
     }
-    // This stamp stands for the name of the entry, and not for its content.
-    FileStatus name_status = *status;
-    name_status.size = ~name_status.size;
-    const uint64_t start_time_ns = ReadWallClockNs();
-    if (!history.HasEntry(name_status) &&
-        SyncHandle(root.OpenFile(GetParentPath(entry.path), OpenMode::kRead), SyncScope::kSelf)) {
-      history.AddEntry(name_status, start_time_ns);
+    const Result<FilePointer> parent = root.OpenFile(GetParentPath(entry_path), OpenMode::kRead);
+    const bool is_mount_point =
+        parent && (*parent)->GetStatus().value_or(status).mount_id != status.mount_id;
+    if (!is_mount_point && SyncHandle(parent, SyncScope::kSelf)) {
+      history.AddEntry(status, start_time_ns);
     }
   }
 }
@@ -152,8 +165,9 @@ struct MountChanges {
 
 }  // namespace
 
-void SyncSource(const std::filesystem::path& share_path, const Directory& share_root,
-                const Request& request, const Source& source) {
+Result<> SyncSource(const std::filesystem::path& share_path, const Directory& share_root,
+                    const Request& request, const Source& source,
+                    const std::function<Result<>()>& check_cancellation) {
   SyncHistory& history = SyncHistory::GetInstance();
   std::map<uint64_t, MountChanges> mounts;
   const auto add_entry = [&](const Entry& entry, const FileStatus& status) {
@@ -196,16 +210,20 @@ void SyncSource(const std::filesystem::path& share_path, const Directory& share_
       }
       continue;
     }
-    for (const auto& [path, status] : mount.entries) {
-      if (SyncHandle(source.OpenFile(path), SyncScope::kSelf)) {
-        history.AddEntry(status, start_time_ns);
-      }
-    }
+    // Concurrent syncs share a commit of the journal, and overlap their round trips to a server.
+    RETURN_IF_ERROR(VisitInParallel(mount.entries, [&](const auto& entry) {
+      return check_cancellation().map([&] {
+        if (SyncHandle(source.OpenFile(entry.first), SyncScope::kSelf)) {
+          history.AddEntry(entry.second, start_time_ns);
+        }
+      });
+    }));
   }
   SyncPath(share_root, request.path);
   if (const auto root = GetNativeFileSystem().OpenRoot("/", "/", Confinement::kNone)) {
     SyncPath(**root, share_path.generic_string());
   }
+  return {};
 }
 
 }  // namespace vantage::transfer
