@@ -10,6 +10,7 @@ from typing import Any
 
 import vantage
 from cluster import TIMEOUT, VANTAGE, Address, Cluster, Node, format_address, wait_until
+from shares import make_clock_wrapper
 
 TOKEN_PREFIX = "vantage1-"
 # The CA's key and the secret.
@@ -69,8 +70,8 @@ def restart_with_disk(node: Node, disk: dict[str, bytes]) -> None:
 
 def run_with_clock_offset(offset: str, *arguments: object) -> None:
     """Runs `vantage` with a wall clock that is wrong by `offset`, such as "-5m"."""
-    subprocess.run(["faketime", "--exclude-monotonic", "-f", offset, str(VANTAGE),
-                    *map(str, arguments)], check=True, timeout=TIMEOUT)
+    subprocess.run([*make_clock_wrapper(offset), str(VANTAGE), *map(str, arguments)],
+                   check=True, timeout=TIMEOUT)
 
 
 def revoke(node: Node, name: str, *options: object,

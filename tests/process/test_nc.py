@@ -22,6 +22,7 @@ from servers import (
     receive_until_end,
     send_forever,
 )
+from shares import FAKETIME_LIBRARY
 
 
 @pytest.fixture
@@ -328,7 +329,8 @@ def test_failed_download_stops_waiting_for_a_client_that_only_writes(cluster, of
     office.add_service("test", start_server(send_partial_reply))
     cluster.start()
     # The timeout of 60 s takes 2 s.
-    with start_inetd_nc(cluster, home, ["faketime", "-f", "+0 x30"]) as (connection, process):
+    wrapper = ["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", "FAKETIME=+0 x30"]
+    with start_inetd_nc(cluster, home, wrapper) as (connection, process):
         with pytest.raises(ConnectionError):
             wait_until(lambda: connection.sendall(b"x"), "nc resets the connection")
     assert process.wait(TIMEOUT) == 1

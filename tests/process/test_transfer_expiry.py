@@ -202,8 +202,7 @@ def test_fast_clock_after_a_reboot_keeps_the_partial_data_of_a_get(home, share, 
     home.run("get", "london:builds/note", download.destination_directory / "note",
              wrapper=["unshare", "--mount", "sh", "-c",
                       'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"',
-                      boot_id_path, "env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
-                      "faketime", "-m", "-f", "+30d"])
+                      boot_id_path, *make_clock_wrapper("+30d")])
     assert download.run()["transferred_bytes"] < 24_000_000
 
 
