@@ -38,7 +38,6 @@ By reading, the plan that follows the move to peers looks for equal content only
 - **Transfers:** NFS, Btrfs and Windows. The others were [followed later](#the-leads-on-transfers).
 - **Mirrors:** a home stayed with an office that was outside its `hours`. The periodic queries raised the offices'
   idle load from 33% to 53% of a core with 256 mirrors, in one noisy run, and are unmeasured beyond that.
-- **Membership:** clock steps during a restart; concurrent and timed-out joins; an office behind a home that does not relay may never become ready if it has missed a revoked signer's policy.
 - **Streams:** sparse lookups between homes seemed to slow a relayed swarm. Delayed acknowledgments may suppress the restarts of BBR on short paths.
 - **Host names:** a stale hosts file between the daemon's start and its first rewrite; a power loss on XFS. Equal concurrent questions over TCP to a local cache are refused.
 
@@ -96,10 +95,8 @@ In the second, a separate process waits at most 57 ms while the script reports 1
 Leads:
 
 - 131,000 simultaneous opens to `SERVICE.any` blocked the opener's event loop for 1.5 s. Once in 15 rounds, streams kept failing for 17 s after the offices' starvation had ended.
-- Concurrent `group add` commands reached 73 groups, above the limit of 64.
-- A repaired office's adoption has a Unix time as its version, so a command that races it may still report a conflict.
 - A member at 85% of its fair share had 69% of its lookups refused, against 80% before.
-- Not run: the limits of sessions and relay circuits, an office's expiry, and over 48 readers of a stalled origin.
+- Not run: the limits of sessions.
 
 ## The leads on transfers
 
@@ -125,3 +122,24 @@ A second reader judged these changes of tests since 0.3.0. None is weaker:
 | `file_state_store_test.cc`, `tracing.py` | A helper is extracted unchanged |
 | `transactions/simulation.cc` | The options follow their new types with equal values. The reports of an age run only for a client with a start time, which no earlier test has |
 | `test_stored_state.py` | A helper takes the release as a parameter. Two tests are added |
+
+## The last fixes
+
+Three tests read 767d8eb3, and seven more the fixes that followed, in up to three versions.
+
+| Subject | Finds | Worst find | Outcome |
+|---|---|---|---|
+| The core: 218 faults, 26,518 streams | 5, of which 3 regressions | A relay's cap outlasted a dip for good | The regressions are fixed. At 2,000 circuits each, three home relays still serve fewer sessions than two |
+| Clients and connectors | 7, [above](#the-leads-on-transfers) | A share forgot a disk | Fixed |
+| The operator's tools | 11, of which 4 regressions | Retiring another office readmitted a stolen office's home | Fixed |
+| Stolen offices: three versions | 6, 4 and 1 | Valid homes left `members` after an upgrade, and a token could take their names | Fixed, except for the lists in the README's known issues |
+| The sync of publications: three versions | 4, 6 and 2 | A busy source starved its mirrors | Partly fixed: T14 to T16 |
+| Pools and a relay's cap: three versions | 4, 3 and 1 | An overload with retries and timeouts was never refused | Partly fixed: O11 and L18 |
+| Mounts, clock steps, failover and queued `SERVICE.any` streams | None | | |
+
+An upgrade from 0.3.0 with state of every kind passed its 91 checks in seven orders. Two changed tests were judged weaker: `EventLoopTest.BatchingLimits…` no longer counts the standby's turns with the loop's,
+and `OverloadWithRetriesIsNoPoolOnceItsClientsTimeOut` allows more time.
+
+The script of packages-7 reports closed messages as lost without a log line on busy cores. It counts them 1 s after the stop, while its own receiver is still reading. With a longer wait, 84 stops lost none unlogged.
+
+Leads: `ca revoke` does not wait for the adoption of a takeover; a stolen successor of the same name; shares below NFS or a directory of mode 0711; the loss of large packets behind a full uplink stalls a stream for up to 5.7 s (0.3.0: 6.2 s).
