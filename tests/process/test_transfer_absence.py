@@ -13,8 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from cluster import TIMEOUT, wait_until
+from cluster import TIMEOUT, Node, wait_until
 from disks import create_disk, fill_disk, mount_directory, mount_tmpfs, requires_loop_devices
+from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, WITHOUT_CAPABILITIES, Transfer, add_share, read_texts,
                     requires_root, restart_node, write_random_file, write_texts)
 from sources import move_symlink, start_accepted_get, unmount_temporarily, write_sparse_file
@@ -262,6 +263,46 @@ def test_inner_disk_is_remembered_while_its_record_cannot_be_written(start_downl
         assert "is not mounted" in download.run_failing(options=["--delete"])
         (records / "builds").unlink()
         download.run(options=["--delete"])
+
+
+def check_disk_is_remembered(download: Transfer, home: Node, disk_file_path: str) -> None:
+    """Runs `get --delete`, which may at worst delete `disk_file_path`, and must keep "a"."""
+    result = home.run(*download.get_arguments(), "--delete", expected_code=None)
+    texts = read_texts(download.destination)
+    check_promise(result.returncode != 0 or texts != {"a": "1"}, f"{disk_file_path} is deleted")
+    assert "is not mounted" in result.stderr
+    assert texts == {"a": "1", disk_file_path: "1"}
+
+
+@requires_root
+@mark_known_bug("T20: a restart loses the mount points that state_dir had no space for")
+def test_inner_disk_is_remembered_after_a_restart_with_a_full_state_disk(start_download, office,
+                                                                         home, tmp_path):
+    share = write_texts(tmp_path / "share", {"game/a": "1"})
+    with mount_tmpfs(office.state_directory / "share-mounts", "64K") as records:
+        fill_disk(records / "filler")
+        with mount_tmpfs(share / "game/shots", "1M") as disk:
+            write_texts(disk, {"take": "1"})
+            download = start_download(share)
+        assert "is not mounted" in download.run_failing(options=["--delete"])
+        restart_node(office)
+        check_disk_is_remembered(download, home, "shots/take")
+
+
+@requires_root
+@mark_known_bug("T21: renaming the parent of a bare mount point counts as removing that",
+                is_deterministic=False)
+def test_inner_disk_is_remembered_after_its_parent_is_renamed_and_back(download, home):
+    parent = write_texts(download.source, {"a": "1"}) / "film"
+    parent.mkdir()
+    with mount_tmpfs(parent / "shots", "1M") as disk:
+        write_texts(disk, {"take": "1"})
+        download.run()
+    assert "is not mounted" in download.run_failing(options=["--delete"])
+    renamed_parent = parent.rename(parent.with_name("renamed"))
+    list_game(home)
+    renamed_parent.rename(parent)
+    check_disk_is_remembered(download, home, "film/shots/take")
 
 
 def remount_during_commands(volume, mount_point, run_command, command_count, thread_count=4):

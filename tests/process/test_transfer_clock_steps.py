@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from cluster import wait_until
+from known_bugs import check_promise, mark_known_bug
 from shares import RESERVED_PREFIX, Transfer, add_share, make_clock_wrapper, read_texts, write_texts
 from sources import write_sparse_file
 from test_transfer_age import MAX_MESSAGE_DELAY_S
@@ -72,6 +73,26 @@ def test_delayed_put_does_not_replace_a_commit_from_before_a_step(stepped_upload
         command.assert_conflict(stepped_upload.destination)
     stepped_upload.run()
     assert read_texts(stepped_upload.destination) == {"asset": "earlier"}
+
+
+@pytest.mark.parametrize("step_s", [0, *(
+    pytest.param(step_s, marks=mark_known_bug("T23: a step of the clock hides an edit",
+                                              is_deterministic=False))
+    for step_s in (-600, 600))])
+def test_delayed_put_does_not_replace_an_edit_from_before_a_step(stepped_upload, clock, step_s):
+    write_texts(stepped_upload.source, {"asset": "uploaded"})
+    with stepped_upload.start_paused(0, "--quiet") as command:
+        command.wait_for_connection()
+        time.sleep(1 + MAX_MESSAGE_DELAY_S)
+        write_texts(stepped_upload.destination, {"asset": "edited"})
+        clock.set_offset(step_s)
+        stderr = command.finish(expected_code=None)[1]
+    if command.process.returncode == 0:
+        [commit] = stepped_upload.list_commits()
+        assert read_texts(stepped_upload.get_before(commit["id"])) == {"asset": "edited"}
+    check_promise(command.process.returncode != 0, "the put has replaced the edited file")
+    assert "conflict: " in stderr
+    assert read_texts(stepped_upload.destination) == {"asset": "edited"}
 
 
 def test_history_is_newest_first_after_a_backward_step(stepped_upload, clock):

@@ -7,6 +7,7 @@ import time
 import pytest
 from cluster import TIMEOUT, wait_until
 from disks import mount_directory, mount_tmpfs
+from known_bugs import check_promise, mark_known_bug
 from shares import (LARGE_SIZE, Transfer, read_texts, requires_root, write_random_file,
                     write_texts)
 
@@ -75,6 +76,25 @@ def test_transfer_that_arrives_during_a_commit_replaces_its_file(transfer):
         transfer.run("patch", "game/z")
         first.finish()
     assert (transfer.destination / paths[-1]).read_text() == "patch"
+
+
+@mark_known_bug("T22: the commit of a get that has ended looks like an edit",
+                is_deterministic=False)
+def test_get_that_is_accepted_after_its_predecessor_has_ended_replaces_its_file(download):
+    write_texts(download.destination, {"config": "old"})
+    write_random_file(write_texts(download.source, {"config": "earlier"}) / "large", LARGE_SIZE)
+    write_texts(download.source_directory, {"later/config": "later"})
+    with download.start_staging() as earlier, \
+            download.start_paused(0, "--quiet", paths=["later"]) as later:
+        later.wait_for_connection()
+        earlier.finish()
+        stderr = later.finish(expected_code=None)[1]
+    if later.process.returncode != 0:
+        assert "conflict: " in stderr
+        assert read_texts(download.destination) == read_texts(download.source)
+        download.run("later")
+    assert (download.destination / "config").read_text() == "later"
+    check_promise(later.process.returncode == 0, stderr)
 
 
 def run_put_that_loses_its_stream(upload, name, edit_destination=lambda: None):
