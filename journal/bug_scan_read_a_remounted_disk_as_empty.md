@@ -32,8 +32,8 @@ with a remount every 1.5 ms, 35 of 43 confirmed puts were beneath the mount poin
 That still lost 2 of 2,000, by reading through the lock that an earlier attempt had left beneath the mount point. Each later step therefore also requires the mount that was judged. None of 12,800 was lost after that.
 
 **What remains.** `history` reads no record through a judged handle, so a remount during it can omit commits from one answer.
-With a remount every 1.5 ms, 14 of 78 answers were empty (T24). That test was not kept: beside four copies of it, `test_removed_mount_point_is_forgotten` failed in 1 of 12 runs.
-By reading, `IsMissingFromMounts` gives up if any mount of the host changes during each of its 8 attempts, so such a test needs its own mount namespace.
+With a remount every 1.5 ms, 14 of 78 answers were empty (T24). Beside four copies of that test, `test_removed_mount_point_is_forgotten` failed in 1 of 12 runs.
+By reading, `IsMissingFromMounts` gives up if any mount of the host changes during each of its 8 attempts. So each worker of the process tests has its own mount namespace.
 
 **Tests.** The five tests with `remounted` in their names, `test_bare_mount_point_is_never_the_source`, `test_history_of_a_missing_inner_disk_is_an_error` and `test_removed_mount_point_is_forgotten` in
 `test_transfer_absence.py`, and `MountRecordTest.UpdateKeepsTheDiskThatAnotherThreadHasRecorded`. The tests of the bare and the removed mount point passed before the fix too.

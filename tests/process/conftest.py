@@ -1,7 +1,9 @@
 """Fixtures for tests of real processes on loopback."""
 
 import contextlib
+import ctypes
 import os
+import subprocess
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -12,6 +14,18 @@ from servers import Handler, SshServer, TcpServer, run_server_process
 from shares import WITHOUT_CAPABILITIES, Transfer, add_share
 
 from bench.programs import locate_volatile_record
+
+CLONE_NEWNS = 0x20000
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_mounts() -> None:
+    """Hides the mounts of other workers, whose rapid changes make a share keep a removed mount.
+
+    Without the privilege for that, no test mounts anything.
+    """
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0:
+        subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 
 @pytest.fixture

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import json
 import os
 import shutil
 import subprocess
@@ -478,6 +479,26 @@ def test_history_of_a_missing_inner_disk_is_an_error(upload, home, share, tmp_pa
                 assert "is not mounted" in home.run(*arguments, expected_code=1).stderr
             assert len(upload.list_commits("other")) == 1
         assert upload.list_commits() == [commit]
+
+
+@requires_root
+@mark_known_bug("T24: a remount during history can omit commits", is_deterministic=False)
+def test_history_of_a_disk_that_is_remounted_omits_no_commit(upload, home, tmp_path):
+    write_texts(upload.source, {"take": "2"})
+    with mount_tmpfs(tmp_path / "volume", "1M") as volume:
+        write_texts(volume, {"take": "1"})
+        mount_command = ["mount", "--bind", volume]
+        with mount_directory(mount_command, upload.destination):
+            commit_ids = [upload.run()["commit_id"]]
+        results = remount_during_commands(
+            volume, upload.destination,
+            lambda: home.run("history", "--json", "london:builds/game", expected_code=None), 200)
+        with mount_directory(mount_command, upload.destination):
+            assert [commit["id"] for commit in upload.list_commits()] == commit_ids
+    listings = [[commit["id"] for commit in json.loads(result.stdout)["commits"]]
+                for result in results if result.returncode == 0]
+    assert all(listing in ([], commit_ids) for listing in listings), listings
+    check_promise(all(listings), f"{listings.count([])} of {len(listings)} listings are empty")
 
 
 @requires_root
