@@ -149,6 +149,7 @@ Each `bug_*.md` records one bug: its finder, symptom, cause, fix and test.
 - [Mirrors, `any:`, `--reuse` and rate limits](mirrors.md)
 - [The order of a mirror's builds](mirror_order.md), and [what it takes from an origin that has lost its past](mirror_epochs.md), with [the states that it has not recorded](bug_unrecorded_scan_times.md)
 - [The position of a state that is fetched before its scan](mirror_unscanned_states.md), [a power loss at the publisher](bug_power_loss_undid_a_publication.md), [a sync of the disk above a share](bug_sync_of_the_disk_above_a_share.md), [a copy restored in place](bug_copy_restored_in_place.md), [an exit on a full Btrfs disk](bug_exit_on_a_full_copy_on_write_disk.md) and [a damaged scan clock](bug_damaged_publication_was_overwritten.md)
+- [Concurrent syncs at the descriptor limit](bug_concurrent_syncs_omitted_files.md)
 - [Writes that change no timestamp](mirror_unstamped_writes.md)
 - [File transfer](file_transfer.md) (0.1.0)
 - [Running the daemon in an imperfect environment](daemon_operation.md)

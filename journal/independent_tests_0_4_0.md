@@ -140,6 +140,23 @@ Three tests read 767d8eb3, and seven more the fixes that followed, in up to thre
 An upgrade from 0.3.0 with state of every kind passed its 91 checks in seven orders. Two changed tests were judged weaker: `EventLoopTest.BatchingLimits…` no longer counts the standby's turns with the loop's,
 and `OverloadWithRetriesIsNoPoolOnceItsClientsTimeOut` allows more time.
 
-The script of packages-7 reports closed messages as lost without a log line on busy cores. It counts them 1 s after the stop, while its own receiver is still reading. With a longer wait, 84 stops lost none unlogged.
+The script of packages-7 reports closed messages as lost without a log line on busy cores. It counts them 1 s after the stop, while its own receiver is still reading. With a longer wait, over 100 stops lost none unlogged.
 
 Leads: `ca revoke` does not wait for the adoption of a takeover; a stolen successor of the same name; shares below NFS or a directory of mode 0711; the loss of large packets behind a full uplink stalls a stream for up to 5.7 s (0.3.0: 6.2 s).
+
+One more test read the concurrent sync, and found [a regression](bug_concurrent_syncs_omitted_files.md). Its fix has had no independent test.
+
+## The final check
+
+An independent, model-run check recorded clients under faults at f132fb66 and 189e9f33, on fresh seeds. **It found no violation.** Its own checker judged the streams, the latency and the proxy, and caught 18 of 18 planted faults.
+
+| Record | Both commits |
+|---|---|
+| Streams; faults; commits; errors that allowed a retry | 40,019; 691; 16,890; 2,041. The longest stall was 2.1 s |
+| Streams through forwards and the proxy; to `SERVICE.any` | 19,954; 68,137 |
+| Gets; puts; reads of mirrors | 7,115; 1,087; 6,866 |
+| Joins; revocations | 1,724; 516 |
+| Group changes; policies, at f132fb66 only | 142; 256 |
+
+It did not check replays, P4 under loss, address changes, the memory limits, the quota, `nc`, host names, expiry, packaging, Windows or the threat model.
+Idle streams outlasted an outage of ten minutes and failed at eleven, in a separate run at f132fb66.

@@ -1,6 +1,8 @@
 """States that a mirror has fetched before its origin has scanned, recorded or synced them."""
 
 import contextlib
+import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -379,6 +381,33 @@ def test_files_of_a_publication_are_synced_concurrently(office, home, tmp_path):
     assert all(any(f"/{name}>" in line for line in lines) for name in texts)
     # strace ends a line with "unfinished" if another thread's call begins before its return.
     assert sum("unfinished" in line for line in lines) > len(texts) // 2
+
+
+@requires_strace
+def test_concurrent_syncs_at_the_descriptor_limit_omit_no_file(office, home, tmp_path):
+    share = add_share(office, tmp_path / "share", allow_write=[])
+    publish_build(share, "0", {"a": "0"})
+    copy = set_mirror(home, tmp_path / "copy", "any:builds/latest", delete=True)
+    office.start()
+    home.start()
+    wait_for_state(home, "current")
+    texts = {f"file-{index}": "1" for index in range(50)}
+    trace = tmp_path / "trace"
+
+    def list_syncs():
+        return re.findall(r"fsync\((\d+)<.*/1/(file-\d+)>", trace.read_text())
+
+    with attach_tracer(office, ["strace", "--follow-forks", f"--output={trace}", "--decode-fds",
+                                "--trace=fsync", "--inject=fsync:delay_enter=200ms"]):
+        publish_build(share, "1", texts)
+        wait_until(list_syncs, "the concurrent syncs have begun")
+        limits = resource.prlimit(office.process.pid, resource.RLIMIT_NOFILE)
+        limit = min(int(descriptor) for descriptor, _ in list_syncs())
+        resource.prlimit(office.process.pid, resource.RLIMIT_NOFILE, (limit, limits[1]))
+        time.sleep(0.5)
+        resource.prlimit(office.process.pid, resource.RLIMIT_NOFILE, limits)
+        wait_for_texts(copy, texts)
+    assert {name for _, name in list_syncs()} == set(texts)
 
 
 @requires_root

@@ -163,6 +163,38 @@ struct MountChanges {
   }
 };
 
+// Concurrent syncs share a commit of the journal, and overlap their round trips to a server. They
+// can also exhaust the descriptors, so each entry that has failed to open is tried again alone.
+Result<> SyncEntries(const Source& source, const MountChanges& mount, uint64_t start_time_ns,
+                     const std::function<Result<>()>& check_cancellation) {
+  std::mutex mutex;
+  std::vector<std::pair<std::string, FileStatus>> unopened_entries;
+  const auto sync_file = [&](const Result<FilePointer>& file, const FileStatus& status) {
+    if (SyncHandle(file, SyncScope::kSelf)) {
+      SyncHistory::GetInstance().AddEntry(status, start_time_ns);
+    }
+  };
+  RETURN_IF_ERROR(VisitInParallel(mount.entries, [&](const auto& entry) {
+    return check_cancellation().map([&] {
+      const Result<FilePointer> file = source.OpenFile(entry.first);
+      sync_file(file, entry.second);
+      if (!file) {
+        const std::lock_guard lock(mutex);
+        unopened_entries.push_back(entry);
+      }
+    });
+  }));
+  for (const auto& [path, status] : unopened_entries) {
+    RETURN_IF_ERROR(check_cancellation());
+    const Result<FilePointer> file = source.OpenFile(path);
+    if (!file && file.error().code == ErrorCode::kOverloaded) {
+      return tl::unexpected(file.error());
+    }
+    sync_file(file, status);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> SyncSource(const std::filesystem::path& share_path, const Directory& share_root,
@@ -210,14 +242,7 @@ Result<> SyncSource(const std::filesystem::path& share_path, const Directory& sh
       }
       continue;
     }
-    // Concurrent syncs share a commit of the journal, and overlap their round trips to a server.
-    RETURN_IF_ERROR(VisitInParallel(mount.entries, [&](const auto& entry) {
-      return check_cancellation().map([&] {
-        if (SyncHandle(source.OpenFile(entry.first), SyncScope::kSelf)) {
-          history.AddEntry(entry.second, start_time_ns);
-        }
-      });
-    }));
+    RETURN_IF_ERROR(SyncEntries(source, mount, start_time_ns, check_cancellation));
   }
   SyncPath(share_root, request.path);
   if (const auto root = GetNativeFileSystem().OpenRoot("/", "/", Confinement::kNone)) {
