@@ -248,7 +248,7 @@ TEST(MessageAdmissionLimitTest, RepeatedCancellationsCauseNoRefusal) {
   model.RunRetryingPool(240, 10s, 1s);
   model.refused_count = 0;
   model.sent_bytes = 0;
-  for (int round = 0; round < 8; ++round) {
+  for (int round = 0; round < 8 && model.refused_count == 0; ++round) {
     for (int index = 0; index < 60; ++index) {
       model.AbortMessage();
     }
